@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"maps"
 	"net/http"
@@ -35,7 +36,12 @@ func isPicture(l core.Listed) bool { return strings.HasPrefix(item.MediaType(l.T
 
 // seemsLayer goes by the catalog, which is all that is known of an item out of reach. A layer has an extent unless it is one point, or broken.
 func seemsLayer(l core.Listed) bool {
-	return !isPicture(l) && (l.Place.Extent.Known() || layerType.MatchString(item.MediaType(l.Type)) || layerName.MatchString(l.Name))
+	return !isPicture(l) && l.Place.Extent.Known() || claimsLayer(l)
+}
+
+// claimsLayer leaves out what only covers ground, as a plan or a note may.
+func claimsLayer(l core.Listed) bool {
+	return !isPicture(l) && (layerType.MatchString(item.MediaType(l.Type)) || layerName.MatchString(l.Name))
 }
 
 type feature struct {
@@ -123,7 +129,7 @@ func (g *gathering) featuresOf(t threads, l core.Listed) (features []feature, pr
 			if result.SupersededBy != 0 {
 				own["cairn_superseded_by"] = result.SupersededBy
 			}
-			drawn, problem = draw(result.body, own)
+			drawn, problem = draw(result.body, claimsLayer(l), own)
 			if !layer && utf8.Valid(result.body) {
 				marker["description"] = string(result.body)
 			}
@@ -134,6 +140,7 @@ func (g *gathering) featuresOf(t threads, l core.Listed) (features []feature, pr
 	}
 	if record, isRecord := g.savedRecord(t, l); isRecord {
 		describeRecord(marker, own, record)
+		problem = cmp.Or(problem, record.Problem)
 	}
 	describeFeature(own, l, problem)
 	if len(drawn.Features) == 0 && l.Place.Known {
@@ -158,14 +165,19 @@ func (g *gathering) featuresOf(t threads, l core.Listed) (features []feature, pr
 }
 
 // draw gives a layer's features. Of a basemap it only notes what a client needs to ask for tiles.
-func draw(body []byte, own map[string]any) (drawn whereabouts.Drawing, _ *schema.Problem) {
+func draw(body []byte, claimed bool, own map[string]any) (drawn whereabouts.Drawing, _ *schema.Problem) {
 	if basemap.Is(body) {
 		m, err := basemap.Open(body)
 		if err != nil {
 			return drawn, brokenMap(err)
 		}
 		own["cairn_basemap"] = m.Basemap
-	} else if drawn = whereabouts.Draw(body); drawn.Remark != "" {
+		return drawn, nil
+	}
+	if drawn = whereabouts.Draw(body); claimed && !drawn.IsLayer {
+		drawn.Remark = "it is not GeoJSON, KML, KMZ, GPX or PMTiles"
+	}
+	if drawn.Remark != "" {
 		return drawn, &schema.Problem{Reason: schema.ReasonBroken, Detail: "This layer is broken: " + drawn.Remark + "."}
 	}
 	return drawn, nil

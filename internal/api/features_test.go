@@ -201,3 +201,18 @@ func TestTheBoardDoesNotGoBackOnAnotherDevice(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestWhatCannotBeDrawnDoesNotPassForEmpty(t *testing.T) {
+	longtest.Slow(t)
+	ada, _, _, _ := twoIslands(t)
+	for name, body := range map[string]string{
+		"zeros.geojson": "\x00\x00\x00", "download.kmz": "<html>403 Forbidden</html>", "link.kml": "<kml><NetworkLink></NetworkLink></kml>",
+		"table.geojson": `{"type": "Feature", "geometry": null}`, "records/victim/7": `{"people": "five"}`,
+		"flood.kml": "<kml><GroundOverlay><LatLonBox><north>53.6</north><south>53.5</south><east>10</east><west>9.9</west></LatLonBox></GroundOverlay></kml>",
+	} {
+		ada.put(name, body, client.WriteOptions{Place: &client.Place{Lat: 53.5, Lon: 9.9}})
+		ada.await("/v1/features?owner=ada&name="+name, `"cairn_broken":1`, `"cairn_problem":"broken"`)
+	}
+	ada.put("cleared.geojson", `{"type": "FeatureCollection", "features": []}`, client.WriteOptions{})
+	ada.await("/v1/features?owner=ada&name=cleared.geojson", `"cairn_broken":0`, `"cairn_unplaced":1`)
+}

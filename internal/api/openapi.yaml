@@ -354,7 +354,7 @@ paths:
                             cairn_type: {type: string, description: "Only on a point that stands for a whole item: its content type."}
                             cairn_extent: {type: string, description: "On such a point: SOUTH,WEST,NORTH,EAST."}
                   cairn_missing: {type: integer, description: The items that are not held.}
-                  cairn_broken: {type: integer, description: "The layers that cannot be drawn, or only in part."}
+                  cairn_broken: {type: integer, description: "The layers that cannot be drawn, or only in part, and the broken records."}
                   cairn_unplaced: {type: integer, description: The items that were left out for having no place.}
                   cairn_behind: {type: boolean, description: The catalog may lack news.}
                   cairn_problems:

@@ -26,6 +26,7 @@ type Geometry struct {
 // Drawing is what a layer shows.
 type Drawing struct {
 	Features []*Feature
+	IsLayer  bool   // it may still be empty
 	Remark   string // for a person: why there are no features, or what they lack
 }
 
@@ -41,17 +42,24 @@ func Draw(file []byte) Drawing {
 	drawing.Lock()
 	defer drawing.Unlock()
 	l := layer{drawn: true}
-	switch isLayer, err := l.read(file); {
-	case !isLayer:
+	isLayer, err := l.read(file)
+	if !isLayer {
 		return Drawing{}
-	case err != nil:
-		return Drawing{Remark: err.Error()}
-	case l.unusable > 0 && l.unusable >= len(l.positions):
-		return Drawing{Remark: l.why.Error()}
-	case l.unusable > 0:
-		return Drawing{l.features, fmt.Sprintf("a part of it is not drawn, since %v", l.why)}
 	}
-	return Drawing{Features: l.features}
+	// Only a layer that names nothing is empty.
+	if err == nil && (l.unusable > 0 || len(l.features) > 0 || l.linksOut) {
+		err = l.check()
+	}
+	drawn := Drawing{Features: l.features, IsLayer: true}
+	switch {
+	case err != nil:
+		drawn.Features, drawn.Remark = nil, err.Error()
+	case l.unusable > 0:
+		drawn.Remark = fmt.Sprintf("a part of it is not drawn, since %v", l.why)
+	case l.hasOverlay:
+		drawn.Remark = "the picture of its overlay is not drawn"
+	}
+	return drawn
 }
 
 func (l *layer) addFeature(f *Feature) error {

@@ -41,6 +41,8 @@ type layer struct {
 	features []*Feature
 	objects  int // of GeoJSON
 
+	linksOut, hasOverlay bool // KML's, whose content is not read
+
 	wraps    int    // archives around what is being read
 	unpacked uint64 // bytes, from all of them
 }

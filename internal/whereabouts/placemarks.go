@@ -38,6 +38,7 @@ const styleKey = "styleUrl"
 
 // open must come before the markup reads the tag, and leaves it the attributes that it needs.
 func (p *placemarks) open(name string, tokens *html.Tokenizer) {
+	p.linksOut, p.hasOverlay = p.linksOut || name == "networklink", p.hasOverlay || name == "groundoverlay"
 	switch name {
 	case "placemark", "groundoverlay", "wpt", "trk", "rte":
 		p.feature, p.parts, p.rings = &Feature{Properties: map[string]any{}}, nil, nil

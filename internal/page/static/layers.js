@@ -46,9 +46,9 @@ export class Layers {
     this.changed = () => (this.revision++, redraw());
   }
 
-  /** @param {Record<string, string>} area @param {Place} middle */
+  /** Returns how many items have no place. @param {Record<string, string>} area @param {Place} middle */
   async load(area, middle) {
-    const { items } = await list(area, "/v1/layers");
+    const { items, unplaced } = await list(area, "/v1/layers");
     const [before, known] = [this.#drawn(), new Map(this.#layers.map((layer) => [keyOf(layer.item), layer]))];
     this.#layers = items.filter((item) => item.place).sort((a, b) => metresTo(middle, a) - metresTo(middle, b))
       .map((item) => Object.assign(known.get(keyOf(item)) ?? { triedAt: -Infinity }, { item }));
@@ -58,6 +58,7 @@ export class Layers {
     }
     if (before.some((got) => !this.#layers.some((layer) => layer.got === got))) this.revision++;
     this.#fetchDue();
+    return unplaced;
   }
 
   /** @param {Layer} layer @param {number} [seen] */

@@ -173,12 +173,12 @@ export function mapView(view) {
     if (recordsOf !== (recordsOf = JSON.stringify(area))) refreshRecords();
     // Neither a search nor a crowd of other items hides a hazard.
     const queued = await waiting.find(search, true);
-    const [nearest, urgent, text] = await Promise.all([
+    const [nearest, urgent, text, allUnplaced] = await Promise.all([
       only ? undefined : list({ ...area, search, text: "true", order: "near", limit: String(mostItems) }), listAll({ ...area, urgent: "true" }),
       usngOf(middle), layers.load(area, middle)]);
     usng = { of: placeText(middle), text };
     items = withWaiting([...urgent, ...(nearest?.items ?? []).filter((item) => !item.urgent)], queued.filter((write) => metresTo(middle, write) <= Number(area.within)));
-    Object.assign(leftOut, { unplaced: (nearest?.unplaced ?? 0) + unplaced(queued), unsearched: nearest?.unsearched });
+    Object.assign(leftOut, { unplaced: ((nearest ? nearest.unplaced : allUnplaced) ?? 0) + unplaced(queued), unsearched: nearest?.unsearched });
     // A follow-up may be listed by its record's place.
     const last = nearest?.items.findLast((item) => !item.bearing);
     drawn = nearest?.next === undefined ? undefined : { centre: middle, radiusM: last ? metresTo(middle, last) : 0 };
