@@ -12,6 +12,7 @@ import (
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/board"
+	"example.com/cairn/internal/item"
 )
 
 // recordOptions are for the commands that make up a body, and leave the rest to put.
@@ -46,6 +47,7 @@ and "cairn get" and "cairn put" correct its JSON.`,
 		Use:   "mark OWNER/records/KIND/ID STATUS",
 		Short: "Move anybody's victim, hazard or worksite on to another status",
 		Long: `Saves a follow-up whose label is the status. A step back is shown as a dispute,
+and so is cancelling what a follow-up has moved on,
 unless --over names the status that it corrects.
 
   victim    reported, found, extricated, evacuated, cancelled
@@ -76,7 +78,29 @@ func (o *recordOptions) record(s *session, args []string) error {
 		return badInput(err)
 	}
 	o.Type, o.IfAbsent, s.in = "application/json", o.IfVersion == 0, bytes.NewReader(body)
+	if o.IfAbsent {
+		if err := o.refuseTakenID(s, name); err != nil {
+			return s.failedOn(client.Me, name, err)
+		}
+	}
 	return o.run(s, []string{client.Me + "/" + name})
+}
+
+// refuseTakenID says at once what the outbox would find out only on meeting a neighbour, when the writer has moved on.
+func (o *recordOptions) refuseTakenID(s *session, name string) error {
+	queued, err := s.Outbox(s.ctx)
+	taken := o.IdempotencyKey == "" && s.listsOwn(name) // with a key, that may be this write
+	for _, q := range queued {
+		if q.IdempotencyKey == o.IdempotencyKey && o.IdempotencyKey != "" { // this is a repeat
+			return nil
+		} else if item.Look(q.Name) == item.Look(name) && q.State == schema.StateWaiting {
+			taken = !q.Delete
+		}
+	}
+	if taken {
+		return &client.Error{Kind: client.ErrConditionFailed, Detail: "This device already has a record with this ID. Choose another ID."}
+	}
+	return err
 }
 
 func (o *recordOptions) mark(s *session, args []string) error {

@@ -23,7 +23,7 @@ const (
 
 // Kinds are all that there are. A worksite's triage is INSARAG's.
 var Kinds = []schema.Kind{
-	{Name: "victim", Statuses: []string{"reported", "found", "extricated", "evacuated", "cancelled"}, Open: 3, Triages: []string{"immediate", "delayed", "minor", "dead"}},
+	{Name: "victim", Statuses: []string{"reported", "found", "extricated", "evacuated", cancelled}, Open: 3, Triages: []string{"immediate", "delayed", "minor", "dead"}},
 	{Name: "hazard", Statuses: []string{"active", "contained", "cleared"}, Open: 2, Triages: []string{}},
 	{Name: "worksite", Statuses: []string{"open", "working", "complete"}, Open: 2, Triages: []string{"A", "B", "C", "D"}},
 }

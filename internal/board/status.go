@@ -8,6 +8,9 @@ import (
 	"example.com/cairn/internal/api/schema"
 )
 
+// cancelled ends a record, but is no step onward: it takes back all that was said.
+const cancelled = "cancelled"
+
 var (
 	// repeatMark is what the page adds to a label that its device has used before.
 	repeatMark = regexp.MustCompile(` \(\d+\)$`)
@@ -44,6 +47,9 @@ func Judge(r *schema.Record, kind schema.Kind, first schema.Claim, thread []sche
 	// The record's own word is the oldest even after an edit, or mending a slip in it would bring its victim back.
 	words = append(words, word{Claim: first})
 	present := slices.MinFunc(words[:max(newest, 1)], func(a, b word) int { return rank(a.Status) - rank(b.Status) })
+	if present.Status == cancelled {
+		present = unseenByCancellation(words[:len(words)-1], rank, present)
+	}
 	r.Present, r.Disputes = present.Claim, []schema.Claim{}
 	r.Open = rank(present.Status) < kind.Open
 	settled := rank(present.Status)
@@ -54,6 +60,19 @@ func Judge(r *schema.Record, kind schema.Kind, first schema.Claim, thread []sche
 		settled = max(settled, rank(w.over))
 	}
 	r.Furthest = slices.MaxFunc(append([]schema.Claim{r.Present}, r.Disputes...), func(a, b schema.Claim) int { return rank(a.Status) - rank(b.Status) }).Status
+}
+
+// unseenByCancellation returns the newest follow-up that has got somewhere and that no later one names, or else the cancellation.
+// A crew that calls a report false must not hide that another has found the victim meanwhile.
+func unseenByCancellation(followUps []word, rank func(string) int, cancellation word) word {
+	seen := 0
+	for _, w := range followUps {
+		if w.Status != cancelled && rank(w.Status) > seen {
+			return w
+		}
+		seen = max(seen, rank(w.over))
+	}
+	return cancellation
 }
 
 func wordOf(f schema.FollowUp) (w word, stands bool) {

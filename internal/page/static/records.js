@@ -107,7 +107,7 @@ export function statusPanel(view, { owner, name }) {
     const { present, disputes, furthest, problem } = record;
     const seen = firstVersion(record.item ?? record.queued);
     const move = (/** @type {string} */ say, /** @type {number} */ rank) => linkButton(capital(say),
-      link("follow-up", { owner, name, say, ...(seen && { seen: String(seen) }), ...(rank < statuses.indexOf(furthest) && { over: furthest }) }));
+      link("follow-up", { owner, name, say, ...(seen && { seen: String(seen) }), ...((rank < statuses.indexOf(furthest) || say === "cancelled") && { over: furthest }) }));
     show(panel,
       el("p", { className: "tags" }, ...statusTags(record), el("span", {}, "says ", ...source(present))),
       problem?.reason === "broken" && notice("warning", "Broken", problem.detail),
