@@ -46,3 +46,6 @@ It is no part of a write's identity, so a repeat may leave it out.
 - Seven hops take 4.4 to 5.6 times the airtime (six seeds). Asking for 6, 8 or 12 chunks at once in place of 4 changed nothing.
 - The ledger passes over all of a device's chunks once a second. That was not measured for a base that holds gigabytes.
 - The lab's scenarios and the black-box test have no large bodies. The stories and one field test do.
+- `TestALargeTransferStarvesNothingSmall` fails on one seed of 40 (`-first 6`): a small read is refused during a large read. Neither holder had its want.
+  Probably that frame was lost, and a want is not repeated on busy air; this was not confirmed.
+- On two seeds of 40 the owner knew of no second holder for a moment after a save (2 s on the one that was traced), though that had every chunk. The cause was not found.
