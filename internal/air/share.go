@@ -1,0 +1,59 @@
+package air
+
+import (
+	"math"
+	"time"
+)
+
+// Carrier sense gives every sender an equal turn, whatever it has to send, and reaches much further than a frame does.
+// So a sender seldom hears whom it keeps waiting. All that it knows is that its own frames wait, and what copies are usually worth.
+
+const (
+	// leastShare is the part of the periods that any copy keeps.
+	leastShare = 0.1
+	// The usual grade moves by at least usualStep with each piece: an octave in about a minute of busy air.
+	usualStep = 0.001
+)
+
+// share decides which periods this device leaves to the senders that it senses.
+type share struct {
+	usual   float64 // the median grade of the copies heard and sent in the company of other groups
+	pieces  int
+	drawnIn int64   // the period for which least holds
+	least   float64 // the share that copies must be due to go in it
+}
+
+func (sh *share) follow(grade Grade) {
+	if sh.pieces++; sh.pieces == 1 {
+		sh.usual = float64(grade)
+	}
+	off, step := float64(grade)-sh.usual, max(16*Octave/float64(sh.pieces), usualStep)
+	sh.usual += min(max(off, -step), step)
+}
+
+// due returns the share of the periods that a grade may take while frames have to wait. It is in proportion to worth, and 1 from half the usual worth up.
+// The least goes to what only fills free room, to placements with no deadline, and to a group's copies among itself:
+// whoever that one senses is out of earshot, and cannot tell a need.
+func (s *Scheduler) due(grade Grade) float64 {
+	switch {
+	case grade >= Urgent && grade != Repair:
+		return 1
+	case grade == Repair || grade < Idle || s.plain || s.apart:
+		return leastShare
+	}
+	return max(2*math.Exp2((float64(grade)-s.share.usual)/Octave), leastShare)
+}
+
+// leavesAir reports whether bulk of a grade leaves the present period to others.
+func (s *Scheduler) leavesAir(now time.Duration, grade Grade) bool {
+	sh, due := &s.share, s.due(grade)
+	if due >= 1 {
+		return false
+	}
+	if number := s.clock.number(now); number != sh.drawnIn {
+		if sh.drawnIn, sh.least = number, 0; s.Pace(now) > s.frameTime*3/2 {
+			sh.least = s.rand.Float64()
+		}
+	}
+	return due < sh.least
+}
