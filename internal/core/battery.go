@@ -11,6 +11,8 @@ import (
 const (
 	// A battery that gives no time is low from lowPercent down.
 	lowPercent = 10
+	// A shutdown is told in so many beacons, about farewellGap apart. One may be lost, above all when a whole crew stops at once.
+	farewells, farewellGap = 4, 60 * time.Millisecond
 	// MaxBatteryLeft bounds a reading's time.
 	MaxBatteryLeft = 10_000 * time.Hour
 )
@@ -32,6 +34,7 @@ type Amount = holding.Amount
 type power struct {
 	Battery
 	readAt, offAt time.Duration
+	farewells     int // beacons that are still to go in haste
 }
 
 // SetBattery gives a reading. Its time counts down until the next. As the end nears, the device hands over what would be left on one other.
@@ -45,11 +48,11 @@ func (n *Node) SetBattery(clock Clock, b Battery) {
 func (n *Node) SwitchOffIn(clock Clock, left time.Duration) {
 	n.power.offAt = n.at(clock) + left
 	n.keeper.EndsAt(n.now, n.power.endsAt())
-	n.beacons.due = n.now
+	n.beacons.due, n.power.farewells = n.now, farewells
 }
 
-// HandedOver reports whether the device has done what it can since then.
-func (n *Node) HandedOver() bool { return n.keeper.HandedOver() }
+// HandedOver reports whether the device has told them, and has done what it can since.
+func (n *Node) HandedOver() bool { return n.power.farewells == 0 && n.keeper.HandedOver() }
 
 func (p power) endsAt() time.Duration {
 	switch {

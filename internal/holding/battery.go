@@ -14,8 +14,13 @@ const LowWithin = 15 * time.Minute
 
 // EndsAt says when this device's battery will be empty or it will be switched off, or wire.Never.
 func (h *Holder) EndsAt(now, at time.Duration) {
-	h.Now, h.Shelf.burdens.endsAt, h.spread.settled = now, at, false
-	h.reviewBy(now)
+	h.Now, h.Shelf.burdens.endsAt = now, at
+	h.lookAgain()
+}
+
+func (h *Holder) lookAgain() {
+	h.spread.settled = false
+	h.reviewBy(h.Now)
 }
 
 // HandedOver reports whether it has since done what it can for the versions that would be left on one device, or on none.

@@ -96,7 +96,9 @@ func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Dur
 	} else if known && h.Now < was.heardAt+hushedFor {
 		b.metAt = was.metAt
 	}
-	SetBounded(bs.told, from, b)
+	if SetBounded(bs.told, from, b); b.low && !was.low {
+		h.lookAgain()
+	}
 	if bs.watch(from); bytes >= bs.heaviest || h.Now > bs.heaviestAt+toldFor {
 		bs.heaviest, bs.heaviestAt = bytes, h.Now
 	}

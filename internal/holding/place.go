@@ -351,7 +351,7 @@ func (pl *Placer) startClock(p *Placement) {
 
 // hearWorking waits patiently for a peer that has just answered. A repeat that it does not answer is soon followed by the next.
 func (pl *Placer) hearWorking(p *Placement) {
-	if p.working, p.retries, p.answeredAt = true, offerRetries*pl.tries(p), pl.Now; p.Awaited {
+	if p.working, p.retries, p.answeredAt = true, offerRetries*pl.tries(p), pl.Now; p.Awaited || pl.burdens.holder(pl.Self).IsEnding() {
 		return
 	}
 	p.retries = patientRetries

@@ -90,8 +90,10 @@ func (s *spread) need(b store.Body) aim.Need {
 }
 
 // goesBefore reports whether this device rather than another holder finds the next: the owner does, or else the lowest ID in reach.
+// One that is about to end waits for no other that is low, since that may be gone already.
 func (s *spread) goesBefore(other, owner item.DeviceID) bool {
-	return owner == s.Self || other != owner && s.Self < other || findPeer(s.peers, other).Quality < usableLink || s.burdens.silent(other)
+	return owner == s.Self || other != owner && s.Self < other || findPeer(s.peers, other).Quality < usableLink || s.burdens.silent(other) ||
+		s.burdens.holder(s.Self).IsEnding() && s.burdens.standing(other) == aim.Fading
 }
 
 // partner also counts as silent one that would have been given up by now, had this device run all the time.

@@ -12,8 +12,7 @@ import (
 
 const (
 	batteryEvery = 10 * time.Second
-	// The neighbours have a leaving device's beacon within leaveEvery.
-	leaveEvery = 5 * tick
+	leaveEvery   = 5 * tick
 )
 
 // TellBattery gives a reading that overrides the machine's own. nil ends that.

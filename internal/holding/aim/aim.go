@@ -45,6 +45,9 @@ type Holder struct {
 	Left   time.Duration // if it is Fading
 }
 
+// IsEnding reports whether it is in its last minute.
+func (h Holder) IsEnding() bool { return h.Standing == Fading && h.Left < lastMinute }
+
 // Version is what one device that has a version knows of it.
 type Version struct {
 	Holders []Holder      // this device among them, unless it has a mere copy
@@ -157,7 +160,7 @@ func (h Holder) pace(s Scene, sound int) Pace {
 	switch {
 	case h.Standing == Missing, s.Wary && h.Standing == Silent && h.Burden > bearableSilent:
 		return Soon
-	case h.Standing == Fading && (sound == 0 || h.Left < lastMinute):
+	case h.IsEnding(), h.Standing == Fading && sound == 0:
 		return Soon
 	case h.Standing == Fading:
 		return Ahead

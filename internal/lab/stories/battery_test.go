@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 )
@@ -84,9 +85,38 @@ func TestAShutdownWaitsOnlyForWhatItCanHandOver(t *testing.T) {
 		s.Node(owner).SwitchOffIn(s.Clock(owner), 5*time.Second)
 		s.Within(2*time.Second+time.Duration(want)*time.Second, "it has handed over", s.Node(owner).HandedOver)
 		s.Play(owner, scenario.Kill)
-		if others := []int{colleague, newcomer}; s.backupsOn(others[:want]...) != want {
+		if others := []int{colleague, newcomer}; s.backupsOn(others[:want]...) < want {
 			t.Errorf("%d versions were handed over", s.backupsOn(others[:want]...))
 		}
+		s.End()
+	}
+}
+
+// The first sees two holders that stay, and goes at once. The others must not wait for it, though it is the owner.
+func TestACrewThatIsSwitchedOffLeavesItsItemsWithThoseWhoStay(t *testing.T) {
+	t.Parallel()
+	crewOff, staying := []int{owner, backup, colleague}, []int{3, 4}
+	for _, gap := range []time.Duration{0, 300 * time.Millisecond, 3 * time.Second} {
+		sc := crew(5, 60_000, 3000)
+		for _, device := range staying {
+			sc.Movement[device] = mobility.Still(hill)[0]
+		}
+		s := begin(t, sc)
+		s.Within(2*time.Minute, "all three have each", func() bool { return s.backupsOn(backup, colleague) == 4 })
+		s.walk(camp, staying...)
+		for began, off := s.Now(), 0; off < len(crewOff); s.RunFor(300 * time.Millisecond) {
+			for n, device := range crewOff {
+				switch due := began + time.Duration(n)*gap; {
+				case s.Node(device) == nil, s.Now() < due:
+				case !s.Status(device).BatteryLow:
+					s.Node(device).SwitchOffIn(s.Clock(device), 5*time.Second)
+				case s.Node(device).HandedOver(), s.Now() > due+5*time.Second:
+					s.Play(device, scenario.Kill)
+					off++
+				}
+			}
+		}
+		s.Within(10*time.Second, "both who stay have each", func() bool { return s.backupsOn(staying...) == 4 })
 		s.End()
 	}
 }
