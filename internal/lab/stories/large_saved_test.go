@@ -1,0 +1,34 @@
+package stories
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/noise"
+)
+
+// The checker sees only the list, so it cannot tell whether "saved" waited for the chunks.
+func TestALargeBodyIsWholeOnEitherDiskTheMomentItIsSaved(t *testing.T) {
+	for _, survivor := range []int{owner, backup} {
+		for _, syncMs := range []int64{0, 1500} {
+			t.Run(fmt.Sprint(survivor, " with syncs of ", syncMs), func(t *testing.T) {
+				s, body, lost := largeCrew(t, 2), noise.Bytes(largeBytes), owner+backup-survivor
+				s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: survivor, Arg: syncMs})
+				s.saveLarge(body)
+				s.Play(survivor, scenario.Kill, scenario.DiskOK, scenario.Start)
+				s.Play(lost, scenario.Kill, scenario.Wipe, scenario.Start)
+				s.RunFor(10 * time.Second)
+				got := s.Expect(s.readLarge(survivor, 2*time.Minute), record.OK)
+				if !bytes.Equal(s.bytesOf(survivor, got.ReadResult.Sealed), body) {
+					t.Error("it gave other bytes than were saved")
+				}
+				s.RunFor(time.Minute)
+				s.End()
+			})
+		}
+	}
+}
