@@ -90,10 +90,11 @@ func (s *spread) need(b store.Body) aim.Need {
 }
 
 // goesBefore reports whether this device rather than another holder finds the next: the owner does, or else the lowest ID in reach.
-// One that is about to end waits for no other that is low, since that may be gone already.
+// Nobody waits for one whose time is up. One that is about to end waits for no other that is low, since that may be gone already.
 func (s *spread) goesBefore(other, owner item.DeviceID) bool {
+	h := s.burdens.holder(other)
 	return owner == s.Self || other != owner && s.Self < other || findPeer(s.peers, other).Quality < usableLink || s.burdens.silent(other) ||
-		s.burdens.holder(s.Self).IsEnding() && s.burdens.standing(other) == aim.Fading
+		h.Standing == aim.Fading && (h.Left < 0 || s.burdens.holder(s.Self).IsEnding())
 }
 
 // partner also counts as silent one that would have been given up by now, had this device run all the time.
