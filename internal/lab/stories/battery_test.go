@@ -85,7 +85,7 @@ func TestAShutdownWaitsOnlyForWhatItCanHandOver(t *testing.T) {
 		s.Node(owner).SwitchOffIn(s.Clock(owner), 5*time.Second)
 		s.Within(2*time.Second+time.Duration(want)*time.Second, "it has handed over", s.Node(owner).HandedOver)
 		s.Play(owner, scenario.Kill)
-		if others := []int{colleague, newcomer}; s.backupsOn(others[:want]...) < want {
+		if others := []int{colleague, newcomer}; s.backupsOn(others[:want]...) != want {
 			t.Errorf("%d versions were handed over", s.backupsOn(others[:want]...))
 		}
 		s.End()

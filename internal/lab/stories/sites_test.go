@@ -296,33 +296,52 @@ func TestLinkThatIsSlowCastsNoDoubtBesideAQuickOne(t *testing.T) {
 	s.End()
 }
 
-func TestLinksInARingFallQuiet(t *testing.T) {
+// ringOfLinks joins three sites. The lost item is at a fourth, which has no link.
+func ringOfLinks(t *testing.T) (s story, lost int) {
 	t.Parallel()
-	const lost = 1
+	lost = 1
 	sc := twoSites(simtest.Together, 5000, 5000)
 	addSite(sc, 2, 4, simtest.Together)
 	sc.Items[lost].Owner = sc.Devices()
 	addSite(sc, 3, 2, simtest.Together)
 	sc.Links = append(sc.Links, satellite(eastMate, 8), satellite(9, colleague), satellite(eastVan, colleague))
-	s := onDemand(t, sc)
+	s = onDemand(t, sc)
 	edit := s.Save(owner, 0)
 	s.awaitNews(5*time.Second, 10, edit)
 	s.expectToRead(edit, 10, eastReader)
+	return s, lost
+}
+
+func (s story) expectQuietLinks() {
+	s.T.Helper()
+	before := s.Counters()
+	s.RunFor(time.Minute)
+	for _, name := range []string{"link_notices", "link_wants", "link_body_bytes"} {
+		if more := s.Counters()[name] - before[name]; more > 0 {
+			s.T.Errorf("%s is still rising, by %d a minute", name, more)
+		}
+	}
+	s.End()
+}
+
+func TestLinksInARingFallQuiet(t *testing.T) {
+	s, lost := ringOfLinks(t)
 	if _, err := s.Node(eastReader).Keep(s.Clock(eastReader), core.Selection{Prefix: s.Items[lost].Name}); err != nil {
 		t.Fatal(err)
 	}
 	s.Within(30*time.Second, "a want that nobody can meet has crossed", func() bool { return s.linkTo(8, eastMate).WantedThere > 0 })
 	s.Play(eastReader, scenario.Kill)
 	s.RunFor(10 * time.Minute)
+	s.expectQuietLinks()
+}
 
-	before := s.Counters()
-	s.RunFor(time.Minute)
-	for _, name := range []string{"link_notices", "link_wants", "link_body_bytes"} {
-		if more := s.Counters()[name] - before[name]; more > 0 {
-			t.Errorf("%s is still rising, by %d a minute", name, more)
-		}
+func TestLinksInARingFallQuietBesideAReaderThatHasGivenUp(t *testing.T) {
+	s, lost := ringOfLinks(t)
+	if read := s.Await(s.ReadPatiently(eastReader, lost)); read.Served() {
+		t.Error("an item came from a site that has no link")
 	}
-	s.End()
+	s.RunFor(10 * time.Minute)
+	s.expectQuietLinks()
 }
 
 func TestLinkCarriesARevocationAndShutsOutItsDevice(t *testing.T) {
