@@ -29,6 +29,7 @@ type airing struct {
 func (x *Exchange) Aired(now time.Duration, heard transfer.Airing) {
 	if x.sending.airedAt = now; !heard.Rider {
 		x.Air.Heard(now, heard.From, heard.Label, x.Overlap(heard.From))
+		x.noteChunk(now, heard)
 	}
 	at := slices.IndexFunc(x.airings, func(a airing) bool { return a.Ref == heard.Ref && a.From == heard.From })
 	if at < 0 {

@@ -3,6 +3,7 @@ package exchange
 import (
 	"time"
 
+	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
@@ -68,6 +69,24 @@ func readWhole(r *wire.Reader, e *errand) {
 // Only a repair that has had twice its airtime no longer yields.
 func yields(now time.Duration, p Placing, e *errand) bool {
 	return e != nil && e.of.Key != 0 && (p.By == wire.Never || p.Risk > 0 || now < p.Since)
+}
+
+// airedChunk is the grade of the last piece of a chunk that was heard or sent, and until when that tells of the air.
+type airedChunk struct {
+	grade air.Grade
+	until time.Duration
+}
+
+func (x *Exchange) noteChunk(now time.Duration, a transfer.Airing) {
+	if a.Version == item.ChunkVersion {
+		x.chunk = airedChunk{a.Grade, now + 2*x.Air.Period()}
+	}
+}
+
+// interruptsChunk reports whether the air is going to chunks that a want of this grade would break into. One large
+// read gives the air a price for as long as it lasts, but such a want is not outbid: if nothing comes, it was lost.
+func (x *Exchange) interruptsChunk(now time.Duration, grade air.Grade) bool {
+	return x.chunk.grade > 0 && now < x.chunk.until && air.Interrupts(grade, x.chunk.grade)
 }
 
 // AwaitChunk fetches a chunk that counts for this share of a read. The shares of all that a read lacks add up to 1, unless it starves.

@@ -190,6 +190,7 @@ func (x *Exchange) sendPiece(now time.Duration, next air.Grade) {
 	riders := x.riders(now, j)
 	j.last = x.Transfers.Send(j.stream, j.current(), next, j.to, riders)
 	x.Air.Sent(now, j.last.Label)
+	x.noteChunk(now, j.last)
 	j.entry.pool.added(j.last.Index)
 	j.sent, j.sentAt, x.sending.airedAt = j.sent+1, now, now
 	if x.endRides(now, j.entry.index); j.stream.Left <= 0 {
