@@ -37,6 +37,8 @@ It is no part of a write's identity, so a repeat may leave it out.
 
 | Bug | What | Mended by |
 |---|---|---|
+| 651 | A small read whose want was lost during a large read was refused | It repeats a want that would break into the chunks |
+| 652 | An owner that lost the receipt of a large write began to repair it | It asks the keeper again |
 | 681 | A keeper took a write that fitted its budget but not its card, filled that, and then refused notes | It refuses on the size at once |
 | 682 | Each write's look at the earlier version held that one's chunks for a minute, also on a full card | They give way first |
 | 683 | Chunks of a deleted version lingered for ten minutes once its name was used again | The ledger notes which version last named each |
@@ -46,6 +48,3 @@ It is no part of a write's identity, so a repeat may leave it out.
 - Seven hops take 4.4 to 5.6 times the airtime (six seeds). Asking for 6, 8 or 12 chunks at once in place of 4 changed nothing.
 - The ledger passes over all of a device's chunks once a second. That was not measured for a base that holds gigabytes.
 - The lab's scenarios and the black-box test have no large bodies. The stories and one field test do.
-- `TestALargeTransferStarvesNothingSmall` fails on one seed of 40 (`-first 6`): a small read is refused during a large read. Neither holder had its want.
-  Probably that frame was lost, and a want is not repeated on busy air; this was not confirmed.
-- On two seeds of 40 the owner knew of no second holder for a moment after a save (2 s on the one that was traced), though that had every chunk. The cause was not found.

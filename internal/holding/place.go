@@ -108,6 +108,8 @@ type Placement struct {
 	Refused    bool            // for lack of room, in any round
 	Unanswered bool            // by some peer, in any round
 	Offered    []item.DeviceID // peers that may have stored it
+
+	askAt, askUntil time.Duration // see AskIfStored; 0 until then
 }
 
 // turn is a placement's exchange with one peer.
@@ -201,6 +203,23 @@ func (pl *Placer) Advance(p *Placement) bool {
 	p.retries--
 	p.sendAt = pl.repeatAt(p)
 	pl.WakeBy(p.sendAt)
+	return true
+}
+
+// AskIfStored takes the place of Advance once news shows that some device has the version. It repeats
+// the offer for a moment, to the peer that was taking it, and reports whether an answer is still awaited.
+func (pl *Placer) AskIfStored(p *Placement) bool {
+	if p.askUntil == 0 {
+		p.askAt, p.askUntil = pl.Now, pl.Now+SlowestRetry
+	}
+	if !p.engaged || p.Ticket == 0 || pl.Now >= p.askUntil {
+		return false
+	}
+	if pl.Now >= p.askAt {
+		pl.broadcast(pl.request(p))
+		p.askAt = pl.After(max(UrgentRetry, pl.Host.Patience()))
+	}
+	pl.WakeBy(min(p.askAt, p.askUntil))
 	return true
 }
 

@@ -1,6 +1,8 @@
 package writing
 
 import (
+	"slices"
+
 	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/item"
 )
@@ -50,6 +52,13 @@ func (wr *Writer) hasChunks(w *write) bool {
 	w.sealed = nil
 	wr.putOff(w, Result{Outcome: NotSaved, Reason: NoRoom, Cause: "This device's disk has lost a part of the body; send it again."})
 	return false
+}
+
+// awaitsKeeper holds back a large write that only the news has shown to be stored, until its keeper has said so too.
+// Otherwise its repair would begin, and might send it all again. No client's time runs out over this.
+func (wr *Writer) awaitsKeeper(w *write) bool {
+	hurried := slices.ContainsFunc(w.waiters, func(by waiter) bool { return by.deadline < wr.Now+ampleTime })
+	return w.LargeBytes > 0 && w.placement != nil && !hurried && wr.placer.AskIfStored(w.placement)
 }
 
 // mayPlace leaves half of the places to small writes.

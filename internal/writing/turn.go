@@ -144,7 +144,9 @@ func (wr *Writer) awaitsCard(w *write) bool {
 func (wr *Writer) prepare(t turn) bool {
 	switch w := t.write; {
 	case w.sealed != nil && t.verdict == order.IsTip: // the news shows that another device has it
-		wr.settle(w)
+		if !wr.awaitsKeeper(w) {
+			wr.settle(w)
+		}
 	case w.sealed != nil && t.verdict == order.Superseded:
 		wr.overtake(w)
 	case w.sealed != nil:

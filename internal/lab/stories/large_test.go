@@ -143,7 +143,6 @@ func TestALargePhotoIsSavedInLittleMoreThanItsAirtime(t *testing.T) {
 		t.Errorf("when it was saved, only %v had every chunk", pinners)
 	}
 	s.expectLarge(body, owner, backup, colleague, newcomer)
-	s.Within(5*time.Second, "the owner knows its second holder", func() bool { return len(s.Status(owner).Risks) == 0 })
 	for device := range 4 {
 		page, status := s.Node(device).List(s.Clock(device), core.Query{}), s.Status(device)
 		if len(page.Items) != 2 || page.Items[0].Bytes != len(body) || page.Behind || status.Items != 2 || len(status.Risks) > 0 {
