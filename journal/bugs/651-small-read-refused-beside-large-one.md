@@ -9,7 +9,7 @@ its device has missed under three reads lately, and this was its fourth. The air
 
 | Option | Verdict |
 |---|---|
-| Repeat any want that is well above the price | It changes the tuned behaviour of overloaded networks that have no large body. Not measured. |
+| Repeat wants more freely on all busy air | It changes networks that have no large body. Repeating any own want whose holder is in reach, while the allowance is unspent, also passed 40 seeds, but in two runs of `harbor --crews 6` (420 s) miss went from 25.08 to 25.21% and from 27.60 to 27.68%. |
 | Keep the chunks of reads out of the price | Then copies that are worth less than those chunks would be asked for again and again, in vain. |
 | The air is spare for a waiting read that would break into the chunks on it | **Chosen.** Had its want been heard, those would have stopped. Repeats stay within the device's allowance. |
 
