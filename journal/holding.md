@@ -6,7 +6,7 @@ With two holders every lost disk starts a race, and [several schedules](needs.md
 
 ## Design
 
-One loop gathers who has each version, and `holding/aim` says what it needs. Batteries, crews and vehicles would be further facts of `aim.Holder`. Handover's stocktake and the second group are still apart, and pleas for room and the search for ownerless copies remain as sources of facts.
+One loop gathers who has each version, and `holding/aim` says what it needs. [Batteries, crews and vehicles](failing-together.md) are further facts for it. Handover's stocktake is still apart, and pleas for room and the search for ownerless copies remain as sources of facts.
 
 | Option | Verdict |
 | --- | --- |

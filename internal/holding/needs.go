@@ -13,7 +13,7 @@ import (
 const WriteWithin = RepairWithin / 3
 
 // fairReads is what a step at that pace is worth. It must not follow the price of the air, which a backlog would drive up without end.
-// At 5 it left large versions at home (journal/holding.md).
+// At 5 it left large versions at home (journal/failing-together.md).
 const fairReads = 40
 
 // leastRisk is the lowest that does not sit out while the air is busy.

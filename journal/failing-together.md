@@ -1,0 +1,98 @@
+# Devices that fail together
+
+## Problem
+
+The promise covers one lost disk, but batteries die by the shift and crews are lost whole. Scripts that edit `small` showed the cost, and are now [built-in scenarios](../docs/scenarios.md#failures).
+Each case became a further fact for [the one loop](holding.md). Figures are of the simulator, on one seed each unless more are named. Two nearly equal builds differ by about 0.3 in miss.
+
+## Every holder knows the others
+
+This closed bugs [532](bugs/532-third-gives-way-as-last-copy.md) and [537](bugs/537-lost-third-starts-no-repair.md), and all that follows rests on it.
+Naming the holders in every verdict added a tenth to the talk of a device that restarts often, so they are asked for only every few minutes.
+
+## A device that dies
+
+One device of each of four crews dies at 120 s. Seed 21:
+
+| A holder that fell silent alone gets its versions another | On one running device, after 1 minute | After 2 |
+| --- | --- | --- |
+| on idle air, as before | 61 of 146 | 7 after 8 minutes |
+| ahead of copies | 39 of 126 | 16 |
+| with all that repairs and writes leave (chosen) | 0 of 126 | 0 |
+
+Our first test of "alone" also counted strangers who were walking away just then, so a death during a split went unnoticed.
+
+## Batteries
+
+| Option | Verdict |
+| --- | --- |
+| Run `handover` by itself | not built: it moves every copy too, and only to other groups, while a relief stands within the group |
+| Make a lasting device the partner | not built: a third that knows its holders to be low gives way no more than a backup does |
+| A low holder counts as none | chosen |
+
+Told ten minutes ahead, 64 devices lost none of 1,993 versions. Each had a holder among the relief 600 s after it arrived.
+
+**Unwarned, the aim of 15% is missed.** Of 1,992 versions 724 were lost before, and 601 with the rule above. Placing on the least burdened device of any group gave 644, and was not kept.
+The shift has 106 MB, which is 520 s of a channel. The warned run shows the rate: it moved a fifth of that in each 100 s. Without a warning nobody knows who will go, the first sign comes after 35 s,
+and about 60% of the new pins were on devices that died next. So the 300 s can carry about 55 MB, and those displace the relief's own fetching, which had saved two thirds already.
+The built-in `relief` loses 43% on seed 31, for which we have no earlier figure.
+
+## A holder in another crew
+
+The old export was a copy that nobody confirmed, worth 5 reads. A third abroad replaces it.
+*Home* is the share of versions, 3 to 10 minutes old, that no other crew has.
+
+| 8 crews, 1,320 s, seed 21 | Home, % | Miss, % |
+| --- | --- | --- |
+| the export | 9.0 | 14.32 |
+| a pin worth 5 reads, and older versions on idle air | 7.4 | 14.43 |
+| 20 reads | 1.4 | 14.73 |
+| 80 reads | 0.4 | 14.66 |
+
+At 5 reads nearly all that stayed home had over 90 KB, and had met another crew for a minute or more. Idle air brought the versions from before the run no gain, so they now wait for two quiet minutes.
+
+| Each row adds to the last kept one | 8 crews, 1,320 s, seed 22: home, miss | `harbor --crews 12 --seconds 900`, seed 23: home, miss |
+| --- | --- | --- |
+| the export | 12.1, 11.96 | 17.4, 18.34 |
+| 40 reads | 0.1, 12.29 | 2.5, 19.02 |
+| no transfer if a stranger was seen with it, nor before its inventory can have come, nor on a poor link | | 2.8, 18.83 |
+| (not kept: 15 reads) | | 7.3, 18.68 |
+| within an eighth of the channel | 0.5, 12.11 | 3.6, 18.75 |
+
+The last row also has other changes of that half hour, and the right column counts all ages from 3 minutes. **In that run, whose caches are still filling, the cost is 0.4 against an aim of 0.3.** The full `harbor` was not played.
+The bytes cross during meetings, which is the scarcest air, so the price follows the bytes and not their rank.
+
+What failed:
+
+- **No limit on the air.** After the black box's tenfold writes the backlog outranked waiting reads, and five of its final reads failed.
+- **Half of the budget**, as for other thirds. A crew of 6 beside one of 12 could no longer fetch its forecast.
+- **Asking any stranger.** With full budgets, 1,620 tries made 33 pins. Beacons now tell the room.
+
+## Lossy air
+
+With half of all frames lost, 46% of writes were not saved in 5 s. An answer then takes four tries, but a peer was given up after three, and repeats slowed down as the write aged. Pieces were sent for a quarter's loss, so each write took several rounds.
+Both now follow the loss on the closest links, and 13% are late. **The aim of 5% is missed.** In a shorter run, the late ones were mostly rewrites of over 70 KB, or came in the first minute; we did not trace them.
+
+## Full budgets
+
+Writes were refused at 75% while every budget had a quarter free. One may now fill 90% if no neighbour has other room. All of it would leave a crew no room to repair a dead member.
+With budgets of 5 MB, 285 of the last 661 photos were saved, against 18. The price showed when a disk was then lost at 87%: two versions were on one device after 70 s, and the checker excused ten findings. Notes failed too at the very end, which they had not before.
+
+## Cases that other changes mended
+
+| Case | Now |
+| --- | --- |
+| Urgent notes while 64 real processes queue three photos each | 79 of 79 were saved at once, and the slowest queued one in 1.5 s |
+| A sender dies every 10 s | it adds 0.4 to miss, where that was 4.3. Most likely because copies now outlast a power cut |
+
+## Late repairs
+
+[Bug 160](bugs/160-black-box-plans-fail.md) stays open. The black box's seed 3 took 72 s with no limit on the air for versions abroad, and 60 s with one, each once on a busy machine.
+The aim of 50 s is beyond the air in such plans: 50 s carry 10.2 MB, and on seed 1 two losses 10 s apart leave 11.7 MB in one place. Only earlier thirds could shrink that, and the first disk goes after 22 s, in which the channel carries 4.5 of the 100 MB.
+
+## What remains
+
+- A holder abroad loses its pin when an edit arrives by another way, until the next meeting.
+- Only the owner places abroad, though another member may stand nearer to the strangers. No link over IP carries a third.
+- A transfer abroad travels alone. With riders, or to a crew that would read it, it would cost less.
+- Handover's stocktake is still apart from the loop.
