@@ -390,6 +390,69 @@ These no longer ask for what they did.
 That the latest real write ends on top, and that every reader is told of a displaced version, had left `docs/promises.md`. Both are back.
 It still promises less than before for bugs 49 and 155, as above. A third holder may also be evicted though it has become the last copy, which a backup may not.
 
-## Not independently checked
+## The ninth review
 
-`TestPagesGiveTheLongestTimeToConvergeOfAnySeed` checks that a comparison shows the longest time and not the mean. It stopped at its own guard, since its twelve seeds had come to differ too little: 2 s against a mean of 1.75. Its fixture now loses 60% of frames in place of 30%. The guard and the assertion are unchanged.
+A model that wrote none of the changes read every changed or deleted line of a test, checker, scenario or simulator since 08f2b63, and what authors took out of their own new tests.
+The radio model only measures more, and a scenario without `packs`, links or special devices is played as before. Nobody else has checked what this review added.
+
+### Tests that the product had outgrown
+
+| Test | What was wrong | Now |
+| --- | --- | --- |
+| the black box's write that is too large | It had 262,145 bytes, which are now saved | 16 MiB and a byte |
+| the planted bug that mixes two versions | It no longer compiled | It mixes the stored bytes, and is caught |
+| `TestALargeTransferStarvesNothingSmall` | It failed on seed 6, which the CI plays | Unchanged. The fault was the product's: [bug 651](bugs/651-small-read-refused-beside-large-one.md) |
+
+### Lost or eased, and restored
+
+| What had gone | Once it was back |
+| --- | --- |
+| Five seeds of the search, with the marks of bugs 462 and 464 to 466. Each bug also has a test that needs no seed | Passed |
+| 200 of the 300 seeds of the bundles' crash test | Passed |
+| A read over six hops and a link on the usual radio. It had been made lossless, since it misses its 5 s on some seeds: 1 of 12 here | Both are played. The lossy one waits 30 s, and passed on 30 seeds |
+| A ring of links that falls quiet beside a reader that still runs | Both are played. Passed on 20 seeds, after 10 minutes. The first form allowed 3, and why that is too short was not traced |
+| That a shutdown hands over each version exactly once | Passed on 40 seeds |
+
+### Looser
+
+| Test or rule | What now passes | Verdict |
+| --- | --- | --- |
+| `wrong-age` in `lab/check` | A short age that is marked as a lower bound: after a start on a damaged disk, or by the time off in which a clock changed | Granted: promise 2 asks for just that mark. Unmarked ages are judged as before, and so is any after a minute beside the true one. Damage to the item's body counts too, though only the log's was seen to matter |
+| `lone-write`, `unconfirmed-dropped`, `bad-write-taken` | "Unconfirmed" from a lone owner for an undated write with a condition, unless its base is of this run | Granted. Promise 1 has a lone owner say "not saved", but also that such a write never appears, and a lost disk may have saved it. `refused-appeared` has lost its excuse in return |
+| `needless-doubt` | The three cases of [bug 588](bugs/588-doubt-beside-a-fresh-check.md): 7% of its cases on one record | Granted: it guards no promise, and still found the product's fault. The third case is wide: any device's restart will do, and a write that was never acknowledged counts for ever |
+| `backup-dropped` | A backup that goes under a deletion's second number | Granted: a PUT's did already. The deletion must have begun by then |
+| `not-on-disk` | Small copies that were only in memory until the run's end | Granted: a clean stop writes them too, nothing is synced, and no backup waits so |
+| the budget, room and repairs in `lab/check` | With `packs`, an item counts by its size divided by that | Granted: no packer can do better. The budget's rule is then a lower bound |
+| a first try that no list knows ([bug 520](bugs/520-old-commits-name-no-writes.md)) | It ends on top, as a conflict that the next write settles | Granted: no device can know the order. The bug is closed by this, not by a fix |
+| `TestPagesGiveTheLongestTimeToConvergeOfAnySeed` | Its fixture loses 60% of frames, for 30% | Granted: only so do its seeds differ enough for its guard. The assertion is the same |
+| the page's test of layers; `large.txtar` | An age in minutes; a put and a restore that wait two minutes | This review's own: none of them is about speed |
+
+### As strict, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| Bodies of one repeated byte became random ones | As strict. A search found none left that stands for room |
+| The limits of size in the API's and the client's tests | As strict, at the new limit |
+| Links in the timeline; each device's own budget | Stricter: linked sites are held to promise 4 |
+| The disks' listings look into bundles; damage to one is booked to its members | As strict |
+| The marks of bugs 38, 514, 530, 570 and 580 are gone | Stricter. Bug 530 [keeps a chance](bugs/530-long-lossy-rows.md) of 1 in 600 rows, which the promises state |
+| `held=false` lists all | Rightly corrected: that is the released meaning |
+
+### Planted faults
+
+All 19 of `lab/check` are caught. So are a bundle that is not synced, and a large version that is acknowledged with a chunk missing.
+`TestALargeBodyIsWholeOnEitherDiskTheMomentItIsSaved` is new, since the checker sees only a list.
+
+**Not caught by the stories of large bodies:** a backup that does not wait until its chunks are synced. Probably the list's own sync comes behind them in each story.
+Neither the search nor the black box writes a large body.
+
+### Promises
+
+`docs/promises.md` lacked the 60 s in which a guessed age gives way, "however busy the air", the copy budget, and one body to a number. It now has them.
+It promises less than the design in two new places: the lone owner's "unconfirmed" above, and [one case of doubt behind a link](../docs/sites.md#limits).
+The README's known issues, the marks and the bugs' files agree. Bugs 41 and 155 have no mark, since no test shows them, and bug 3 has 160's.
+
+### Chance
+
+The new tests that run devices on the wall clock were played 4 to 25 times each, on a machine with one to four times as much work as cores, and none failed.
+The property tests draw new seeds on every run. Most were given 20,000 draws, and the slowest 1,500 or as many as fit in 40 s. None failed.
