@@ -61,6 +61,7 @@ func (n *Node) Receive(clock Clock, from UplinkID, packet []byte) {
 func (n *Node) Disconnect(clock Clock, id UplinkID) { n.uplinks.Close(n.at(clock), id) }
 
 func (n *Node) tickUplinks() {
+	n.uplinks.AirTwins(n.now, &n.radio.out)
 	if n.uplinks.Tick(n.now); n.now >= n.uplinks.summaryAt && n.uplinks.Working() {
 		n.uplinks.summaryAt = n.now + summaryEvery
 		if summary := n.keeper.NoticesSummary(); summary != nil {

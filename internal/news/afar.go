@@ -10,13 +10,15 @@ import (
 )
 
 // A link over IP joins two islands, though its far end is no neighbour. Package uplink carries the notices, and says how long any
-// have been waiting. Here that counts as a gap does: after doubtAfter it raises the alarm. Alarms and their ends cross the link too.
+// have been waiting. Here that counts as a gap does: after doubtAfter it raises the alarm. Alarms and their ends cross the link too,
+// and so do quotes: they say whose news an alarm is about.
 
 // farSlack is how old a far end's last word may be without being a sign of anything.
 const farSlack = 8 * time.Second
 
 // FarEnd is what is known of the catalog at the far end of a working link.
 type FarEnd struct {
+	peer    item.DeviceID
 	metAt   time.Duration
 	levelAt time.Duration // this catalog has every edit that it had then
 	// Its oldest state that is still worth looking for. The same news may come by a quicker way, and the link would not know.
@@ -33,8 +35,8 @@ func (f *FarEnd) Behind(now time.Duration) time.Duration {
 }
 
 // Meet begins to count a far end, which may have been in reach since a time.
-func (n *News) Meet(since time.Duration) *FarEnd {
-	f := &FarEnd{metAt: since, levelAt: wire.LongAgo, theirsAt: wire.LongAgo}
+func (n *News) Meet(peer item.DeviceID, since time.Duration) *FarEnd {
+	f := &FarEnd{peer: peer, metAt: since, levelAt: wire.LongAgo, theirsAt: wire.LongAgo}
 	n.farEnds = append(n.farEnds, f)
 	return f
 }
@@ -42,6 +44,27 @@ func (n *News) Meet(since time.Duration) *FarEnd {
 // Part ends Meet.
 func (n *News) Part(f *FarEnd) {
 	n.farEnds = slices.DeleteFunc(n.farEnds, func(other *FarEnd) bool { return other == f })
+}
+
+// metAfar returns since when a link has led to a device, if one does.
+func (n *News) metAfar(now time.Duration, peer item.DeviceID) (at time.Duration, linked bool) {
+	at = now
+	for _, f := range n.farEnds {
+		if f.peer == peer {
+			at, linked = min(at, f.metAt), true
+		}
+	}
+	return at, linked
+}
+
+// farQuotes returns the states of the far ends whose news has long been waited for.
+func (n *News) farQuotes(now time.Duration) (quotes []quote) {
+	for _, f := range n.farEnds {
+		if behind := f.Behind(now); behind > quoteAfter && f.theirsAt > f.levelAt {
+			quotes = append(quotes, quote{peer: f.peer, theirs: f.theirs, owners: allOwners, since: now - behind, heardAt: now})
+		}
+	}
+	return quotes
 }
 
 func (n *News) weighFarEnds(now time.Duration, v *verdict) {
@@ -69,6 +92,7 @@ func (n *News) AppendState(now time.Duration, w *wire.Writer, to *FarEnd) {
 	w.Uint(uint64(n.ages.count<<1 | b2i(n.start.level || n.Unvouched(now) && !awaitsAnother)))
 	n.alarm.write(now, w, raised)
 	n.alarm.write(now, w, cleared&^n.doubtedNow(now))
+	writeQuotes(now, w, slices.DeleteFunc(n.quotes(now), func(q quote) bool { return to == nil || q.peer == to.peer }))
 }
 
 // FarState is what a far end's state says of it.
@@ -78,10 +102,11 @@ type FarState struct {
 }
 
 // HearState takes a state from a far end that has owed this device news for so long. Its alarm
-// counts only if heeded: a far end that is itself owed old news may be in doubt for just that.
+// counts only if heeded: a far end that is itself owed old news may be in doubt for just that. Its quotes show whether it is.
 func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, owed time.Duration, heed bool) FarState {
 	theirs, head := readState(r), int(r.Uint(2*store.MaxItems+1))
 	raised, cleared := readRenewals(sentAt, r), readRenewals(sentAt, r)
+	quotes := readQuotes(sentAt, r)
 	if !r.OK() {
 		return FarState{}
 	}
@@ -90,6 +115,11 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 	}
 	if owed == 0 {
 		n.alarm.clear(sentAt, n.alarm.answeredBy(cleared))
+		for _, h := range n.gaps.hearsays {
+			if h.via == f.peer {
+				h.owners &^= cleared.owners
+			}
+		}
 	}
 	if t := &n.lateness; owed == 0 && raised.owners == 0 && t.via == 0 && t.warnedAt <= sentAt {
 		t.owners = 0
@@ -99,8 +129,22 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 			n.takeAlarm(now, lot, raised.at[lot])
 		}
 	}
+	if heed && raised.owners != 0 {
+		n.carryQuotes(now, f.peer, quotes)
+	} else {
+		n.hearFarQuotes(now, f, quotes, heed)
+	}
 	n.planTelling(now)
 	return FarState{Settled: head&1 != 0, Surer: head>>1 < n.ages.count}
+}
+
+// hearFarQuotes holds quotes against this catalog, since they have come with no alarm that counts here.
+func (n *News) hearFarQuotes(now time.Duration, f *FarEnd, quotes []quote, heed bool) {
+	for _, q := range quotes {
+		if q.peer != n.self && !n.Links.Linked(n.self, q.peer) {
+			n.noteQuote(now, f.peer, q, heed && n.isCarried(q.peer))
+		}
+	}
 }
 
 // LevelWith ends the levelling of a start that has found no neighbour, once a far end's news has come.

@@ -62,6 +62,7 @@ type hearsay struct {
 
 // quotes returns one for each side of this device, and those of others that it cannot explain while it or a second neighbour is behind too.
 func (n *News) quotes(now time.Duration) (quotes []quote) {
+	quotes = n.farQuotes(now)
 	// One that surely has more speaks best for its side.
 	for _, sure := range []bool{true, false} {
 		for _, g := range n.gaps.list {
@@ -152,8 +153,12 @@ func (n *News) hearQuotes(now time.Duration, from item.DeviceID, theirs *state, 
 		if copied {
 			q.owners = allOwners // there is no gap to that neighbour
 		}
-		n.noteQuote(now, from, q, same && slices.ContainsFunc(n.gaps.hearsays, func(h *hearsay) bool { return h.peer == q.peer && h.carried }))
+		n.noteQuote(now, from, q, same && n.isCarried(q.peer))
 	}
+}
+
+func (n *News) isCarried(peer item.DeviceID) bool {
+	return slices.ContainsFunc(n.gaps.hearsays, func(h *hearsay) bool { return h.peer == peer && h.carried })
 }
 
 // carryQuotes takes those of a neighbour whose alarm this device has taken. The next may have other news, and needs them to judge that alarm.
@@ -173,6 +178,9 @@ func (n *News) speakFor(now time.Duration, peer item.DeviceID) {
 }
 
 func (n *News) noteQuote(now time.Duration, from item.DeviceID, q quote, carried bool) {
+	if _, linked := n.metAfar(now, q.peer); linked {
+		return // a far end speaks for itself
+	}
 	h := n.hearsayOf(q.peer)
 	if h == nil || q.heardAt <= h.heardAt {
 		return

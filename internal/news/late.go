@@ -51,11 +51,12 @@ type witness struct {
 	waited  time.Duration
 }
 
-// metAt returns the earliest time from which a neighbour can have joined this device to its island.
+// metAt returns the earliest time from which a neighbour or a far end can have joined this device to its island.
 func (n *News) metAt(now time.Duration, peer item.DeviceID) time.Duration {
 	l := n.Links.Link(peer)
 	if l == nil || l.OneWay() {
-		return now
+		at, _ := n.metAfar(now, peer)
+		return at
 	}
 	at := max(now-l.Age, n.start.at)
 	if g := n.gaps.byPeer[peer]; g != nil {

@@ -36,6 +36,9 @@ const (
 	maxAsks, maxRemembered = 128, 8192
 	// leastReads is the worth below which a want goes no further.
 	leastReads = 0.01
+	// A want that has come round a ring has at most half of its worth. echoShare allows for the radio's rounding.
+	// It can come until echoFor after the ask has lapsed.
+	echoShare, echoFor = 0.75, 4 * askLife
 	// missedReads is what an item is still worth once its read has missed, since that is likely to be tried again.
 	missedReads = 1
 	// Wants are looked over every lookEvery, and within lookWithin of a change.
@@ -165,7 +168,7 @@ func (u *Uplinks) reviewAsks(l *link) {
 		} else if a.stands(u.now) {
 			as.standing[a.class]++
 		}
-		return u.now > max(a.until, a.restUntil)+askLife
+		return u.now > max(a.until+echoFor, a.restUntil+askLife)
 	})
 	slices.SortFunc(met, func(p, q transfer.Ref) int { return cmp.Compare(p.Key, q.Key) })
 	for _, ref := range met {
@@ -245,6 +248,8 @@ func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
 		return true
 	case c.class <= Wanted && (u.now < a.restUntil && c.reads <= 4*a.reads || p != nil && p.from == l.ID):
 		return true
+	case c.class <= Wanted && as.inVain(u.now, c.Ref) && u.now > as.fedAt+askLife && c.reads < a.reads*echoShare && u.now < a.until+echoFor:
+		return true // an idle link has not brought it for more, and this may be that want come round a ring
 	}
 	if as.standing[c.class] >= maxAsks || a == nil && len(as.of) >= maxRemembered && c.class <= Wanted {
 		return false

@@ -218,11 +218,8 @@ func (u *Uplinks) hearLacked(l *link, r *wire.Reader) {
 	}
 }
 
-// owe notes that the far end lacks an item's version, and lists an older one or none. It must know its own items before it writes.
+// owe notes that the far end lacks an item's version, and lists an older one or none.
+// A name that is new there has the deadline too, since a device beyond it may hold an older version.
 func (u *Uplinks) owe(l *link, i store.Index, listed bool) {
-	if listed || u.Store.Entry(i).OwnerID == l.id {
-		l.backlog.add(u.now, i, place{dueNews, !listed})
-	} else {
-		l.backlog.add(u.now, i, place{newNames, true})
-	}
+	l.backlog.add(u.now, i, place{dueNews, !listed})
 }

@@ -104,7 +104,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 	u.tellNews(l, d, dueNews)
 	u.tellWants(l, d, Awaited)
 	u.serve(l, d, Awaited)
-	u.tellNews(l, d, newNames)
+	u.tellNews(l, d, ages)
 	u.tellWords(l, d)
 	u.tellWants(l, d, AtRisk)
 	u.serve(l, d, AtRisk)
@@ -182,7 +182,7 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
 	case kindWords:
 		u.Presence.ReadAfar(sentAt, l.id, r, l.told, u.noteRun)
 	case kindOverlaps:
-		u.hearOverlaps(sentAt, r)
+		u.hearOverlaps(sentAt, r, false)
 	case kindCustody:
 		if u.now <= sentAt+custodyTransit {
 			u.Host.HearCustody(l.id, r.Raw(min(r.Len(), wire.MaxMessageBytes)))

@@ -15,8 +15,8 @@ import (
 const (
 	// standingEvery is how often each end says how far behind it is. It does so every alarmEvery while there is more to say.
 	standingEvery, alarmEvery = 4 * time.Second, time.Second
-	// A far end that has been owed news for heedWithin may be in doubt for just that.
-	heedWithin = 10 * time.Second
+	// A far end that has been owed news for heedWithin may be in doubt for just that, and its alarm may echo for echoesFor after.
+	heedWithin, echoesFor = 10 * time.Second, 30 * time.Second
 	// levelWithin is how long a starting device waits for a far end that is starting too.
 	levelWithin = 10 * time.Second
 	// surveyEvery is how often guessed ages are shown to a far end that has fewer.
@@ -30,8 +30,8 @@ type lane uint8
 
 const (
 	untold     lane = iota // in none
-	newNames               // that the far end is known not to list. They outdate no copy there, and so have no deadline
-	dueNews                // all that may
+	ages                   // of versions that the far end has. They outdate no copy, and so have no deadline
+	dueNews                // versions that it lacks
 	urgentNews             // fresh hazards
 	lanes
 )
@@ -130,7 +130,7 @@ func (b *backlog) owedFor(now time.Duration) (longest time.Duration) {
 	return longest
 }
 
-func (b *backlog) size() int { return b.counts[newNames] + b.counts[dueNews] + b.counts[urgentNews] }
+func (b *backlog) size() int { return b.counts[ages] + b.counts[dueNews] + b.counts[urgentNews] }
 
 // Learned follows up a rise in the catalog.
 func (u *Uplinks) Learned(now time.Duration, i store.Index, urgent bool) {
@@ -180,7 +180,7 @@ func (u *Uplinks) hearNotices(l *link, sentAt time.Duration, r *wire.Reader) {
 		case news.Outdated:
 			l.backlog.add(u.now, i, place{lane: dueNews})
 		case news.Misdated:
-			l.backlog.add(u.now, i, place{lane: newNames})
+			l.backlog.add(u.now, i, place{lane: ages})
 		case news.Fresh:
 			u.asking.cameBy(i, l.id)
 			fallthrough
@@ -206,6 +206,7 @@ type standing struct {
 	toldAt   time.Duration
 	toldOwed bool // the last one said that the far end was owed news
 	alarmed  bool
+	heedFrom time.Duration // when the far end's alarm can no longer be about news that it was owed
 	surveyAt time.Duration
 	toCome   int // notices, as the far end last said
 }
@@ -242,7 +243,10 @@ func (u *Uplinks) tellStanding(l *link, d *draft) {
 func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	owed, s := r.Age(time.Millisecond), &l.standing
 	s.toCome = int(r.Uint(math.MaxInt32))
-	theirs := u.News.HearState(u.now, sentAt, l.far, r, owed, l.backlog.owedFor(u.now) < heedWithin)
+	if l.backlog.owedFor(u.now) >= heedWithin {
+		s.heedFrom = u.now + echoesFor
+	}
+	theirs := u.News.HearState(u.now, sentAt, l.far, r, owed, u.now >= s.heedFrom)
 	if !r.OK() {
 		return
 	}
@@ -252,7 +256,7 @@ func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	if theirs.Surer && u.now >= s.surveyAt {
 		s.surveyAt = u.now + surveyEvery
 		for _, i := range u.News.GuessedAges() {
-			l.backlog.add(u.now, i, place{lane: newNames})
+			l.backlog.add(u.now, i, place{lane: ages})
 		}
 	}
 }

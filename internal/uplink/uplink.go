@@ -87,7 +87,7 @@ type Config struct {
 	Count       func(name string, n int)
 }
 
-// Uplinks is one device's links. While it has had none, it does nothing.
+// Uplinks is one device's links. While it has had none, it only passes on word of twins.
 type Uplinks struct {
 	Config
 	now      time.Duration
@@ -96,6 +96,7 @@ type Uplinks struct {
 	asking   asking
 	partials []*partial
 	overlaps []*overlap
+	airedAt  time.Duration // when twins were last told by radio
 	packets  []Packet
 }
 

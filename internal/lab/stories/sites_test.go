@@ -331,7 +331,7 @@ func TestLinksInARingFallQuiet(t *testing.T) {
 	}
 	s.Within(30*time.Second, "a want that nobody can meet has crossed", func() bool { return s.linkTo(8, eastMate).WantedThere > 0 })
 	s.Play(eastReader, scenario.Kill)
-	s.RunFor(10 * time.Minute)
+	s.RunFor(3 * time.Minute)
 	s.expectQuietLinks()
 }
 
@@ -340,7 +340,7 @@ func TestLinksInARingFallQuietBesideAReaderThatHasGivenUp(t *testing.T) {
 	if read := s.Await(s.ReadPatiently(eastReader, lost)); read.Served() {
 		t.Error("an item came from a site that has no link")
 	}
-	s.RunFor(10 * time.Minute)
+	s.RunFor(3 * time.Minute)
 	s.expectQuietLinks()
 }
 
