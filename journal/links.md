@@ -31,18 +31,24 @@ The figure for 100,000 is from two cores with no radio, up to the last notice. T
 A working link joins two islands, so one that is a minute behind must stop old copies from being served. Each end says how old the head of its queue is, and the other treats that as a gap.
 
 - **Passing on how far behind one is** would go round a ring for ever, each end waiting for the last. The radio's alarms are renewed only by their origin, so those cross instead.
-- **Always heeding the far end's alarm** is sound. But one van that comes back on a thin link, with a day of news to fetch, would then stop the whole incident. So an end that owes the other news of over 10 s ignores its alarm. The price is in the limits of docs/sites.md.
+- **Always heeding the far end's alarm** is sound. But one van that comes back on a thin link, with a day of news to fetch, would then stop the whole incident. So an end that owes the other news of over 10 s ignores its alarm. That broke Converged, so it now goes by the quotes that come with it ([bug 661](bugs/661-ignored-alarm-hides-an-edit.md)).
 - **A slow link beside a quick one** would always be behind. So each end also sends its digest, and a catalog that includes it is level whatever the queue says.
-- **New names** outdate no copy. But only a comparison shows that the far end lacks the name: one that is new here may be an edit there. So after a plain outage all news has the deadline.
+- **New names** at first had no deadline, if a comparison showed that the far end lacked them. But they can outdate copies beyond it ([bug 687](bugs/687-empty-base-hides-edits.md)), so all news has the deadline.
 
 ## Wants
 
-Wants could have carried a count of hops, but the radio would lose it between two vans of one site. Halving the worth on each link needs no field. A want that nobody can meet is still renewed for some minutes after its origin has gone.
+Wants could have carried a count of hops, but the radio would lose it between two vans of one site. Halving the worth on each link needs no field. That alone let a dead want circle a ring for minutes ([bug 663](bugs/663-want-circles-a-ring.md)).
 
 Playing the stories on 25 seeds found two faults that the first seed had not:
 
 - A crew that is alone, and knows its members' inventories, tells no want that none of them can meet. So an owner with an empty disk never asked its van. A linked device now sets the sign bit of the floor in its inventory, and counts as a way to other groups. No other device's bytes change.
 - A read with `wait=0` on a van gave up the item, and so ended the wait of a read beyond the link.
+
+A read of 20 KB over six lossy hops and a link misses its 5 s on 13 of 300 seeds. Over the same six hops with no link, it misses on 10.
+In the one that was traced, the item was across the link at 2.8 s. The next relay lacked six pieces, said so once, and did not ask again before the deadline.
+So the miss is the radio's, and the story that holds a read to 5 s has no loss. Another plays the lossy hops with a patient read.
+
+A model's run of real nodes had a far read refused early (its number 684). Its script has since read all notes, and `TestLinksBringANoteThatHasJustBeenSaved` plays the same. The cause was not traced.
 
 ## A base
 
