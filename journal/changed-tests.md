@@ -410,7 +410,8 @@ The radio model only measures more, and a scenario without `packs`, links or spe
 | Five seeds of the search, with the marks of bugs 462 and 464 to 466. Each bug also has a test that needs no seed | Passed |
 | 200 of the 300 seeds of the bundles' crash test | Passed |
 | A read over six hops and a link on the usual radio. It had been made lossless, since it misses its 5 s on some seeds: 1 of 12 here | Both are played. The lossy one waits 30 s, and passed on 30 seeds |
-| A ring of links that falls quiet beside a reader that still runs | Both are played. Passed on 20 seeds, after 10 minutes. The first form allowed 3, and why that is too short was not traced |
+| A ring of links that falls quiet in 3 minutes, beside a reader that still runs. It had been given 10, and its reader was killed | The longer wait hid [bug 663](bugs/663-want-circles-a-ring.md). Both forms are played, with 3 minutes |
+| That the owner of a large version knows its second holder at once. It had been given 5 s | [Bug 652](bugs/652-owner-knows-no-keeper-of-large-write.md) |
 | That a shutdown hands over each version exactly once | Passed on 40 seeds |
 
 ### Looser
@@ -449,8 +450,8 @@ Neither the search nor the black box writes a large body.
 ### Promises
 
 `docs/promises.md` lacked the 60 s in which a guessed age gives way, "however busy the air", the copy budget, and one body to a number. It now has them.
-It promises less than the design in two new places: the lone owner's "unconfirmed" above, and [one case of doubt behind a link](../docs/sites.md#limits).
-The README's known issues, the marks and the bugs' files agree. Bugs 41 and 155 have no mark, since no test shows them, and bug 3 has 160's.
+It promises less than the design in one new place: the lone owner's "unconfirmed" above.
+The README's known issues, the marks and the bugs' files agree. Bugs 41 and 155 have no mark, since no test shows them, and bug 3 has 160's. The new marks, of bugs 585 and 686, are on new tests.
 
 ### Chance
 
