@@ -34,19 +34,21 @@ func (sh *share) follow(grade Grade) {
 // due returns the share of the periods that a grade may take while frames have to wait. It is in proportion to worth, and 1 from half the usual worth up.
 // The least goes to what only fills free room, to placements with no deadline, and to a group's copies among itself:
 // whoever that one senses is out of earshot, and cannot tell a need.
-func (s *Scheduler) due(grade Grade) float64 {
+func (s *Scheduler) due(now time.Duration, grade Grade) float64 {
 	switch {
 	case grade >= Urgent && grade != Repair:
 		return 1
 	case grade == Repair || grade < Idle || s.plain || s.apart:
 		return leastShare
+	case !s.Busy(now): // frames also wait when two holders answer one read, and a few pieces say little of what is usual
+		return 1
 	}
 	return max(2*math.Exp2((float64(grade)-s.share.usual)/Octave), leastShare)
 }
 
 // leavesAir reports whether bulk of a grade leaves the present period to others.
 func (s *Scheduler) leavesAir(now time.Duration, grade Grade) bool {
-	sh, due := &s.share, s.due(grade)
+	sh, due := &s.share, s.due(now, grade)
 	if due >= 1 {
 		return false
 	}

@@ -10,18 +10,19 @@ import (
 func TestCopiesThatKeepOthersWaitingGetTheAirByTheirWorth(t *testing.T) {
 	const usual, periods = 100, 2000
 	for _, c := range []struct {
-		name  string
-		grade Grade
-		waits bool
-		want  float64
+		name        string
+		grade       Grade
+		waits, busy bool
+		want        float64
 	}{
-		{"the usual worth", usual, true, 1},
-		{"half of it", usual - Octave, true, 1},
-		{"a quarter", usual - 2*Octave, true, 0.5},
-		{"an eighth", usual - 3*Octave, true, 0.25},
-		{"a scrap", Idle, true, leastShare},
-		{"a scrap on free air", Idle, false, 1},
-		{"a hazard", Urgent, true, 1},
+		{"the usual worth", usual, true, true, 1},
+		{"half of it", usual - Octave, true, true, 1},
+		{"a quarter", usual - 2*Octave, true, true, 0.5},
+		{"an eighth", usual - 3*Octave, true, true, 0.25},
+		{"a scrap", Idle, true, true, leastShare},
+		{"a scrap on free air", Idle, false, true, 1},
+		{"a scrap in a short rush", Idle, true, false, 1},
+		{"a hazard", Urgent, true, true, 1},
 	} {
 		s := New(0, 1, 2_000_000, false, rand.New(rand.NewPCG(1, 2)))
 		for piece := range 3000 { // the first is far off, and a third of the rest
@@ -30,6 +31,9 @@ func TestCopiesThatKeepOthersWaitingGetTheAirByTheirWorth(t *testing.T) {
 		taken := 0
 		for period := range periods {
 			now := time.Duration(period+1) * s.Period()
+			if c.busy {
+				s.load.active(now, s.Period())
+			}
 			if s.queue.movedAt = now; c.waits {
 				s.queue.pace = 2 * s.frameTime
 			}
