@@ -10,7 +10,7 @@
 
 Only the first seven of the 15 were read. Each is 30 to 168 missed reads in a row, with a holder one good hop away.
 
-**Cause:** not traced. On seed 7101 the same device starves on the same four items in both builds, which points to where it stands and not to chance. Three seeds do not show whether the later build is worse.
+**Cause:** on one seed, [backups over the budget](#a-whole-run-with-those-rules). On seed 7101 the same device starves on the same four items in both builds, which points to where it stands and not to chance. Three seeds do not show whether the later build is worse.
 
 **Test.** `TestTheHardCasesAtFullSize`, with `-large`, marked.
 
@@ -35,4 +35,12 @@ With the first two rules alone the test still failed; they were not tried apart.
 | `small --rate 250k --seconds 200`, mean of seeds 9001 to 9005 | 76.8% | 76.7% | 0 and 0 |
 | `storms --seed 7101 --seconds 260` | 50.5% | 51.0% | 0 and 0 |
 
-In that run of `storms`, news took 4 s before and 12 s after. It starves nobody in either build, so it does not show whether these rules mend `storms`. No whole run has been played with them, and the bug stays open.
+In that run of `storms`, news took 4 s before and 12 s after. It starves nobody in either build, so it does not show whether these rules mend `storms`.
+
+## A whole run with those rules
+
+`storms --seed 7101` at 30916420 has 14 breaches, so they do not mend it. The ten that were read are all of device 227.
+
+**Its backups are over its budget.** They come to 12.7 MB of 10 after 100 s, and still to 10.6 MB at the end. Its fifteen members had the first two items that we looked at within 46 s, so the air is not the cause.
+By the code, `keepWithinBudget` then leaves no room for a partial transfer, and nothing of more than a piece can arrive; that step was not traced. Why the device sheds only 2 MB in half an hour is not known.
+The fix belongs in making room: a device over its budget must get its backups moved within the two minutes.
