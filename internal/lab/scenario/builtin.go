@@ -58,7 +58,7 @@ func BuiltIns() []BuiltIn {
 			shape: func(_ *Settings, l *load) { l.items, l.size = 2*l.items, noteSizes }},
 		{Name: "photos", About: "half the items, all 100 to 262 KB", shape: func(_ *Settings, l *load) { l.items, l.size = l.items/2, photoSizes }},
 		{Name: "patrol", About: "crews drive across the district at 4 to 12 m/s and never gather", roam: onPatrol},
-		{Name: "relief", About: "crews never rally, and relieve one another at their worksites", roam: inRelief},
+		{Name: "rota", About: "crews never rally, and relieve one another at their worksites", roam: onRota},
 		{Name: "calls", About: "crews never rally; a few at a time gather for a call, and part again", roam: onCall},
 		{Name: "road", About: "crews stand 100 m apart in one line, so paths are dozens of hops long", roam: inLine},
 		{Name: "crowd", About: "every device is in range of every other", roam: inCrowd},

@@ -243,3 +243,13 @@ func BenchmarkReadOps(b *testing.B) {
 	}
 	b.ReportMetric(float64(ops)/b.Elapsed().Seconds(), "ops/s")
 }
+
+func TestNoBuiltInHidesAnother(t *testing.T) {
+	seen := map[string]bool{}
+	for _, b := range BuiltIns() {
+		if seen[b.Name] {
+			t.Errorf("two scenarios are named %s", b.Name)
+		}
+		seen[b.Name] = true
+	}
+}

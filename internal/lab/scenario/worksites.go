@@ -52,9 +52,9 @@ func (w worksites) roam(rng *rand.Rand, d district, seconds int) roaming {
 	return inCrews(rng, d, seconds, crewRadius, func(crew int) path { return w[crew] }, func(_ int, vehicle point) int { return d.blockAt(vehicle) })
 }
 
-// inRelief has a crew drive to the worksite of one nearby, and stand beside it for a minute or two.
+// onRota has a crew drive to the worksite of one nearby, and stand beside it for a minute or two.
 // The other then takes over the site that the first has left. Each crew changes about every ten minutes.
-func inRelief(rng *rand.Rand, d district, seconds int) roaming {
+func onRota(rng *rand.Rand, d district, seconds int) roaming {
 	const changeEveryS, nearby = 600, 4
 	w, gap := d.worksites(), 2*changeEveryS/float64(d.crews)
 	for t := gap * rng.ExpFloat64(); t < float64(seconds); t += gap * rng.ExpFloat64() {

@@ -7,7 +7,7 @@ import (
 
 func TestCrewsWithoutARallyMeetOnlyAFewAtATime(t *testing.T) {
 	const crews, seconds = 40, 1800
-	for name, roam := range map[string]roamer{"relief": inRelief, "calls": onCall} {
+	for name, roam := range map[string]roamer{"rota": onRota, "calls": onCall} {
 		paths := roam(rand.New(rand.NewPCG(1, 2)), newDistrict(crews), seconds).paths
 		met, most := map[int]bool{}, 0
 		for second := 0.0; second < seconds; second += stepS {
