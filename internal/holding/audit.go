@@ -196,13 +196,19 @@ func (au *auditor) hearVerdict(m *Heard) {
 	if !m.OK() || !au.isGenuine(m, a.claims, verdicts) {
 		return
 	}
+	var named []fellow
 	for n, b := range a.sent {
 		v := Verdict(verdicts[n])
 		if b.Version == 0 {
 			continue
 		}
 		if v == StillHeld && m.More() && m.From == au.Store.Entry(b.Index).OwnerID {
-			au.takeFellows(b, fellow{id: m.From, disk: answerer.Disk, at: au.Now}, &m.Reader)
+			if ReadFlag(&m.Reader) { // or they are those of the body before
+				named = readFellows(&m.Reader, au.Now)
+			}
+			if m.OK() {
+				au.takeFellows(b, fellow{id: m.From, disk: answerer.Disk, at: au.Now}, named)
+			}
 		}
 		if v&Show != 0 && m.From == au.Store.Entry(b.Index).OwnerID && a.showing == nil {
 			a.toShow = append(a.toShow, b)
@@ -240,10 +246,9 @@ func (au *auditor) hearVerdict(m *Heard) {
 }
 
 // takeFellows takes an owner's word on who holds a body.
-func (au *auditor) takeFellows(claimed store.Body, owner fellow, r *wire.Reader) {
-	named := readFellows(r, au.Now)
-	if b := au.shelf.Find(au.idOf(claimed)); r.OK() && au.shelf.current(b) && len(named) <= toldFellows {
-		au.shelf.fellows.set(b, append(named, owner))
+func (au *auditor) takeFellows(claimed store.Body, owner fellow, named []fellow) {
+	if b := au.shelf.Find(au.idOf(claimed)); au.shelf.current(b) && len(named) <= toldFellows {
+		au.shelf.fellows.set(b, append(slices.Clone(named), owner))
 	}
 }
 

@@ -58,13 +58,18 @@ func (au *auditor) hearClaim(m *Heard) {
 		p.audited, p.calledAt = false, au.Now // so the claims go back even if the two part first
 	}
 	var verdicts []byte
-	var fellows wire.Writer
+	var fellows, last wire.Writer
 	rest := m.Reader
 	for m.More() && len(verdicts) < claimsPerMessage {
 		if id, line := readVersionID(&m.Reader), uint32(m.Fixed(4)); m.OK() {
 			verdicts = append(verdicts, byte(au.judge(m.From, id, line)))
 			if i, known := au.Store.Find(id.Key); terms&termFellows != 0 && known && au.Owns(i) && Verdict(verdicts[len(verdicts)-1]) == StillHeld {
-				au.shelf.tellFellows(&fellows, au.shelf.Find(id), m.From)
+				var named wire.Writer
+				au.shelf.tellFellows(&named, au.shelf.Find(id), m.From)
+				if WriteFlag(&fellows, !slices.Equal(named, last)); !slices.Equal(named, last) { // most of an owner's items have the same holders
+					fellows.Raw(named)
+				}
+				last = named
 			}
 		}
 	}

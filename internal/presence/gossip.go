@@ -17,6 +17,8 @@ const (
 	// airings is how many beacons carry the first word of a loss, and of any start if there is room. One may be lost,
 	// and what another teller is thought to have reached is out of date just when devices have moved.
 	airings = 3
+	// Older word than showsWayFor says little of where a device is now.
+	showsWayFor = 2 * time.Minute
 	// Times of a loss this close together are taken for one, heard of by different ways.
 	sameLoss  = 10 * time.Second
 	nameEvery = 8 // beacons
@@ -27,7 +29,7 @@ const (
 func (t *Table) AppendBeacon(now time.Duration, own Vouching, w *wire.Writer, crowded bool) {
 	t.disk.write(w)
 	own.write(w)
-	t.Own.Write(w, now)
+	t.ownSighting().Write(w, now)
 	if t.beacons++; t.beacons < nameEvery/2 || t.beacons%nameEvery == 0 {
 		w.String(t.name)
 	} else {
@@ -76,6 +78,10 @@ func keepLeastAired(kept []*device, d *device, limit int) []*device {
 
 // air writes word of a device.
 func (d *device) air(now time.Duration, w *wire.Writer) {
+	sighting := d.sighting
+	if d.unaired() < worthAiring { // a mere repeat
+		sighting.placed = false
+	}
 	d.sessionAirings = min(d.sessionAirings+1, airings)
 	if d.lossAirings++; !d.lossUnaired() || d.lossAirings >= airings {
 		d.airedLoss, d.lossAirings = d.lostAt, 0
@@ -97,7 +103,7 @@ func (d *device) air(now time.Duration, w *wire.Writer) {
 	} else {
 		w.Uint(0)
 	}
-	d.sighting.Write(w, d.heardAt)
+	sighting.Write(w, d.heardAt)
 }
 
 // repeatLosses has word of lost disks aired again, for a neighbour that has started since and so has none.
@@ -105,6 +111,16 @@ func (t *Table) repeatLosses(now time.Duration) {
 	for _, d := range t.list {
 		if d.lostLately(now) {
 			d.airedAt = wire.LongAgo
+		}
+	}
+}
+
+// repeatFarWord has recent word of the devices out of earshot aired again, where beacons have room, for a neighbour that has restarted.
+// Fresh word thins out with each lossy hop, so it could wait for minutes to learn the way to a partner.
+func (t *Table) repeatFarWord(now time.Duration) {
+	for _, d := range t.list {
+		if now < d.heardAt+showsWayFor && (d.direct == nil || now > d.live.at+worthAiring) {
+			d.sessionAirings = 0
 		}
 	}
 }
@@ -119,7 +135,9 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 	sender := t.sender(from)
 	sender.sighting.Merge(sighting, true)
 	if sender.countedIn != sender.session {
-		t.repeatLosses(now)
+		if t.repeatLosses(now); sender.countedIn != 0 {
+			t.repeatFarWord(now)
+		}
 	}
 	if sender.noteDisk(now, sender.session, disk); level {
 		t.noteCheck(sender, check{vouching, now})

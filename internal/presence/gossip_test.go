@@ -162,3 +162,23 @@ func TestTellersAreTheThreeWithTheFreshestWord(t *testing.T) {
 		t.Errorf("the tellers are %v", got)
 	}
 }
+
+func TestARestartedNeighbourIsToldRecentWordOfFarDevicesAgain(t *testing.T) {
+	for age, want := range map[time.Duration]bool{time.Minute: true, 10 * time.Minute: false} {
+		a, b, c := newTable("ada", 1), newTable("ben", 1), newTable("cleo", 1)
+		tell(a, b, time.Minute, true)
+		tell(c, b, time.Minute, true)
+		for range airings {
+			tell(b, c, time.Minute, true)
+		}
+		now, restarted := time.Minute+age, newTable("cleo", 2)
+		restarted.disk.Starts++
+		meet(b, now, start(restarted.self, 2))
+		r := wire.NewReader(beacon(restarted, now))
+		b.ReadBeacon(now, restarted.self, &r, true, false)
+		tell(b, restarted, now, true)
+		if _, _, _, told := restarted.Word(ada); told != want {
+			t.Errorf("word that is %v old was told again: %v", age, told)
+		}
+	}
+}

@@ -57,6 +57,7 @@ type Table struct {
 	ledgers map[item.DeviceID]*ledger // of each owner in the catalog
 	afar    map[item.DeviceID]farWord
 	beacons int
+	told    item.Place // its own, in the latest beacon that had one
 	twin    twin
 	proofs  proofs
 }

@@ -12,6 +12,8 @@ const (
 	coordinateShift = 8
 	hasPlace        = 0x80
 	maxBattery      = 100
+	// A device that stays within standingMetres, which is more than a fix wavers, tells its place in one beacon of placeEvery.
+	standingMetres, placeEvery = 20, 4
 )
 
 // Sighting is what people want to know of a device. It rides with the word of that device, and so needs no frames of its own.
@@ -75,6 +77,17 @@ func ReadSighting(r *wire.Reader, heardAt time.Duration) (s Sighting) {
 		corner := item.PlaceAt(90, 180)
 		place := item.Place{Lat: coordinate(corner.Lat), Lon: coordinate(corner.Lon), Known: true}
 		s.SetPlace(heardAt-r.Age(wordUnit), place)
+	}
+	return s
+}
+
+// ownSighting is what the next beacon tells of this device.
+func (t *Table) ownSighting() Sighting {
+	s := t.Own
+	if t.beacons%placeEvery != 0 && t.told.Known && s.Place().MetresFrom(t.told) < standingMetres {
+		s.placed = false
+	} else {
+		t.told = s.Place()
 	}
 	return s
 }

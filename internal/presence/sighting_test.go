@@ -46,3 +46,18 @@ func TestTheLastPlaceOutlastsARestartWithoutAFixAndOlderWord(t *testing.T) {
 		t.Errorf("ada was last seen at %v, at %v", got.Place(), got.PlacedAt)
 	}
 }
+
+func TestADeviceTellsItsPlaceAtOnceOnlyIfItHasMoved(t *testing.T) {
+	a, b := newTable("ada", 1), newTable("ben", 1)
+	for n, beacon := range []struct {
+		lat  float64
+		told bool
+	}{{53.54, true}, {53.54003, false}, {53.541, true}, {53.541, false}, {53.541, true}} {
+		now := time.Duration(n+1) * time.Minute
+		a.Own.SetPlace(now, item.PlaceAt(beacon.lat, 9.98))
+		tell(a, b, now, true)
+		if told := b.Sighting(ada).PlacedAt > now-10*time.Second; told != beacon.told {
+			t.Errorf("beacon %d had the place: %v", n, told)
+		}
+	}
+}
