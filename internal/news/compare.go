@@ -117,7 +117,8 @@ func (n *News) stepComparison(now time.Duration) {
 		}
 	}
 	c.due, c.count, c.missed = now+n.patience(), n.count, c.missed || c.tries > 1
-	if n.drowning() {
+	// Just after a start no link is known to be good yet, so a lost question is no sign of hidden senders.
+	if n.drowning() && (n.start.level || now > n.start.at+silentAfter) {
 		c.due = n.Air.NextHush(now) // tries at other times would be used up before an answer could come
 	}
 	switch c.method {

@@ -20,6 +20,8 @@ import (
 const (
 	// flushEvery bounds what a crash forgets of changes that nothing waited for.
 	flushEvery = 10 * time.Second
+	// So many changes of the catalog do not wait for that, since they would take seconds of air to learn again.
+	manyUnlogged = 500
 	// servableWithin is how soon a new body is made safe to serve unasked, so that few reads wait for the disk.
 	servableWithin = time.Second
 )
@@ -82,7 +84,7 @@ func (s *Store) Tick(now time.Duration, wall time.Time) {
 	if len(s.unvouched) > 0 && s.failure == nil {
 		s.flushSoon()
 	}
-	if f := &s.flushes; now >= f.retryAt && (now >= f.due || s.clockJumped()) {
+	if f := &s.flushes; now >= f.retryAt && (now >= f.due || s.clockJumped() || len(s.unlogged) >= manyUnlogged && s.failure == nil) {
 		f.due, s.compactDue = now+flushEvery, s.running == nil && s.logIsBloated()
 		s.wantCheckpoint = s.wantCheckpoint || len(s.unvouched) > 0
 		s.tidyDue, s.settledUntil = s.tidyDue|bundle.Outworn, now-copySettles

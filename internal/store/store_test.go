@@ -356,3 +356,19 @@ func TestAKeysLeadingZerosAreWrittenButNotNeeded(t *testing.T) {
 	ok(t, s.Update(b))
 	wantRole(t, open(t, folder), sealed, Pinned)
 }
+
+func TestALargePartOfACatalogIsFlushedAtOnce(t *testing.T) {
+	d := newDisk(1)
+	s := open(t, d)
+	pass(s, flushEvery)
+	ok(t, s.Sync())
+	s.flushes.due = s.clock.now + flushEvery
+	for _, l := range listings(manyUnlogged) {
+		must(s.Learn(l))
+	}
+	pass(s, time.Second)
+	d.Crash()
+	if got := open(t, d).Len(); got != manyUnlogged {
+		t.Errorf("%d of %d entries have outlived the crash", got, manyUnlogged)
+	}
+}
