@@ -11,7 +11,7 @@
 | The black box, packaging and the other real-time packages each have a lane | 514, 508 and 292 s overlap wholly. |
 | Tests of over 3 s of CPU, and scripts that wait over 20 s, are slow | They leave the quick suite. `CAIRN_SLOW=1` keeps them on every seed and under the race detector, which moving them to the long suite would not. |
 
-**Result.** 19 to 20 minutes, against a goal of 18, and 3.5 minutes for the quick tests on two cores. Playing the black box's drill beside its plans should save nearly four more, and is untried.
+**Result.** Those gave 19 to 20 minutes, against a goal of 18, and 3.5 minutes for the quick tests on two cores. Playing the black box's drill beside its plans then took its lane from 514 to 290 s. The packaging tests run side by side too, so their lane is as long as the emulated handheld's boots.
 
 **Not done.** The long suites repeat their packages' quick tests; skipping those needs a list that could silently drop a test, for under a minute. Four test packages each link the binary, from a shared build cache. The command scripts start real processes, so they stay in real time.
 

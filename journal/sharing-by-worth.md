@@ -73,3 +73,5 @@ One change came after these runs: the rule holds only on busy air. Two holders t
 ## Not tried
 
 One inventory for a group, and profiles of interest. The word that an item has arrived takes about 4 frames a second in each crew at a rally, and waiting reads 5 more, so requests are mostly the cost of frames and not of wants.
+
+The options that were not chosen are in [sharing-by-worth.patch](sharing-by-worth.patch), which applies to ef48dc99. It is a rig for measuring, not code to merge.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -109,8 +110,17 @@ func TestAReaderBesideHiddenReadersLearnsOfAnEditWithinAMinute(t *testing.T) {
 
 func TestThePromisesHoldAtTheSlowestRate(t *testing.T) {
 	t.Parallel()
+	playAtTheSlowestRate(t, seed+2)
+}
+
+func TestNoCrewStarvesBehindASlowWrite(t *testing.T) {
+	t.Parallel()
+	playAtTheSlowestRate(knownbug.Expect(t, 592, `^violations: \d+, converged \d+\n(  converged/starved .*\n)+`), 8)
+}
+
+func playAtTheSlowestRate(t testing.TB, seed uint64) {
 	longtest.Only(t, "plays a district for seven minutes")
-	sc, err := scenario.Overrides{Seed: new(seed + 2), BitsPerS: new(core.MinBitsPerSecond), Seconds: new(420), MeasureFromS: new(120)}.Load("small")
+	sc, err := scenario.Overrides{Seed: &seed, BitsPerS: new(core.MinBitsPerSecond), Seconds: new(420), MeasureFromS: new(120)}.Load("small")
 	if err != nil {
 		t.Fatal(err)
 	}
