@@ -57,7 +57,7 @@ type Ledger struct {
 	lacking         []store.Body
 
 	goesAt map[store.Index]time.Duration // when a chunk that is here is erased, unless something names it by then
-	usedBy map[store.Index]item.Version  // the highest version whose list has named it
+	usedBy map[store.Index]item.Version  // the highest version whose list has named it, or else its item's when it was first seen
 }
 
 // New takes over the chunks in the store.
@@ -199,6 +199,9 @@ func (l *Ledger) Settle(now time.Duration) {
 		standing := l.standings[l.Store.Entry(i).Key]
 		l.SetKept(i, standing == Kept)
 		b, here := l.Store.Held(i)
+		if of := l.Store.ItemOf(i); here && of != i && l.usedBy[i] == 0 { // its list may never come, or have been lost
+			l.usedBy[i] = l.Store.Entry(of).Version
+		}
 		switch {
 		case !here:
 			delete(l.goesAt, i)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -203,6 +204,32 @@ func TestTheChunksOfADeletedLargeBodyGoThoughItsNameIsUsedAgain(t *testing.T) { 
 	s.Expect(s.Write(owner, owner, largeItem, 1), record.Saved)
 	s.Play(colleague, scenario.Start)
 	s.Within(30*time.Second, "the erasing", func() bool { return s.chunkBytes(owner)+s.chunkBytes(backup)+s.chunkBytes(colleague) == 0 })
+	s.End()
+}
+
+func TestADeletionErasesChunksWhoseListWasLost(t *testing.T) { // bug 593
+	s, body := largeCrew(t, 6), noise.Bytes(largeBytes)
+	s.saveLarge(body)
+	readers := []int{2, 3, 4, 5} // so that some have only copies
+	s.expectLarge(body, readers...)
+	s.RunFor(45 * time.Second) // so that the copies outlive a power cut
+	for _, reader := range readers {
+		s.Play(reader, scenario.Kill)
+		files, _ := s.Disk(reader).List()
+		for _, file := range files {
+			if strings.HasSuffix(file.Name, ".copy") && file.Size < 4000 {
+				s.Spoil(reader, file.Name, true)
+			}
+		}
+	}
+	s.Expect(s.Delete(owner, owner, largeItem), record.Saved)
+	s.Expect(s.Write(owner, owner, largeItem, 1), record.Saved)
+	for _, reader := range readers {
+		s.Play(reader, scenario.Start)
+	}
+	s.Within(30*time.Second, "the erasing", func() bool {
+		return !slices.ContainsFunc(readers, func(reader int) bool { return s.chunkBytes(reader) > 0 })
+	})
 	s.End()
 }
 
