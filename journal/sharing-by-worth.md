@@ -1,6 +1,6 @@
 # Sharing the air by worth
 
-Figures are miss in percent from `cairn lab sim`. All runs are shorter than the scored ones, so compare only within a table. No whole `harbor` was played.
+Figures are miss in percent from `cairn lab sim`. All runs are shorter than the scored ones, so compare only within a table.
 
 ## Where the air goes
 
@@ -63,6 +63,19 @@ Before and after, on a later build. The rows with 8 crews have 400 s, scored fro
 All nine pairs missed less and were fresher, and none broke a promise. **At full size the gain is 0.2, in one pair, which is about the noise.**
 
 One change came after these runs: the rule holds only on busy air. Two holders that answered one read had made each other's frames wait, and one sat out on a median of a few pieces.
+
+## Whole runs
+
+92606ff5 and 84b4d78b, alternately on a quiet machine. The later build has all the work between them, such as pins in a second crew and places in beacons, so this prices no one change. Its run of seed 8103 was cut off.
+
+| | Seed 8101 | Seed 8102 | Seed 8103 |
+| --- | --- | --- | --- |
+| `harbor` | 20.10, 20.28 | 18.86, 19.03 | 19.34, none |
+| Its `catching-up` | 0.016, 0.003 | 0.004, 0.133 | 0.001, none |
+| Its first reads | 67.8, 68.1 | 68.2, 68.6 | 67.5, none |
+| `waypoint` | 30.41, 30.30 | 30.12, 30.08 | 29.22, none |
+
+No promise broke. So `harbor` gained nothing: what sharing by worth gains, the rest costs, or both are noise. The 0.133 is over its aim of 0.1, and was not traced.
 
 ## Wrong guesses
 
