@@ -66,11 +66,13 @@ func openWith(folder disk.FS, id *identity.Identity, wall time.Time, random uint
 
 	isNew := format == nil && log == nil && !slices.ContainsFunc(files, isBody)
 	s.reportUnreadable(files)
-	s.reportBundles()
 	s.mayErase = true
 	s.loadWitness(files)
 	s.judgeLog(log, wholeLog, &found, isNew)
 	s.loadSpare()
+	if files, err = s.salvageBundles(files, found.bodies); err != nil {
+		return nil, err
+	}
 	if err := s.recoverBodies(s.withoutGhosts(files, found.bodies), found.bodies); err != nil {
 		return nil, err
 	}

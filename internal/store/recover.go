@@ -48,6 +48,8 @@ func (s *Store) recoverBodies(files []disk.File, logged map[versionID]Body) erro
 			if err := s.recoverBody(body, logged); err != nil {
 				return err
 			}
+		} else {
+			s.noteAside(file.Name)
 		}
 	}
 	for _, body := range unreadable {
@@ -193,5 +195,6 @@ func (s *Store) setAside(name string, role Role) {
 }
 
 func (s *Store) reportAside(name string, role Role) {
+	s.noteAside(name + damagedSuffix)
 	s.report("a %s body was damaged, and is kept as %s", role, name+damagedSuffix)
 }

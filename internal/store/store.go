@@ -88,6 +88,7 @@ func (s *Store) Tick(now time.Duration, wall time.Time) {
 		f.due, s.compactDue = now+flushEvery, s.running == nil && s.logIsBloated()
 		s.wantCheckpoint = s.wantCheckpoint || len(s.unvouched) > 0
 		s.tidyDue, s.settledUntil = s.tidyDue|bundle.Outworn, now-copySettles
+		s.eraseAside()
 		s.Flush()
 	}
 	_ = s.catchUp() // Problems tells of a failure

@@ -46,6 +46,7 @@ type tidying struct {
 	tidyAfter    time.Duration
 	freshCopies  []freshCopy // that have not been synced, oldest first
 	settledUntil time.Duration
+	aside        []BodyFile // that are kept as damaged
 }
 
 type freshCopy struct {
@@ -152,16 +153,4 @@ func (s *Store) noteWritten(c *change) {
 		}
 	}
 	s.mayErase = s.mayErase || slices.ContainsFunc(c.was, func(old slot) bool { return old.Bytes <= smallCopyBytes && s.isDeleted(c.index, old.Version) })
-}
-
-// reportBundles deals with those whose tables a start could not use. The log tells which backups were in them.
-func (s *Store) reportBundles() {
-	for _, name := range s.bundles.Damaged {
-		if s.fs.Rename(name, name+damagedSuffix) == nil {
-			s.report("a bundle of small bodies was damaged, and is kept as %s", name+damagedSuffix)
-		}
-	}
-	for _, name := range s.bundles.Unreadable {
-		s.report("the disk could not read %s, so its small bodies count as lost; the next start tries again", name)
-	}
 }

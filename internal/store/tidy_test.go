@@ -189,8 +189,8 @@ func TestEvictionsKeepTheDiskNearTheBudget(t *testing.T) {
 	}
 }
 
-func TestDamageInABundleCostsOneBodyUnlessItHitsTheTable(t *testing.T) {
-	for at, lost := range map[int]int{10: 20, 10_000: 1} {
+func TestDamageInABundleCostsOneBodyAtMost(t *testing.T) {
+	for at, lost := range map[int]int{10: 0, 10_000: 1} {
 		d := newDisk(1)
 		s := must(openWith(d, self, noon, 7, eagerRules))
 		notes := putNotes(t, s, 0, 20, Pinned)
