@@ -10,6 +10,7 @@ import (
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/policy"
+	"example.com/cairn/internal/sparse"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/wire"
@@ -53,14 +54,14 @@ type Cache struct {
 	// Loan is how far beyond the budget kept items may go, once no other copy is left to evict.
 	Loan int64
 
-	kept          []bool // by index
-	duties        []Duty
+	kept          sparse.Set
+	duties        sparse.Table[Duty]
 	dutyBytes     [duties]int64
 	victims       []ranked // copies, the lowest rank last
 	wishes        []store.Index
-	wished        []bool
-	declined      []bool
-	evicted       [2][]bool // since evictedSince, and in the period before
+	wished        sparse.Set
+	declined      sparse.Set
+	evicted       [2]sparse.Set // since evictedSince, and in the period before
 	declinedSince time.Duration
 	evictedSince  time.Duration
 	scratch       []ranked
@@ -78,23 +79,14 @@ func New(view *policy.View, p policy.Policy) *Cache {
 	return &Cache{view: view, store: view.Catalog, policy: p, sharer: sharer, rankedAt: wire.LongAgo, Unhurried: never, Spared: never}
 }
 
-func flag(flags []bool, i store.Index) bool { return int(i) < len(flags) && flags[i] }
-
-func setFlag(flags *[]bool, i store.Index, on bool) {
-	if missing := int(i) + 1 - len(*flags); missing > 0 {
-		*flags = append(*flags, make([]bool, missing)...)
-	}
-	(*flags)[i] = on
-}
-
 // SetKept says whether the user has asked for an item to be held.
 func (c *Cache) SetKept(i store.Index, kept bool) {
-	setFlag(&c.kept, i, kept)
+	c.kept.Put(int(i), kept)
 	c.rankedAt = wire.LongAgo
 }
 
 // Kept reports whether the user has asked for an item to be held.
-func (c *Cache) Kept(i store.Index) bool { return flag(c.kept, i) }
+func (c *Cache) Kept(i store.Index) bool { return c.kept.Has(int(i)) }
 
 func (c *Cache) own(i store.Index) bool { return c.store.Entry(i).OwnerID == c.view.Self }
 
@@ -168,7 +160,7 @@ func (c *Cache) hold(i store.Index) float32 {
 }
 
 func (c *Cache) evictedLately(i store.Index) bool {
-	return flag(c.evicted[0], i) || flag(c.evicted[1], i)
+	return c.evicted[0].Has(int(i)) || c.evicted[1].Has(int(i))
 }
 
 // Floor returns the rank that a new copy of the usual size must exceed.
@@ -237,7 +229,7 @@ func (c *Cache) GiveWay(limit int64) {
 func (c *Cache) evict(i store.Index) {
 	held, _ := c.store.Held(i)
 	c.Evicting(held)
-	setFlag(&c.evicted[0], i, true)
+	c.evicted[0].Put(int(i), true)
 	_ = c.store.Remove(i, held.Version) // it is gone even so, and the store reports a failing disk
 }
 
@@ -275,7 +267,7 @@ func (c *Cache) Tick(now time.Duration) {
 		c.declined, c.declinedSince = nil, now
 	}
 	if now > c.evictedSince+evictedFor {
-		c.evicted, c.evictedSince = [2][]bool{nil, c.evicted[0]}, now
+		c.evicted, c.evictedSince = [2]sparse.Set{nil, c.evicted[0]}, now
 	}
 	c.rankedAt, c.fixedBytes = now, c.FixedBytes()
 	if planner, ok := c.policy.(policy.Planner); ok {

@@ -31,31 +31,25 @@ var dutyReads = [duties]float32{Small: 1, Scarce: 0.05, Urgent: 50}
 
 // SetDuty gives an item a duty, or ends it.
 func (c *Cache) SetDuty(i store.Index, d Duty) {
-	if missing := int(i) + 1 - len(c.duties); missing > 0 && d != NoDuty {
-		c.duties = append(c.duties, make([]Duty, missing)...)
-	}
 	if d > c.Duty(i) { // that it had no place without this duty says nothing of its place with it
-		setFlag(&c.declined, i, false)
-		setFlag(&c.evicted[0], i, false)
-		setFlag(&c.evicted[1], i, false)
+		c.declined.Put(int(i), false)
+		c.evicted[0].Put(int(i), false)
+		c.evicted[1].Put(int(i), false)
 	}
-	if int(i) < len(c.duties) {
-		c.duties[i] = d
+	if d == NoDuty {
+		c.duties.Delete(int(i))
+	} else {
+		*c.duties.At(int(i)) = d
 	}
 }
 
 // Duty returns what SetDuty gave.
-func (c *Cache) Duty(i store.Index) Duty {
-	if int(i) < len(c.duties) {
-		return c.duties[i]
-	}
-	return NoDuty
-}
+func (c *Cache) Duty(i store.Index) Duty { return c.duties.Get(int(i)) }
 
 // dutiful reports whether a duty would get an item into the cache.
 func (c *Cache) dutiful(i store.Index) bool {
 	d := c.Duty(i)
-	if d == NoDuty || d != Urgent && (flag(c.declined, i) || c.evictedLately(i)) {
+	if d == NoDuty || d != Urgent && (c.declined.Has(int(i)) || c.evictedLately(i)) {
 		return false // it would come and go for ever
 	}
 	return c.need(i) <= c.free() || d >= Scarce && c.need(i) <= c.dutyRoom(d)

@@ -32,7 +32,7 @@ func (c *Cache) Worth(i store.Index) (each, group, own float32) {
 	switch {
 	case c.own(i) && c.store.Room() >= c.need(i):
 		return 0, 0, ownReads
-	case !c.fits(i), !welcome && flag(c.declined, i), c.idleSwap(i, welcome):
+	case !c.fits(i), !welcome && c.declined.Has(int(i)), c.idleSwap(i, welcome):
 		return 0, 0, 0
 	case c.Kept(i) && c.Unhurried(i):
 		own = unhurriedReads
@@ -76,13 +76,13 @@ func (c *Cache) WorthElsewhere(i store.Index, member bool) (reads, rank float32)
 
 // Declined notes that an item came by and was not stored. Any member that wanted
 // it has heard it too, so it is not fetched for their sake again for a while.
-func (c *Cache) Declined(i store.Index) { setFlag(&c.declined, i, true) }
+func (c *Cache) Declined(i store.Index) { c.declined.Put(int(i), true) }
 
 // Wishes lists the items that are most worth fetching, best first.
 func (c *Cache) Wishes() []store.Index { return c.wishes }
 
 // Wished reports whether an item is among the Wishes.
-func (c *Cache) Wished(i store.Index) bool { return flag(c.wished, i) }
+func (c *Cache) Wished(i store.Index) bool { return c.wished.Has(int(i)) }
 
 func (c *Cache) rankWishes() {
 	best := c.scratch[:0]
@@ -113,11 +113,11 @@ func (c *Cache) rankWishes() {
 		c.scratch = nil
 	}
 	for _, i := range c.wishes {
-		c.wished[i] = false
+		c.wished.Put(int(i), false)
 	}
 	c.wishes = c.wishes[:0]
 	for _, r := range best {
 		c.wishes = append(c.wishes, r.index)
-		setFlag(&c.wished, r.index, true)
+		c.wished.Put(int(r.index), true)
 	}
 }

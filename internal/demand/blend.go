@@ -100,7 +100,7 @@ func (m *Model) refresh(seconds float64) {
 	for k := range keep.reads {
 		keep.reads[k] = float32(math.Exp(-seconds / spanMemory[k%spans]))
 	}
-	b.whole.items = float32(len(m.items))
+	b.whole.items = float32(len(m.clusters))
 	b.whole.add(widen([circles]float32{float32(m.unfolded[Own]), float32(m.unfolded[Member]), float32(m.unfolded[Stranger])}))
 	b.whole.decay(&keep)
 	m.reweigh()

@@ -8,8 +8,8 @@ const leastReadRate = 0.01
 
 // Expect says whether a forecast covers an item.
 func (m *Model) Expect(i int, expected bool) {
-	if e := &m.items[i]; e.expected != expected {
-		if e.expected = expected; expected {
+	if m.forecast.Has(i) != expected {
+		if m.forecast.Put(i, expected); expected {
 			m.expected++
 		} else {
 			m.expected--
@@ -18,14 +18,14 @@ func (m *Model) Expect(i int, expected bool) {
 }
 
 // Expected reports whether a forecast covers an item.
-func (m *Model) Expected(i int) bool { return m.items[i].expected }
+func (m *Model) Expected(i int) bool { return m.forecast.Has(i) }
 
 // weighForecast shares out the forecast's reads among its items, by their popularity.
 func (m *Model) weighForecast() {
 	var sum float32
-	for i := 0; m.expected > 0 && i < len(m.items); i++ {
-		if e := &m.items[i]; e.expected {
-			sum += m.popularity(e)
+	for i := 0; m.expected > 0 && i < len(m.clusters); i++ {
+		if m.forecast.Has(i) {
+			sum += m.popularity(new(m.entry(i)))
 		}
 	}
 	m.perExpected = forecastShare * max(m.readRate(), leastReadRate) / max(sum, priorReads)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/sparse"
 )
 
 // Who says whose read was observed.
@@ -62,16 +63,21 @@ const (
 	refreshEvery = 4 * time.Second
 )
 
+// entry is what is known of one item.
 type entry struct {
 	// Counts are kept in units that shrink over time, which decays all without touching any.
-	count    [tallies]float32
-	cluster  [views]uint16
-	expected bool
+	count   [tallies]float32
+	cluster [views]uint16
 }
+
+func (m *Model) entry(i int) entry { return entry{m.counts.Get(i), m.clusters[i]} }
 
 // Model holds the estimates of one device. It is not safe for concurrent use.
 type Model struct {
-	items  []entry
+	clusters [][views]uint16 // by item
+	counts   sparse.Table[[tallies]float32]
+	forecast sparse.Set
+
 	unit   [tallies]float32 // what one read adds to a count now
 	total  [tallies]float64 // decayed sums over all items, in reads; for missed, of all the group's reads
 	span   [tallies]float64 // decayed seconds that they cover
@@ -107,26 +113,26 @@ func New() *Model {
 
 // Add makes item i known. Items are numbered densely and added in order; one that is known already is left as it is.
 func (m *Model) Add(i int, name string, place item.Place) {
-	for len(m.items) <= i {
-		m.items = append(m.items, entry{cluster: [views]uint16{
+	for len(m.clusters) <= i {
+		m.clusters = append(m.clusters, [views]uint16{
 			byName:  m.views[byName].addByName(name),
 			byPlace: m.views[byPlace].addByPlace(place),
-		}})
+		})
 	}
 }
 
 // Observe notes one read of item i.
 func (m *Model) Observe(i int, who Who) {
-	e := &m.items[i]
+	e, count := m.entry(i), m.counts.At(i)
 	if who == Own {
-		m.learn(e)
-		e.count[own] += m.unit[own]
+		m.learn(&e)
+		count[own] += m.unit[own]
 	}
 	if who != Stranger {
-		e.count[pooled] += m.unit[pooled]
+		count[pooled] += m.unit[pooled]
 	}
-	e.count[everyone] += m.unit[everyone]
-	e.count[burst] += m.unit[burst]
+	count[everyone] += m.unit[everyone]
+	count[burst] += m.unit[burst]
 	m.unfolded[who]++
 	m.views[byName].unfolded[e.cluster[byName]][who]++
 	m.views[byPlace].unfolded[e.cluster[byPlace]][who]++
@@ -176,8 +182,8 @@ func (m *Model) decay(seconds float64) {
 		m.span[k] = (m.span[k] + seconds) * keep
 		unit := float64(m.unit[k]) / keep
 		if unit > maxUnit {
-			for i := range m.items {
-				m.items[i].count[k] = flush(float32(float64(m.items[i].count[k]) / unit))
+			for count := range m.counts.Values {
+				count[k] = flush(float32(float64(count[k]) / unit))
 			}
 			unit = 1
 		}
@@ -195,9 +201,9 @@ func flush(count float32) float32 {
 
 // Rate returns the reads a second that this device should expect of item i over the next few minutes.
 func (m *Model) Rate(i int) float32 {
-	e := &m.items[i]
+	e := m.entry(i)
 	lift := m.perCount[everyone] + m.views[byName].factors[e.cluster[byName]].lift + m.views[byPlace].factors[e.cluster[byPlace]].lift
-	return m.popularity(e)*lift + e.count[own]*m.perCount[own] + e.count[pooled]*m.perCount[pooled] + e.count[burst]*m.perCount[burst]
+	return m.popularity(&e)*lift + e.count[own]*m.perCount[own] + e.count[pooled]*m.perCount[pooled] + e.count[burst]*m.perCount[burst]
 }
 
 // Liveliness is 1 while the group reads at half its usual pace or more, and falls as it stops reading, or as this device reads far more than its neighbours.
@@ -214,15 +220,15 @@ func (m *Model) findLiveliness() float32 {
 
 // LongRate is Rate for the next half hour or more.
 func (m *Model) LongRate(i int) float32 {
-	e, perPopular := &m.items[i], popularShare*m.perPopular
-	if e.expected {
+	e, perPopular := m.entry(i), popularShare*m.perPopular
+	if m.forecast.Has(i) {
 		perPopular += m.perExpected
 	}
-	return (1-popularShare)*m.Rate(i) + m.popularity(e)*perPopular
+	return (1-popularShare)*m.Rate(i) + m.popularity(&e)*perPopular
 }
 
 // CommonRate is the rate to expect of a device of which nothing is known.
-func (m *Model) CommonRate(i int) float32 { return m.popularity(&m.items[i]) * m.perPopular }
+func (m *Model) CommonRate(i int) float32 { return m.popularity(new(m.entry(i))) * m.perPopular }
 
 // popularity is an item's long-run count of reads, unless its latest share of its
 // clusters' reads is higher than chance can explain: then that share counts at once.

@@ -238,5 +238,5 @@ func (m *Model) ownRate(i int) float32    { return m.plainRate(i, own) }
 func (m *Model) pooledRate(i int) float32 { return m.plainRate(i, pooled) }
 
 func (m *Model) plainRate(i, tally int) float32 {
-	return m.items[i].count[tally] / (m.unit[tally] * float32(max(m.span[tally], 1)))
+	return m.counts.Get(i)[tally] / (m.unit[tally] * float32(max(m.span[tally], 1)))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/sparse"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -43,19 +44,14 @@ type entry struct {
 
 // table holds the entries of the items that anybody nearby wants.
 type table struct {
-	slots   []*entry // by item
+	slots   sparse.Table[*entry] // by item
 	entries []*entry
 	foreign int // of those, about how many this device does not pursue
 	scratch entry
 	sweepAt time.Duration
 }
 
-func (t *table) find(i store.Index) *entry {
-	if int(i) < len(t.slots) {
-		return t.slots[i]
-	}
-	return nil
-}
+func (t *table) find(i store.Index) *entry { return t.slots.Get(int(i)) }
 
 // blank returns an entry that is not in the table, and lasts until the next call.
 func (t *table) blank(i store.Index) *entry {
@@ -66,15 +62,12 @@ func (t *table) blank(i store.Index) *entry {
 
 // entry finds or makes an item's entry.
 func (t *table) entry(i store.Index) *entry {
-	if missing := int(i) + 1 - len(t.slots); missing > 0 {
-		t.slots = append(t.slots, make([]*entry, missing)...)
+	slot := t.slots.At(int(i))
+	if *slot == nil {
+		*slot = new(*t.blank(i))
+		t.entries = append(t.entries, *slot)
 	}
-	if t.slots[i] == nil {
-		made := *t.blank(i)
-		t.slots[i] = &made
-		t.entries = append(t.entries, t.slots[i])
-	}
-	return t.slots[i]
+	return *slot
 }
 
 // put replaces a device's want. If there are too many, the one that is worth least goes.
@@ -115,7 +108,7 @@ func (x *Exchange) sweep(now time.Duration) {
 			}
 			return false
 		}
-		t.slots[e.index] = nil
+		t.slots.Delete(int(e.index))
 		return true
 	})
 }

@@ -10,7 +10,7 @@ var (
 	// protocol is what only core may drive.
 	protocol = internal("news presence air transfer exchange cache inventory revoke uplink")
 	// logic is the node's state machine. It runs unchanged in a process and in the simulator.
-	logic = slices.Concat(protocol, internal("core chunks custody writing holding holding/aim holding/life history order plan link group demand policy store wire item erasure delta"))
+	logic = slices.Concat(protocol, internal("core chunks custody writing holding holding/aim holding/life history order plan link group demand policy store wire item erasure delta sparse"))
 	// ports are how the logic reaches keys and files that its driver has opened, and the coders that a process shares.
 	ports = internal("identity disk disk/bundle pack")
 	judge = internal("lab/check lab/timeline lab/record lab/report")
