@@ -45,6 +45,9 @@ const (
 
 // Config is what a device starts with.
 type Config struct {
+	// Template, unless nil, is a catalog that the log may begin with. The nodes of one process then share its memory.
+	Template *store.Template
+
 	Identity      *identity.Identity
 	Disk          disk.FS
 	Seed          [32]byte // fresh at every start
@@ -124,7 +127,7 @@ func Start(c Config, clock Clock) (*Node, error) {
 	n := &Node{config: c, self: c.Identity.DeviceID, rand: rand.New(rand.NewChaCha8(c.Seed)), counters: map[string]uint64{}, power: noPower()}
 	origin := store.OriginOf(c.Stamp)
 	var err error
-	if n.store, err = store.Open(c.Disk, c.Identity, clock.Wall, n.rand.Uint64()); err != nil {
+	if n.store, err = c.Template.Reopen(c.Disk, c.Identity, clock.Wall, n.rand.Uint64()); err != nil {
 		return nil, err
 	}
 	n.store.NoteOrigin(origin)

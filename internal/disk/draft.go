@@ -63,7 +63,12 @@ func (d *draft) ReadFile(name string) ([]byte, error) {
 }
 
 func (d *draft) ReadPart(name string, at, size int) ([]byte, error) {
-	data, err := d.ReadFile(name)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if _, changed := d.changed[name]; !changed {
+		return d.folder.ReadPart(name, at, size)
+	}
+	data, err := d.read(name)
 	return slices.Clone(data[min(at, len(data)):min(at+size, len(data))]), err
 }
 

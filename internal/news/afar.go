@@ -104,7 +104,7 @@ type FarState struct {
 // HearState takes a state from a far end that has owed this device news for so long. Its alarm
 // counts only if heeded: a far end that is itself owed old news may be in doubt for just that. Its quotes show whether it is.
 func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, owed time.Duration, heed bool) FarState {
-	theirs, head := readState(r), int(r.Uint(2*store.MaxItems+1))
+	theirs, head := readState(r), int(r.Uint(2*store.MaxEntries+1))
 	raised, cleared := readRenewals(sentAt, r), readRenewals(sentAt, r)
 	quotes := readQuotes(sentAt, r)
 	if !r.OK() {

@@ -26,7 +26,7 @@ type question struct {
 }
 
 func readQuestion(from item.DeviceID, r *wire.Reader) question {
-	to, size := item.DeviceID(r.Fixed(4)), int(r.Uint(4*store.MaxItems+3))
+	to, size := item.DeviceID(r.Fixed(4)), int(r.Uint(4*store.MaxEntries+3))
 	return question{from, to, size >> 2, size&1 != 0, size&2 != 0}
 }
 

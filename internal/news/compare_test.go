@@ -111,10 +111,13 @@ func TestTheOrderDependsOnlyOnTheCatalog(t *testing.T) {
 			if a.announce(0, listing(draw%20, draw/20)); d.order.state != before && before.mass >= d.order.mass {
 				rt.Fatal("a catalog has as much mass as its own later state")
 			}
+			if draw%5 == 0 {
+				d.order.sort()
+			}
 		}
 		fresh := newOrder(d.Store)
 		low := bound{version: thisMorning + item.Version(rapid.IntRange(0, 30<<item.VersionRandomBits).Draw(rt, "low"))}
-		top := slices.DeleteFunc(slices.Clone(d.order.between(low, aboveAll)), d.order.superseded)
+		top := d.order.between(low, aboveAll)
 		if want := fresh.between(low, aboveAll); !d.order.sums(fresh) || !slices.Equal(top, want) {
 			rt.Fatalf("kept up: %+v with %v on top; made afresh: %+v with %v", d.order.state, top, fresh.state, want)
 		}

@@ -50,23 +50,19 @@ func (n *News) idIn(s slot) uint64 { return item.VersionHash(n.Store.Entry(s.ind
 
 // sendFilter says which versions this device has, from high down to as far as one frame reaches.
 func (n *News) sendFilter(now time.Duration, to item.DeviceID, high bound, probe bool) {
-	slots, low := n.order.between(bottom, high), bottom
-	if beyond := len(slots) - maxFiltered; beyond > 0 {
-		slots = slots[beyond:]
-		low = slots[0].bound()
+	items, low := n.order.between(bottom, high), bottom
+	if beyond := len(items) - maxFiltered; beyond > 0 {
+		items = items[beyond:]
+		low = n.order.slot(items[0]).bound()
 	}
-	f := filter{n.Rand.Uint32(), make([]byte, min(len(slots)*roomyFilterBits/8+1, maxFilterBytes))}
-	listed := 0
-	for _, s := range slots {
-		if !n.order.superseded(s) {
-			f.add(n.idIn(s))
-			listed++
-		}
+	f := filter{n.Rand.Uint32(), make([]byte, min(len(items)*roomyFilterBits/8+1, maxFilterBytes))}
+	for _, i := range items {
+		f.add(n.idIn(n.order.slot(i)))
 	}
 	w := n.beginQuestion(to)
 	high.write(w)
 	low.write(w)
-	w.Uint(uint64(listed<<1 | b2i(probe)))
+	w.Uint(uint64(len(items)<<1 | b2i(probe)))
 	w.Fixed(uint64(f.salt), 4)
 	w.Raw(f.bits)
 	n.ask(now, wire.Filter, w, 0)
@@ -86,19 +82,18 @@ func (n *News) hearFilter(now time.Duration, from item.DeviceID, r *wire.Reader)
 	if probe && n.order.copied {
 		n.passProbe(now, from)
 	}
-	slots := n.order.between(low, high)
+	items := n.order.between(low, high)
 	var lacked []store.Index
-	for at, s := range slices.Backward(slots) {
-		if len(lacked) >= noticesPerAnswer && s.bound() != slots[at+1].bound() {
-			low, unmatched = slots[at+1].bound(), 0
+	for at, i := range slices.Backward(items) {
+		s := n.order.slot(i)
+		if len(lacked) >= noticesPerAnswer && s.bound() != n.order.slot(items[at+1]).bound() {
+			low, unmatched = n.order.slot(items[at+1]).bound(), 0
 			break
 		}
-		switch {
-		case n.order.superseded(s):
-		case f.has(n.idIn(s)):
+		if f.has(n.idIn(s)) {
 			unmatched--
-		default:
-			lacked = append(lacked, s.index)
+		} else {
+			lacked = append(lacked, i)
 		}
 	}
 	// After a split each side lacks much, whichever has more mass.

@@ -1,12 +1,10 @@
 package news
 
 import (
-	"hash/crc32"
 	"time"
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/wire"
 )
 
 // unfamiliarFor is how long after its saving others may not know a new name.
@@ -44,15 +42,7 @@ func (n *News) formOf(now time.Duration, i store.Index) form {
 	return bare
 }
 
-// labelCheck sums up an item's type and place.
-func (n *News) labelCheck(i store.Index) uint32 {
-	var w wire.Writer
-	w.String(n.Store.Type(i))
-	writePlace(&w, &item.Place{}, n.Store.Place(i))
-	return crc32.ChecksumIEEE(w)
-}
-
 // canList reports whether the catalog, at version mine, has what a notice leaves out. It may have missed a change of type or place.
 func (n *News) canList(v *notice, i store.Index, mine item.Version) bool {
-	return v.form.hasName() || mine != 0 && (v.form == labelled || v.labelCheck == n.labelCheck(i))
+	return v.form.hasName() || mine != 0 && (v.form == labelled || v.labelCheck == n.Store.LabelCheck(i))
 }

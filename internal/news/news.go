@@ -142,11 +142,11 @@ func (n *News) AnnounceGuessed(now time.Duration, l store.Listing, guess store.G
 
 // learn merges a full listing into the catalog.
 func (n *News) learn(now time.Duration, l store.Listing, guess store.Guess, with labelHistory) (i store.Index, fresh bool, err error) {
-	i, known := n.Store.Find(item.KeyOf(l.Owner, l.Name))
-	if known && l.Version <= n.order.version(i) {
+	i, old := n.find(item.KeyOf(l.Owner, l.Name))
+	if l.Version <= old {
 		return i, false, nil
 	}
-	if !known || n.order.version(i) == 0 {
+	if old == 0 {
 		with |= named
 	} else if n.Store.Type(i) != l.Type || n.Store.Place(i) != l.Place {
 		with |= relabelled
@@ -154,17 +154,17 @@ func (n *News) learn(now time.Duration, l store.Listing, guess store.Guess, with
 	if i, err = n.Store.Learn(l); err != nil || n.Store.IsChunk(i) { // which is no news
 		return i, false, err
 	}
-	n.rose(now, i, guess, with)
+	n.rose(now, i, old, guess, with)
 	return i, true, nil
 }
 
-func (n *News) rose(now time.Duration, i store.Index, guess store.Guess, with labelHistory) {
+func (n *News) rose(now time.Duration, i store.Index, old item.Version, guess store.Guess, with labelHistory) {
 	n.Store.SetGuess(i, guess)
 	n.noteLabels(i, with)
 	delete(n.lateness.arrivals, i)
 	n.ages.note(i, guess != store.Measured)
 	e := n.Store.Entry(i)
-	c := change{now, n.order.version(i), e.Version, i}
+	c := change{now, old, e.Version, i}
 	if len(n.changes) < rememberedChanges {
 		n.changes = append(n.changes, c)
 	} else {
@@ -174,7 +174,7 @@ func (n *News) rose(now time.Duration, i store.Index, guess store.Guess, with la
 	if now > e.SavedAt+lateAfter {
 		n.mendedAt = now
 	}
-	n.order.raise(i, e)
+	n.order.raise(i, old)
 	n.insist(now, i)
 	n.Learned(now, i)
 }

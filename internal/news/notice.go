@@ -60,7 +60,7 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 		w.Fixed(uint64(e.Key), 8)
 	}
 	if f == bare {
-		w.Fixed(uint64(n.labelCheck(i)), 4)
+		w.Fixed(uint64(n.Store.LabelCheck(i)), 4)
 	} else {
 		writeText(w, &last.Type, n.Store.Type(i))
 		writePlace(w, &last.Place, n.Store.Place(i))
@@ -171,9 +171,10 @@ func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, b
 	l, with := v.Listing, labelHistory(0)
 	switch v.form {
 	case bare:
+		old := n.order.version(i)
 		n.Store.Raise(i, l.Version, l.Hallmark, l.Size, l.SavedAt)
 		n.Store.NotePacked(i, l.Packed)
-		n.rose(now, i, v.guess, 0)
+		n.rose(now, i, old, v.guess, 0)
 		return i, true
 	case labelled:
 		l.Owner, l.Name, with = n.Store.Owner(i), n.Store.Name(i), relabelled

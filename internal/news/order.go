@@ -10,7 +10,7 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// slot is one version of an item. It is superseded once the item has a later one.
+// slot is an item with its version.
 type slot struct {
 	version item.Version
 	hash    uint32
@@ -54,11 +54,25 @@ type order struct {
 	state
 	sketches [maxParts]sketch
 	lots     lotSums
-	slots    []slot
-	sorted   int            // so many of the slots. The rest have come since the order was last needed
-	versions []item.Version // by index
-	dead     int            // superseded slots
+	catalog  *store.Store
+	sorted   []store.Index // as of when the order was last needed
+	tags     []tag         // by index
+	listed   int           // items that have a version
+	stale    bool          // some have moved
 }
+
+// tag is the top bits of the hash of an item's version, so that a search by hashes visits few entries, and two flags below them.
+type tag uint16
+
+const (
+	counted               tag = 1 << iota // the item has a version
+	moved                                 // since it was sorted in
+	tagFlags, tagHashBits = iota, 12
+)
+
+func (t tag) hashTop() uint32 { return uint32(t >> tagFlags) }
+
+func topOf(hash uint32) uint32 { return hash >> (32 - tagHashBits) }
 
 // hashOf is short, so several versions may have the same. It says what to ask for, and never that something has come.
 func hashOf(key item.Key, version item.Version) uint32 {
@@ -67,98 +81,106 @@ func hashOf(key item.Key, version item.Version) uint32 {
 }
 
 func newOrder(catalog *store.Store) *order {
-	o := &order{versions: make([]item.Version, catalog.Len()), slots: make([]slot, 0, catalog.Len()*9/8)}
+	o := &order{catalog: catalog, tags: make([]tag, catalog.Len())}
 	for part := range o.sketches {
 		o.sketches[part].width = wideSketch
 	}
 	o.bytes = maxDigestBytes
 	for i := range store.Index(catalog.Len()) {
-		if e := catalog.Entry(i); e.Version > 0 && !catalog.IsChunk(i) {
-			o.slots = append(o.slots, o.count(i, e))
+		if catalog.Entry(i).Version > 0 && !catalog.IsChunk(i) {
+			o.raise(i, 0)
 		}
 	}
-	slices.SortFunc(o.slots, inOrder)
-	o.sorted = len(o.slots)
 	return o
 }
 
-func (o *order) count(i store.Index, e *store.Entry) slot {
-	s := slot{e.Version, hashOf(e.Key, e.Version), i}
-	o.lots[lotOf(e.OwnerID)] ^= item.VersionHash(e.Key, e.Version)
-	o.versions[i] = e.Version
-	o.digest.toggle(e.Key, e.Version)
-	o.sketches[partOf(e.Key)].count(e.Key, e.Version, plus)
-	o.mass += uint64(e.Version >> item.VersionRandomBits)
-	return s
+func (o *order) slot(i store.Index) slot {
+	e := o.catalog.Entry(i)
+	return slot{e.Version, hashOf(e.Key, e.Version), i}
 }
 
+// version is 0 for a chunk, which is no news.
 func (o *order) version(i store.Index) item.Version {
-	if int(i) >= len(o.versions) {
+	if int(i) >= len(o.tags) || o.tags[i]&counted == 0 {
 		return 0
 	}
-	return o.versions[i]
+	return o.catalog.Entry(i).Version
 }
 
-// raise moves item i up to the version in e.
-func (o *order) raise(i store.Index, e *store.Entry) {
-	for int(i) >= len(o.versions) {
-		o.versions = append(o.versions, 0)
+// raise moves an item up from its old version, or 0, to the catalog's.
+func (o *order) raise(i store.Index, old item.Version) {
+	for int(i) >= len(o.tags) {
+		o.tags = append(o.tags, 0)
 	}
-	if old := o.versions[i]; old > 0 {
+	e := o.catalog.Entry(i)
+	if old > 0 {
 		o.digest.toggle(e.Key, old)
 		o.sketches[partOf(e.Key)].count(e.Key, old, minus)
 		o.mass -= uint64(old >> item.VersionRandomBits)
 		o.lots[lotOf(e.OwnerID)] ^= item.VersionHash(e.Key, old)
-		o.dead++
+	} else {
+		o.listed++
 	}
-	if o.slots = append(o.slots, o.count(i, e)); o.dead > len(o.slots)/16 {
-		o.sort()
-		o.slots, o.dead = slices.DeleteFunc(o.slots, o.superseded), 0
-		o.sorted = len(o.slots)
-	}
+	o.digest.toggle(e.Key, e.Version)
+	o.sketches[partOf(e.Key)].count(e.Key, e.Version, plus)
+	o.mass += uint64(e.Version >> item.VersionRandomBits)
+	o.lots[lotOf(e.OwnerID)] ^= item.VersionHash(e.Key, e.Version)
+	o.tags[i], o.stale = tag(topOf(hashOf(e.Key, e.Version)))<<tagFlags|counted|moved, true
 }
 
-func (o *order) superseded(s slot) bool { return s.version != o.versions[s.index] }
-
-// sort merges in the slots that have come since the last time. A joining device gets the highest
+// sort merges in the items that have moved since the last time. A joining device gets the highest
 // versions first, so to put each in its place as it came would move all the others every time.
 func (o *order) sort() {
-	added := slices.Clone(o.slots[o.sorted:])
-	slices.SortFunc(added, inOrder)
-	for before, s := range slices.Backward(added) {
-		at, _ := slices.BinarySearchFunc(o.slots[:o.sorted], s, inOrder)
-		copy(o.slots[at+before+1:], o.slots[at:o.sorted])
-		o.slots[at+before], o.sorted = s, at
+	if !o.stale {
+		return
 	}
-	o.sorted = len(o.slots)
+	o.sorted, o.stale = slices.DeleteFunc(o.sorted, func(i store.Index) bool { return o.tags[i]&moved != 0 }), false
+	rest := len(o.sorted)
+	added := make([]slot, 0, o.listed-rest)
+	for i, t := range o.tags {
+		if t&moved != 0 {
+			added, o.tags[i] = append(added, o.slot(store.Index(i))), t&^moved
+		}
+	}
+	slices.SortFunc(added, inOrder)
+	o.sorted = slices.Grow(o.sorted, len(added))[:o.listed]
+	for before, s := range slices.Backward(added) {
+		at, _ := slices.BinarySearchFunc(o.sorted[:rest], s, func(i store.Index, s slot) int { return inOrder(o.slot(i), s) })
+		copy(o.sorted[at+before+1:], o.sorted[at:rest])
+		o.sorted[at+before], rest = s.index, at
+	}
 }
 
-// between returns the slots from low up to, but without, high.
-func (o *order) between(low, high bound) []slot {
+// between returns the items from low up to, but without, high.
+func (o *order) between(low, high bound) []store.Index {
 	o.sort()
 	from := func(b bound) int {
-		at, _ := slices.BinarySearchFunc(o.slots, b, func(s slot, b bound) int { return s.bound().compare(b) })
+		at, _ := slices.BinarySearchFunc(o.sorted, b, func(i store.Index, b bound) int { return o.slot(i).bound().compare(b) })
 		return at
 	}
-	return o.slots[from(low):from(high)]
+	return o.sorted[from(low):from(high)]
 }
 
 // items returns how many items have a version.
-func (o *order) items() int { return len(o.slots) - o.dead }
+func (o *order) items() int { return o.listed }
 
 // withHashes returns all items whose versions have one of the hashes, newest first.
 func (o *order) withHashes(hashes []uint32) (found []slot) {
 	if len(hashes) == 0 {
 		return nil
 	}
-	var likely [1 << 12]bool
+	var likely [1 << tagHashBits]bool
 	for _, hash := range hashes {
-		likely[hash>>20] = true
+		likely[topOf(hash)] = true
 	}
-	for _, s := range slices.Backward(o.between(bottom, aboveAll)) {
-		if likely[s.hash>>20] && !o.superseded(s) && slices.Contains(hashes, s.hash) {
+	for i, t := range o.tags {
+		if t&counted == 0 || !likely[t.hashTop()] {
+			continue
+		}
+		if s := o.slot(store.Index(i)); slices.Contains(hashes, s.hash) {
 			found = append(found, s)
 		}
 	}
+	slices.SortFunc(found, func(a, b slot) int { return inOrder(b, a) })
 	return found
 }

@@ -102,7 +102,7 @@ func (n *News) SendLevel(now time.Duration) {
 
 // HearLevel takes a neighbour's state, and reports whether this catalog includes all of the neighbour's.
 func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) (includes bool) {
-	theirs, head := readState(r), int(r.Uint((store.MaxItems+1)<<headBits-1))
+	theirs, head := readState(r), int(r.Uint((store.MaxEntries+1)<<headBits-1))
 	var (
 		hailed  hail
 		late    witness

@@ -43,7 +43,7 @@ func (c *catalog) Guess(i Index) Guess { return c.guessed - c.Entry(i).measuredA
 
 // SetGuess corrects the Guess of a version, which Learn and Raise take to be Measured.
 func (s *Store) SetGuess(i Index, g Guess) {
-	s.Entry(i).measuredAt = s.guessed - g
+	s.edit(i).measuredAt = s.guessed - g
 	s.markUnlogged(i)
 	if g != Measured {
 		s.guessedUntil = max(s.guessedUntil, s.Entry(i).SavedAt)
@@ -150,7 +150,7 @@ func (s *Store) noteRun(guessed Guess) {
 func (s *Store) shiftTimes(chosen func(Index, item.Version, time.Duration) bool, by time.Duration) {
 	for i := range Index(s.count) {
 		if e := s.Entry(i); chosen(i, e.Version, e.SavedAt) {
-			e.SavedAt += by
+			s.edit(i).SavedAt += by
 			s.markUnlogged(i)
 		}
 	}
@@ -180,7 +180,7 @@ func (s *Store) resumeAges(start timeOff) {
 	for i := range Index(s.count) {
 		// Such an age is wrong, and by an amount of its own: earlier builds counted each start in 1970 as decades.
 		if e := s.Entry(i); e.Version > 0 && (e.SavedAt < s.epoch-longestAge || e.SavedAt > s.epoch+longestAge) {
-			e.SavedAt = s.epoch
+			s.edit(i).SavedAt = s.epoch
 			s.SetGuess(i, 2*blindGuess+Guess(uint32(e.Key)))
 		}
 	}
@@ -200,6 +200,7 @@ func (f *frameWriter) age(e *Entry) {
 func (c *catalog) replayAge(r *wire.Reader) {
 	key, version, savedAt, measuredAt := item.Key(r.Fixed(8)), item.Version(r.Uint(uint64(item.MaxVersion))), r.Int(), r.Int()
 	if i, known := c.Find(key); known && r.OK() && c.Entry(i).Version == version {
-		c.Entry(i).SavedAt, c.Entry(i).measuredAt = time.Duration(savedAt), Guess(measuredAt)
+		e := c.edit(i)
+		e.SavedAt, e.measuredAt = time.Duration(savedAt), Guess(measuredAt)
 	}
 }

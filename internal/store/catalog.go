@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -8,19 +9,19 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
 )
 
 // Limits of the catalog.
 const (
-	MaxItems  = 500_000
-	MaxOwners = 1<<16 - 1
+	// MaxItems counts no deleted name, and no chunk. MaxEntries counts all.
+	MaxItems, MaxEntries = 500_000, 4_000_000
+	MaxOwners            = 1<<16 - 1
 	// rareType is the kind of an item whose type came when the table of types was full.
 	rareType = MaxOwners
-
-	pageEntries = 256
 )
 
-// ErrCatalogFull means that MaxItems or MaxOwners is reached.
+// ErrCatalogFull means that one of those limits is reached.
 var ErrCatalogFull = errors.New("the catalog is full")
 
 // Index numbers items from 0, in the order in which this device learned of them.
@@ -53,12 +54,13 @@ type Entry struct {
 type entryState uint8
 
 const (
-	placed   entryState = 1 << iota
-	extended            // the catalog has an extent for it
-	unlogged            // changed since the log was last written
-	logging             // is in a batch on its way to the log
-	unlinked            // has lost a servable body whose file is not yet gone for good
-	exposed             // and a batch has been at its files since the folder was last synced
+	placed    entryState = 1 << iota
+	extended             // the catalog has an extent for it
+	unlogged             // changed since the log was last written
+	logging              // is in a batch on its way to the log
+	rewritten            // in more than its version, size and age, since the log was last written
+	unlinked             // has lost a servable body whose file is not yet gone for good
+	exposed              // and a batch has been at its files since the folder was last synced
 )
 
 // is reports whether e is in any of these states.
@@ -77,23 +79,25 @@ func (e *Entry) logged() bool { return !e.is(unlogged | logging) }
 
 // catalog has no pointer for each item, so the garbage collector passes it by.
 type catalog struct {
-	pages     []*[pageEntries]Entry // so that an entry never moves
+	entries
 	count     int
+	deleted   int
 	largest   int
-	table     []cell // open addressing on the key's top bits, at most half full
+	tables    []table // a template's, if there is one, and then its own
 	names     namePages
 	owners    stringTable
 	ownerIDs  []item.DeviceID
 	sums      map[item.DeviceID]uint32
 	types     stringTable
 	rareTypes map[Index]string
-	proofs    map[Index][]byte      // encoded commits
+	proofs    proofs
 	extents   map[Index]item.Extent // apart from the entries, so that a point pays nothing for them
 	chunks    []Index               // see chunks.go
 	chunkOf   map[Index]item.Key
 	chunked   map[item.Key]bool
 	unlogged  []Index
 	refusal   error
+	scratch   wire.Writer
 	mayErase  bool  // there has been a deletion, whose bytes may still be in a bundle
 	guessed   Guess // at all starts together
 	// leavingBound is called before an item rises from a version whose age is a lower bound, once the folder is open.
@@ -102,8 +106,8 @@ type catalog struct {
 
 func newCatalog() catalog {
 	c := catalog{
-		table: make([]cell, 64), sums: map[item.DeviceID]uint32{},
-		proofs: map[Index][]byte{}, rareTypes: map[Index]string{}, extents: map[Index]item.Extent{},
+		tables: []table{newTable(0)}, sums: map[item.DeviceID]uint32{},
+		proofs: proofs{of: map[Index]string{}}, rareTypes: map[Index]string{}, extents: map[Index]item.Extent{},
 		chunkOf: map[Index]item.Key{}, chunked: map[item.Key]bool{},
 	}
 	c.types.intern(nil)
@@ -113,13 +117,11 @@ func newCatalog() catalog {
 // Len returns how many items are known.
 func (c *catalog) Len() int { return c.count }
 
+// items returns how many entries count towards MaxItems.
+func (c *catalog) items() int { return c.count - c.deleted - len(c.chunks) }
+
 // LargestSize returns the size of the largest version that the catalog has listed since it was opened.
 func (c *catalog) LargestSize() int { return c.largest }
-
-// Entry returns the live entry, which the caller must not change.
-func (c *catalog) Entry(i Index) *Entry {
-	return &c.pages[uint32(i)/pageEntries][uint32(i)%pageEntries]
-}
 
 // Name returns the item's name.
 func (c *catalog) Name(i Index) string { return c.names.of(c.Entry(i)) }
@@ -165,7 +167,7 @@ func (c *catalog) setType(i Index, text []byte) (changed bool) {
 	if !ok {
 		kind, c.rareTypes[i] = rareType, string(text)
 	}
-	c.Entry(i).kind = kind
+	c.edit(i).kind = kind
 	return true
 }
 
@@ -183,7 +185,7 @@ func (c *catalog) setPlace(i Index, place item.Place) (changed bool) {
 	if place == c.Place(i) {
 		return false
 	}
-	e := c.Entry(i)
+	e := c.edit(i)
 	e.lat, e.lon = place.Lat, place.Lon
 	e.set(placed, place.Known)
 	if e.set(extended, place.Extent.Known()); e.is(extended) {
@@ -199,12 +201,9 @@ func (c *catalog) Tombstone(i Index) *item.Sealed {
 	if !c.Entry(i).Deleted {
 		return nil
 	}
-	s, _ := item.Parse(c.proofs[i]) // it parsed when it was learned
+	s, _ := item.Parse(c.Proof(i)) // it parsed when it was learned
 	return s
 }
-
-// Proof returns the encoded commit that news of the item's version must carry, or nil if it needs none.
-func (c *catalog) Proof(i Index) []byte { return c.proofs[i] }
 
 func (c *catalog) isNamed(i Index, owner, name string) bool {
 	return c.Owner(i) == owner && c.Name(i) == name
@@ -226,8 +225,10 @@ func (c *catalog) Learn(l Listing) (Index, error) {
 	if err != nil {
 		c.refusal = err
 	}
-	if changed {
+	if changed == inVersion {
 		c.markUnlogged(i)
+	} else if changed == inMore {
+		c.markRewritten(i)
 	}
 	return i, err
 }
@@ -235,60 +236,82 @@ func (c *catalog) Learn(l Listing) (Index, error) {
 // Refusal says why a well-formed item could not be listed, if that has happened since Open.
 func (c *catalog) Refusal() error { return c.refusal }
 
-func (c *catalog) merge(r *row) (i Index, changed bool, err error) {
+// difference is how far a row has changed an entry.
+type difference int
+
+const (
+	inNothing difference = iota
+	inVersion            // and in the size and age that go with it
+	inMore
+)
+
+func (c *catalog) merge(r *row) (i Index, changed difference, err error) {
 	i, known := c.Find(r.key)
 	if !known {
 		if i, err = c.add(r); err != nil {
-			return 0, false, err
+			return 0, inNothing, err
 		}
 	}
-	e := c.Entry(i)
-	if r.version < e.Version {
-		return i, false, nil
+	if r.version < c.Entry(i).Version {
+		return i, inNothing, nil
 	}
+	e := c.edit(i)
 	before := *e
 	c.raise(i, r.version, r.hallmark, r.size, r.savedAt)
 	c.NotePacked(i, r.packed)
 	moved := c.setPlace(i, r.place)
 	retyped := c.setType(i, r.kind)
 	if len(r.proof) > 0 && !e.Deleted {
-		c.proofs[i] = append([]byte(nil), r.proof...)
+		c.proofs.keep(i, r.proof)
 	}
-	if r.deleted {
+	if r.deleted && !e.Deleted {
 		e.Deleted, e.Size, e.Packed = true, 0, 0
+		c.deleted++
 	}
 	c.mayErase = c.mayErase || r.deleted || retyped && item.RecordAfter(c.Type(i), e.Version) != 0
-	return i, !known || moved || retyped || *e != before, nil
+	switch {
+	case !known || moved || retyped || *e != before && (e.isProved() || before.isProved()):
+		changed = inMore
+	case *e != before:
+		changed = inVersion
+	}
+	return i, changed, nil
 }
 
 // Raise is Learn for a known item, without its text or a proof. It reports whether the
 // version was taken, and if so the item no longer counts as deleted.
 func (c *catalog) Raise(i Index, version item.Version, hallmark item.Hallmark, size int, savedAt time.Duration) bool {
+	proved := c.Entry(i).isProved()
 	if version > item.MaxUnsignedVersion || size < 0 || size > item.MaxLargeBytes || !c.raise(i, version, hallmark, size, savedAt) {
 		return false
 	}
-	c.markUnlogged(i)
+	if c.markUnlogged(i); proved {
+		c.markRewritten(i)
+	}
 	return true
 }
 
 // NotePacked says how small the body of the item's version packs, unless bytes is 0. That is unsigned, so it only
 // guides ranking and planning: the budget counts the bytes that really come. It is logged with the entry's next change.
 func (c *catalog) NotePacked(i Index, bytes int) {
-	if e := c.Entry(i); bytes > 0 && bytes < int(e.Size) {
-		e.Packed = int32(bytes)
+	if e := c.Entry(i); bytes > 0 && bytes < int(e.Size) && bytes != int(e.Packed) {
+		c.edit(i).Packed = int32(bytes)
 	}
 }
 
 func (c *catalog) raise(i Index, version item.Version, hallmark item.Hallmark, size int, savedAt time.Duration) bool {
-	e := c.Entry(i)
-	if version <= e.Version {
+	if version <= c.Entry(i).Version {
 		return false
 	}
+	e := c.edit(i)
 	if c.leavingBound != nil && e.Version > 0 && c.Guess(i).AtLeast() {
 		c.leavingBound(i)
 	}
-	if e.Deleted || e.Version > item.MaxUnsignedVersion {
-		delete(c.proofs, i)
+	if e.isProved() {
+		c.proofs.drop(i)
+	}
+	if e.Deleted {
+		c.deleted--
 	}
 	if !c.IsChunk(i) {
 		c.sums[e.OwnerID] ^= uint32(item.VersionHash(e.Key, e.Version) ^ item.VersionHash(e.Key, version))
@@ -300,7 +323,7 @@ func (c *catalog) raise(i Index, version item.Version, hallmark item.Hallmark, s
 }
 
 func (c *catalog) add(r *row) (Index, error) {
-	if c.count == MaxItems {
+	if c.count == MaxEntries || c.items() >= MaxItems && !r.deleted && !bytes.HasPrefix(r.name, []byte(item.ChunkMark)) {
 		return 0, ErrCatalogFull
 	}
 	owner, ok := c.owners.intern(r.owner)
@@ -310,28 +333,24 @@ func (c *catalog) add(r *row) (Index, error) {
 	if int(owner) == len(c.ownerIDs) {
 		c.ownerIDs = append(c.ownerIDs, item.IDOf(c.owners.strings[owner]))
 	}
-	if c.count%pageEntries == 0 {
-		c.pages = append(c.pages, new([pageEntries]Entry))
-	}
 	i := Index(c.count)
 	c.count++
-	*c.Entry(i) = Entry{Key: r.key, OwnerID: c.ownerIDs[owner], owner: owner, nameAt: c.names.add(r.name), nameBytes: uint8(len(r.name))}
-	if 2*c.count > len(c.table) {
-		c.table = make([]cell, 2*len(c.table))
-		for earlier := range i {
-			c.insert(earlier)
-		}
-	}
+	c.append(Entry{Key: r.key, OwnerID: c.ownerIDs[owner], owner: owner, nameAt: c.names.add(r.name), nameBytes: uint8(len(r.name))})
 	c.insert(i)
 	c.noteChunk(i)
 	return i, nil
 }
 
 func (c *catalog) markUnlogged(i Index) {
-	if e := c.Entry(i); !e.is(unlogged) {
+	if e := c.edit(i); !e.is(unlogged) {
 		e.set(unlogged, true)
 		c.unlogged = append(c.unlogged, i)
 	}
+}
+
+func (c *catalog) markRewritten(i Index) {
+	c.markUnlogged(i)
+	c.edit(i).set(rewritten, true)
 }
 
 func (c *catalog) describe(i Index) string {

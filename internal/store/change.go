@@ -115,7 +115,7 @@ func (s *Store) OnDisk(i Index, version item.Version) (Body, bool) {
 }
 
 func (s *Store) markUnlinked(i Index) {
-	if e := s.Entry(i); !e.is(unlinked) {
+	if e := s.edit(i); !e.is(unlinked) {
 		e.set(unlinked, true)
 		s.unlinked = append(s.unlinked, i)
 	}

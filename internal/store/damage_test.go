@@ -228,6 +228,14 @@ func (f *badSector) ReadFile(name string) ([]byte, error) {
 	return data, err
 }
 
+func (f *badSector) ReadPart(name string, at, size int) ([]byte, error) {
+	data, err := f.ReadFile(name)
+	if at+size <= len(data) {
+		return data[at : at+size], nil
+	}
+	return data[min(at, len(data)):], err
+}
+
 func (f *badSector) Rename(from, to string) error {
 	if to == f.name {
 		f.name = ""

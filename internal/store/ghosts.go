@@ -23,7 +23,7 @@ func (s *Store) withoutGhosts(files []disk.File, logged map[versionID]Body) []di
 			return false
 		}
 		s.litter = append(s.litter, file.Name)
-		s.Entry(i).set(exposed, true)
+		s.edit(i).set(exposed, true)
 		s.markUnlinked(i)
 		return true
 	})

@@ -106,8 +106,8 @@ func (s *Store) Trouble() string {
 func (s *Store) Problems() []string {
 	problems := slices.Concat(s.problems, s.strayProblems())
 	if errors.Is(s.refusal, ErrCatalogFull) {
-		problems = append(problems, fmt.Sprintf("No new item can be saved or listed here, because %v: it has %d items (the limit is %d) of %d owners (%d).",
-			s.refusal, s.count, MaxItems, len(s.ownerIDs), MaxOwners))
+		problems = append(problems, fmt.Sprintf("No new item can be saved or listed here, because %v: it has %d items (the limit is %d) of %d owners (%d), and %d names with the deleted ones (%d).",
+			s.refusal, s.items(), MaxItems, len(s.ownerIDs), MaxOwners, s.count, MaxEntries))
 	} else if s.refusal != nil {
 		problems = append(problems, fmt.Sprintf("an item is missing from the catalog: %v", s.refusal))
 	}

@@ -33,6 +33,8 @@ type logFile struct {
 type logWork struct {
 	frames  frameWriter
 	whole   bool // it replaces the log
+	part    bool // it only goes into the draft of the next log
+	drafted int  // the bytes of that draft which it follows
 	clock   checkpoint
 	entries []Index
 	notes   []string
@@ -51,20 +53,20 @@ func (s *Store) takeLogWork(whole bool) *logWork {
 	w := &logWork{whole: whole, clock: s.clock, entries: s.unlogged, notes: slices.Sorted(maps.Keys(s.unloggedNotes)), bodies: s.unloggedBodies}
 	s.unlogged, s.unloggedBodies = nil, nil
 	clear(s.unloggedNotes)
-	for _, i := range w.entries {
-		s.Entry(i).set(unlogged, false)
-		s.Entry(i).set(logging, true)
-	}
+	defer s.noteLogging(w.entries)
 	if whole {
 		s.setNote(bornNote, nil)
-		w.frames, w.stamp = s.encodeAll(), s.stamp
+		if s.log.mustRewrite {
+			s.draft = logDraft{} // whatever befell the log may have befallen that
+		}
+		w.frames, w.drafted, w.stamp = s.encodeRest(w.entries), s.draft.bytes, s.stamp
 		s.takeVouchers(&w.frames, true)
 		return w
 	}
 	w.frames.checkpoint(s.clock)
 	s.takeVouchers(&w.frames, false)
 	for _, i := range w.entries {
-		w.frames.entry(&s.catalog, i)
+		w.frames.change(&s.catalog, i)
 	}
 	for _, key := range w.notes {
 		w.frames.note(key, s.notes[key])
@@ -75,12 +77,22 @@ func (s *Store) takeLogWork(whole bool) *logWork {
 	return w
 }
 
-func (s *Store) encodeAll() frameWriter {
-	f := frameWriter{out: make([]byte, 0, s.neededLogBytes())}
-	f.header(s.header)
+func (s *Store) noteLogging(entries []Index) {
+	for _, i := range entries {
+		e := s.edit(i)
+		e.set(unlogged|rewritten, false)
+		if e.set(logging, true); i < s.draft.next {
+			s.draft.outdated = append(s.draft.outdated, i)
+		}
+	}
+}
+
+// encodeRest encodes all that the draft lacks of a whole log, given the entries that have changed since the last batch.
+func (s *Store) encodeRest(changed []Index) frameWriter {
+	f := s.encodeUpTo(Index(s.count))
 	f.checkpoint(s.clock)
-	for i := range Index(s.count) {
-		if !s.isSpentChunk(i) {
+	for _, i := range slices.Concat(s.draft.outdated, changed) {
+		if i < s.draft.next {
 			f.entry(&s.catalog, i)
 		}
 	}
@@ -118,6 +130,9 @@ func (b *Batch) writeLog(folder disk.FS) (err error) {
 	if w == nil {
 		return nil
 	}
+	if w.part {
+		return w.extendDraft(folder)
+	}
 	for _, c := range b.changes {
 		if c.removes() || c.err != nil || !c.durable() {
 			continue
@@ -130,7 +145,7 @@ func (b *Batch) writeLog(folder disk.FS) (err error) {
 		w.frames.body(c.key, c.is.Body)
 	}
 	if w.whole {
-		err = b.replaceLog(folder, w.frames.finish())
+		err = b.replaceLog(folder, w)
 	} else {
 		err = b.log.append(folder, w.frames.finish())
 	}
@@ -159,7 +174,7 @@ func (l *logFile) append(folder disk.FS, frames []byte) error {
 	return nil
 }
 
-func (b *Batch) replaceLog(folder disk.FS, log []byte) error {
+func (b *Batch) replaceLog(folder disk.FS, w *logWork) error {
 	if b.log.unreadable {
 		// Another try may read more. A damaged inode cannot be renamed, but neither is it replaced.
 		if err := folder.Rename(logName, logName+damagedSuffix); err != nil && !disk.IsGone(err) {
@@ -175,7 +190,11 @@ func (b *Batch) replaceLog(folder disk.FS, log []byte) error {
 			return err
 		}
 	}
-	if err := writeAtomically(folder, logName, log); err != nil {
+	if err := w.extendDraft(folder); err != nil {
+		return err
+	}
+	if err := folder.Rename(nextLogName, logName); err != nil {
+		_ = folder.Remove(nextLogName) // the next draft replaces it otherwise
 		return err
 	}
 	// Until the new name is durable, nothing appended to the file would be.
@@ -183,7 +202,8 @@ func (b *Batch) replaceLog(folder disk.FS, log []byte) error {
 	if err := b.syncDir(folder); err != nil {
 		return err
 	}
-	b.log, b.settled = logFile{bytes: len(log), rewrittenBytes: len(log)}, true
+	bytes := w.drafted + len(w.frames.out)
+	b.log, b.settled = logFile{bytes: bytes, rewrittenBytes: bytes}, true
 	return nil
 }
 
@@ -196,8 +216,11 @@ func (s *Store) finishLog(b *Batch) {
 	if w == nil {
 		return
 	}
+	if s.finishDraft(w, b.err); w.part {
+		return
+	}
 	for _, i := range w.entries {
-		s.Entry(i).set(logging, false)
+		s.edit(i).set(logging, false)
 	}
 	if b.logged {
 		if s.checkpoint, s.wantCheckpoint = w.clock, false; w.stamp != nil {
@@ -206,7 +229,7 @@ func (s *Store) finishLog(b *Batch) {
 		return
 	}
 	for _, i := range w.entries {
-		s.markUnlogged(i)
+		s.markRewritten(i)
 	}
 	for _, key := range w.notes {
 		s.unloggedNotes[key] = true
@@ -225,8 +248,8 @@ func (s *Store) logIsBloated() bool {
 
 // neededLogBytes estimates the size of a log with no outdated record.
 func (s *Store) neededLogBytes() int {
-	const entryBytes, proofBytes = 64, 320
-	return s.names.bytes + entryBytes*s.count + proofBytes*len(s.proofs) + s.noteBytes
+	const entryBytes, proofBytes = 64, 160
+	return s.names.bytes + entryBytes*s.count + proofBytes*len(s.proofs.of) + s.proofs.bytes + s.noteBytes
 }
 
 func damagedLogName(log []byte) string {

@@ -23,6 +23,10 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 }
 
 func openWith(folder disk.FS, id *identity.Identity, wall time.Time, random uint64, rules bundle.Rules) (*Store, error) {
+	return openSharing(nil, folder, id, wall, random, rules)
+}
+
+func openSharing(t *Template, folder disk.FS, id *identity.Identity, wall time.Time, random uint64, rules bundle.Rules) (*Store, error) {
 	wall = wall.Round(0)
 	names := disk.LoadNames(folder)
 	bundles, err := bundle.Load(folder, names, rules)
@@ -44,14 +48,17 @@ func openWith(folder disk.FS, id *identity.Identity, wall time.Time, random uint
 	if err := checkFormat(format); err != nil {
 		return nil, err
 	}
-	log, wholeLog, err := salvage(folder, logName)
+	found, err := s.replayLog(folder, s.share(t, folder))
+	var log []byte // only a bad one is needed whole
+	if err == nil && !found.isSound() {
+		log, _, err = salvage(folder, logName)
+	}
 	if err != nil {
 		return nil, err
 	}
 	if format == nil && isProse(log) && !slices.ContainsFunc(files, isBody) {
 		return nil, errOtherProgram
 	}
-	found := s.replay(log)
 	created := wall
 	if c := found.checkpoint; c != nil {
 		created = c.wall.Add(-c.now) // in case the header is lost: the bodies' names count from it
@@ -64,11 +71,11 @@ func openWith(folder disk.FS, id *identity.Identity, wall time.Time, random uint
 	s.inspectedAt = s.epoch
 	s.flushes.due = s.epoch + flushEvery - time.Duration(s.header.diskID)%flushEvery // devices that start together flush apart
 
-	isNew := format == nil && log == nil && !slices.ContainsFunc(files, isBody)
+	isNew := format == nil && found.missing && !slices.ContainsFunc(files, isBody)
 	s.reportUnreadable(files)
 	s.mayErase = true
 	s.loadWitness(files)
-	s.judgeLog(log, wholeLog, &found, isNew)
+	s.judgeLog(log, &found, isNew)
 	s.loadSpare()
 	if files, err = s.salvageBundles(files, found.bodies); err != nil {
 		return nil, err
@@ -132,14 +139,14 @@ func (s *Store) reportUnreadable(files []disk.File) {
 }
 
 // judgeLog tells a torn tail, which any crash may leave, from damage.
-func (s *Store) judgeLog(log []byte, whole bool, found *replay, isNew bool) {
-	s.log = logFile{bytes: found.end, raggedTail: found.end < len(log)}
-	s.log.mustRewrite = found.damagedBytes > 0 || found.header == nil || !whole
+func (s *Store) judgeLog(log []byte, found *replay, isNew bool) {
+	s.log = logFile{bytes: found.end, raggedTail: found.end < found.bytes}
+	s.log.mustRewrite = !found.isSound()
 	switch {
 	case isNew || !s.log.mustRewrite:
-	case !whole:
+	case found.cutShort:
 		s.log.unreadable = true
-		s.report("the disk could not read the log beyond %d bytes: later notes and partners are forgotten", len(log))
+		s.report("the disk could not read the log beyond %d bytes: later notes and partners are forgotten", found.bytes)
 	case len(log) == 0:
 		s.report("the log was missing: the catalog was rebuilt from the bodies, and notes and partners are forgotten")
 	default:

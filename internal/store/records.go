@@ -8,7 +8,7 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// Each record stands alone, so that losing one spoils no other.
+// Each record stands alone, so that losing one spoils no other. Only an edit's needs its entry's, and is passed over without it.
 const (
 	recordHeader     = iota + 1 // the format file's text, as a spare
 	recordCheckpoint            // device time and the wall clock
@@ -20,6 +20,7 @@ const (
 	recordVoucher    // a version below which no crash can take its item
 	recordHallmarked // an entry, and its version's hallmark
 	recordPacked     // the same, and the size of its packed body
+	recordEdit       // what an edit or a better age changes in an entry
 )
 
 func (f *frameWriter) header(h header) { f.record(recordHeader).Bytes(h.encode()) }
@@ -42,7 +43,7 @@ func (f *frameWriter) entry(c *catalog, i Index) {
 	w.Uint(uint64(e.Version))
 	w.Uint(uint64(e.Size))
 	w.Int(int64(e.SavedAt))
-	w.Bytes(c.proofs[i])
+	w.Bytes(c.Proof(i))
 	writePlace(w, c.Place(i))
 	w.Fixed(uint64(e.Hallmark), item.HallmarkBytes)
 	if kind == recordPacked {
@@ -150,31 +151,6 @@ type versionID struct {
 	version item.Version
 }
 
-// replay is what reading the log found, besides the catalog and the notes.
-type replay struct {
-	header       []byte
-	checkpoint   *checkpoint
-	bodies       map[versionID]Body
-	vouched      map[versionID]bool
-	end          int // of the last sound frame
-	damagedBytes int // before end
-}
-
-func (s *Store) replay(log []byte) replay {
-	found := replay{bodies: map[versionID]Body{}, vouched: map[versionID]bool{}}
-	for at, records := range frames(log) {
-		r := wire.NewReader(records)
-		for r.More() {
-			s.replayRecord(&r, &found)
-		}
-		if r.OK() {
-			found.damagedBytes += at - found.end
-			found.end = at + frameHeaderBytes + len(records)
-		}
-	}
-	return found
-}
-
 func (s *Store) replayRecord(r *wire.Reader, found *replay) {
 	switch kind := r.Byte(); kind {
 	case recordHeader:
@@ -189,6 +165,8 @@ func (s *Store) replayRecord(r *wire.Reader, found *replay) {
 				r.Fail()
 			}
 		}
+	case recordEdit:
+		s.replayEdit(r)
 	case recordAge:
 		s.replayAge(r)
 	case recordBody:

@@ -110,7 +110,7 @@ func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
 		return err
 	}
 	body.Index = i
-	e := s.Entry(i)
+	e := s.edit(i)
 	if s.slotOf[body.id()] != 0 || body.Role.servable() && e.held != 0 || body.Role == Copy && e.Deleted && body.Version < e.Version {
 		s.litter = append(s.litter, file.Name)
 		e.set(exposed, true)

@@ -146,7 +146,7 @@ func (s *Store) shelve(body slot) {
 	*s.slot(n), s.slotOf[body.id()] = body, n
 	s.usedBytes += s.charge(&body.Body)
 	if body.Role.servable() {
-		s.Entry(body.Index).held = n
+		s.edit(body.Index).held = n
 	}
 }
 
@@ -158,7 +158,7 @@ func (s *Store) unshelve(n slotNumber) slot {
 	delete(s.slotOf, body.id())
 	s.usedBytes -= s.charge(&body.Body)
 	if body.Role.servable() {
-		s.Entry(body.Index).held = 0
+		s.edit(body.Index).held = 0
 	}
 	return body
 }

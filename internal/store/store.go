@@ -53,6 +53,7 @@ type Store struct {
 	newFormat      []byte // what the format file is to say, while it still names an earlier format
 	wantCheckpoint bool
 	compactDue     bool
+	draft          logDraft
 	foundCopied    bool
 	guessedUntil   time.Duration // the latest version of this run whose age came as a guess
 
@@ -85,7 +86,7 @@ func (s *Store) Tick(now time.Duration, wall time.Time) {
 		s.flushSoon()
 	}
 	if f := &s.flushes; now >= f.retryAt && (now >= f.due || s.clockJumped() || len(s.unlogged) >= manyUnlogged && s.failure == nil) {
-		f.due, s.compactDue = now+flushEvery, s.running == nil && s.logIsBloated()
+		f.due, s.compactDue = now+flushEvery, s.compactDue || s.logIsBloated()
 		s.wantCheckpoint = s.wantCheckpoint || len(s.unvouched) > 0
 		s.tidyDue, s.settledUntil = s.tidyDue|bundle.Outworn, now-copySettles
 		s.eraseAside()

@@ -198,7 +198,7 @@ func TestAClockJumpIsRecordedSoonAfterTheDiskRecovers(t *testing.T) {
 func TestLogStaysBounded(t *testing.T) {
 	d := newDisk(1)
 	s := open(t, d)
-	for round := range 400 {
+	for round := range 1000 {
 		for _, l := range listings(50) {
 			l.Version += item.Version(round)
 			must(s.Learn(l))
@@ -210,7 +210,7 @@ func TestLogStaysBounded(t *testing.T) {
 	if size := len(must(d.ReadFile(logName))); size > slackBytes+20_000 || d.BytesWritten() < 4*slackBytes {
 		t.Errorf("the log has %d bytes after %d were written", size, d.BytesWritten())
 	}
-	if got := open(t, d).Entry(49).Version; got != 1<<50+399 {
+	if got := open(t, d).Entry(49).Version; got != 1<<50+999 {
 		t.Errorf("the last version is %d", got)
 	}
 }

@@ -1,9 +1,18 @@
 package store
 
+import (
+	"maps"
+	"slices"
+)
+
 // stringTable numbers the few strings that many items share.
 type stringTable struct {
 	strings []string
 	numbers map[string]uint16
+}
+
+func (t *stringTable) clone() stringTable {
+	return stringTable{slices.Clone(t.strings), maps.Clone(t.numbers)}
 }
 
 func (t *stringTable) intern(text []byte) (number uint16, ok bool) {

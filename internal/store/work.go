@@ -54,8 +54,7 @@ func (s *Store) Work() *Batch {
 		unsynced: s.unsynced, bundles: s.bundles, log: s.log, settled: s.settled, looseNames: s.looseNames || len(s.unlinked) > 0,
 	}
 	s.running, s.runningSince, s.litter, s.mendDue = b, s.clock.now, nil, false
-	if s.compactDue { // on its own, so that a disk too full for it fails nothing else
-		s.compactDue, b.logWork = false, s.takeLogWork(true)
+	if b.logWork = s.takeLongLogWork(waited || len(s.queue) > 0); b.logWork != nil {
 		return b
 	}
 	durable := s.takeChanges(b)
@@ -160,7 +159,7 @@ func (s *Store) finishChanges(b *Batch) error {
 			s.forgetMissing(c.index, 0, c.is.Version)
 		}
 		s.noteWritten(c)
-		if e := s.Entry(c.index); e.is(unlinked) {
+		if e := s.edit(c.index); e.is(unlinked) {
 			e.set(exposed, true)
 		}
 	}
@@ -180,7 +179,7 @@ func (s *Store) finishRemoval(c *change) {
 // forgetUnlinked follows a sync of the folder, after which no removed file can come back.
 func (s *Store) forgetUnlinked() {
 	s.unlinked = slices.DeleteFunc(s.unlinked, func(i Index) bool {
-		e := s.Entry(i)
+		e := s.edit(i)
 		e.set(unlinked, slices.ContainsFunc(s.queue, func(c *change) bool { return c.index == i && c.withdraws() }))
 		e.set(exposed, false)
 		return !e.is(unlinked)

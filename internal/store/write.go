@@ -47,7 +47,7 @@ func (s *Store) Put(b Body, sealed *item.Sealed) error {
 		}
 	}
 	if s.IsChunk(b.Index) {
-		s.markUnlogged(b.Index) // the log may have left it out
+		s.markRewritten(b.Index) // the log may have left it out
 	}
 	if s.Entry(b.Index).Version == b.Version {
 		s.NotePacked(b.Index, sealed.PackedBytes())
@@ -105,7 +105,7 @@ func (s *Store) savedAt(b *Body) time.Duration {
 
 // install puts a body on the shelf instead of those that it replaces, and has the disk follow.
 func (s *Store) install(next slot, data []byte) error {
-	i, e := next.Index, s.Entry(next.Index)
+	i, e := next.Index, s.edit(next.Index)
 	held, _ := s.Held(i)
 	s.replaceUnread(next.id())
 	if next.Role.servable() {

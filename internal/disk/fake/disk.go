@@ -102,15 +102,21 @@ func (d *Disk) ReadPart(name string, at, size int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	start := len(f.now.head.data)
-	for _, part := range f.now.more {
-		if start == at && len(part.data) == size {
-			return slices.Clip(part.data), nil
-		}
-		start += len(part.data)
+	var data []byte
+	take := func(part []byte) {
+		data = append(data, part[min(max(at, 0), len(part)):min(max(at+size, 0), len(part))]...)
+		at -= len(part)
 	}
-	data := f.now.bytes()
-	return slices.Clone(data[min(at, len(data)):min(at+size, len(data))]), nil
+	for _, parts := range [...][]*blob{{f.now.head}, f.now.more} {
+		for _, part := range parts {
+			if at == 0 && len(part.data) == size {
+				return slices.Clip(part.data), nil
+			}
+			take(part.data)
+		}
+	}
+	take(f.now.tail)
+	return data, nil
 }
 
 // Reread implements disk.FS.

@@ -42,6 +42,9 @@ func (d *District) listExisting() (err error) {
 	return err
 }
 
+// Template returns the catalog with which every data folder begins.
+func (d *District) Template() *store.Template { return d.catalog }
+
 // listNearest returns each device's nearest other at time 0, or -1.
 func (d *District) listNearest() []int {
 	at := d.Movement.Cursor().Positions(0)

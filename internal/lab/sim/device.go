@@ -64,7 +64,7 @@ func (d *device) start() error {
 	d.starts++
 	clock := d.clock(s.Now())
 	node, err := core.Start(core.Config{
-		Identity: d.identity, Disk: d.disk, Seed: s.Secret("node", d.index, d.starts),
+		Identity: d.identity, Disk: d.disk, Template: s.Template(), Seed: s.Secret("node", d.index, d.starts),
 		BudgetBytes: s.Device(d.index).CopyBudgetBytes, NoRadio: d.noRadio, BitsPerSecond: s.Radio.BitsPerS, Policy: s.options.Policy, Plain: s.options.Plain,
 	}, clock)
 	if err != nil {

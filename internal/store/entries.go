@@ -1,0 +1,44 @@
+package store
+
+import "slices"
+
+const pageEntries = 256
+
+// entries holds the catalog's entries. The first pages may be a template's, which many catalogs share.
+// An entry leaves those when it first changes, and otherwise never moves.
+type entries struct {
+	pages        []*[pageEntries]Entry
+	places       []uint32 // in the pages, by Index
+	shared, used uint32   // places
+}
+
+// Entry returns an item's entry, which the caller must not change. After a call that may have changed it, ask again.
+func (t *entries) Entry(i Index) *Entry {
+	at := t.places[i]
+	return &t.pages[at/pageEntries][at%pageEntries]
+}
+
+// edit returns an entry that may be changed.
+func (t *entries) edit(i Index) *Entry {
+	if t.places[i] < t.shared {
+		t.places[i] = t.place(*t.Entry(i))
+	}
+	return t.Entry(i)
+}
+
+func (t *entries) append(e Entry) { t.places = append(t.places, t.place(e)) }
+
+func (t *entries) place(e Entry) (at uint32) {
+	if at = t.used; at%pageEntries == 0 {
+		t.pages = append(t.pages, new([pageEntries]Entry))
+	}
+	t.pages[at/pageEntries][at%pageEntries] = e
+	t.used++
+	return at
+}
+
+// fork returns entries that share all pages with these, which must not change again.
+func (t *entries) fork() entries {
+	end := uint32(len(t.pages) * pageEntries)
+	return entries{pages: slices.Clone(t.pages), places: slices.Clone(t.places), shared: end, used: end}
+}
