@@ -38,7 +38,7 @@ func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*un
 			return nil, fmt.Errorf("%s is no folder as \"cairn unpack\" wrote it: %w", root.Name(), err)
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
-		case max(len(u.items), len(u.deletions)) > store.MaxItems || len(u.others) > store.MaxOwners:
+		case len(u.items) > store.MaxItems || len(u.deletions) > store.MaxEntries || len(u.others) > store.MaxOwners:
 			return nil, fmt.Errorf("%s lists more than any device can hold: %d items, of %d owners", archive.IndexName, store.MaxItems, store.MaxOwners)
 		case e.IsChanged(): // nor can its owner and name be trusted to leave it out
 			u.items = append(u.items, &restored{Written: client.Written{Name: e.Name}, Outcome: badFile})

@@ -233,7 +233,7 @@ func (t *Table) Tick() {
 	})
 	t.neighbours = slices.Delete(t.neighbours, min(len(t.neighbours), t.capacity()), len(t.neighbours)) // the catalog may have grown
 	for number := range t.covered {
-		t.covered[number] = store.MaxItems
+		t.covered[number] = store.MaxEntries
 	}
 	t.complete = !slices.ContainsFunc(t.Links.Neighbours(), func(l *link.Link) bool {
 		if !t.Member(l.ID) {

@@ -131,7 +131,7 @@ func (c *comparison) fill(d *draft) {
 
 func (u *Uplinks) hearComparison(l *link, k kind, r *wire.Reader) {
 	c := &l.compare
-	if c.heard++; c.rows == nil || c.heard > 2*store.MaxItems {
+	if c.heard++; c.rows == nil || c.heard > 2*store.MaxEntries {
 		r.Fail()
 		return
 	}
