@@ -56,6 +56,7 @@ To spread the devices over N machines, give each the same command with its own
 	flags.BoolVar(&r.KeepData, "keep-data", false, "keep the devices' data folders after the run")
 	flags.Func("part", "run only part `I/N` of the devices on this machine, counting from 0", r.setPart)
 	flags.StringVar(&r.Hub, "hub", "", "the `HOST:PORT` at which part 0 listens for the others")
+	flags.BoolVar(&r.BareHub, "bare-hub", false, "give part 0 no devices, as a run of thousands needs")
 	flags.StringVar(&r.secretFile, "secret-file", "", "`FILE` with a secret that all parts share; needed beyond loopback")
 	flags.BoolVar(&r.asJSON, "json", false, "print the report as JSON")
 	labCommand.AddCommand(command)

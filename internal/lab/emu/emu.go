@@ -38,6 +38,7 @@ type Config struct {
 
 	Part, Parts int
 	Hub         string // HOST:PORT, if there are several parts
+	BareHub     bool   // part 0 has no devices, so that its machine is free for the air
 	Secret      string // needed unless the hub is on loopback
 
 	Progress io.Writer
@@ -73,11 +74,10 @@ func (c *Config) Check() error {
 		return fmt.Errorf("%d devices cannot be shared among %d parts", c.Scenario.Devices(), c.Parts)
 	case (c.Parts > 1) != (c.Hub != ""):
 		return errors.New("--hub and a --part of several go together")
+	case c.Parts == 1 && c.BareHub:
+		return errors.New("--bare-hub needs a --part of several")
 	case c.Parts == 1:
 		return nil
-	}
-	if err := c.checkLinks(); err != nil {
-		return err
 	}
 	_, loopback, err := listenAddress(c.Hub)
 	if err == nil && !loopback && len(c.Secret) < minSecretBytes {
@@ -89,8 +89,11 @@ func (c *Config) Check() error {
 // share returns the devices of a part. Neighbours in number tend to be
 // neighbours in space, so ranges keep most of a frame's receivers on one machine.
 func (c *Config) share(part int) (first, end int) {
-	devices := c.Scenario.Devices()
-	return part * devices / c.Parts, (part + 1) * devices / c.Parts
+	devices, parts := c.Scenario.Devices(), c.Parts
+	if c.BareHub {
+		part, parts = part-1, parts-1
+	}
+	return max(part, 0) * devices / parts, (part + 1) * devices / parts
 }
 
 func (c *Config) dataRoot() string {
@@ -103,7 +106,7 @@ func (c *Config) dataRoot() string {
 func (c *Config) partFolder() string { return filepath.Join(c.dataRoot(), fmt.Sprint("part-", c.Part)) }
 
 func (c *Config) terms() (t terms, err error) {
-	t = terms{Protocol: protocol, Parts: c.Parts, Policy: c.Policy, Plain: c.Plain, Idle: c.Idle}
+	t = terms{Protocol: protocol, Parts: c.Parts, BareHub: c.BareHub, Policy: c.Policy, Plain: c.Plain, Idle: c.Idle}
 	if c.Parts > 1 {
 		t.ScenarioHash, err = c.Scenario.Hash()
 	}

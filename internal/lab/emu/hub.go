@@ -38,6 +38,7 @@ type hub struct {
 	calls chan call
 	inbox chan message
 	seats []*seat
+	paths switchboard
 
 	schedule schedule
 	over     bool

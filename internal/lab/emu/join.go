@@ -16,7 +16,7 @@ const (
 )
 
 func (p *part) hello(l *link) (w welcome, err error) {
-	if err := l.send(hello{p.terms, p.Part}); err != nil {
+	if err := l.send(hello{Terms: p.terms, Part: p.Part}); err != nil {
 		return w, err
 	}
 	if err := l.receive(&w); err != nil {

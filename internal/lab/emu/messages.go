@@ -15,17 +15,19 @@ import (
 type terms struct {
 	Protocol     int
 	Parts        int
+	BareHub      bool
 	ScenarioHash string
 	Policy       string
 	Plain, Idle  bool
 }
 
-const protocol = 2
+const protocol = 3
 
 // hello is a part's first message.
 type hello struct {
 	Terms terms
 	Part  int
+	Path  *pathEnd // if set, the connection is for one of the scenario's links
 }
 
 // welcome answers a hello.

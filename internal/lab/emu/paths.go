@@ -2,7 +2,6 @@ package emu
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -20,23 +19,13 @@ const (
 )
 
 // path is one of the scenario's links over IP: a relay on loopback that gives the nodes' own TLS its rate, delay and outages.
+// Between two parts each has one, which plays its own device's outages. The dialler's plays the rate and delay.
 type path struct {
 	scenario.Link
-	a, b     *device
+	part     *part
+	number   int
+	a, b     *device // nil if it is another part's
 	listener net.Listener
-}
-
-// checkLinks refuses a link between two machines.
-func (c *Config) checkLinks() error {
-	for part := range c.Parts {
-		first, end := c.share(part)
-		for _, l := range c.Scenario.Links {
-			if (first <= l.A && l.A < end) != (first <= l.B && l.B < end) {
-				return fmt.Errorf("the link from device %d to %d joins two parts: number its ends so that one machine has both, or use `cairn lab sim`", l.A, l.B)
-			}
-		}
-	}
-	return nil
 }
 
 // openPaths starts the relays. The function, which is never nil, ends them.
@@ -50,17 +39,20 @@ func (p *part) openPaths(ctx context.Context) (closeAll func(), err error) {
 			}
 		}
 	}
-	for _, l := range p.district.Links {
-		relay := &path{Link: l, a: p.device(l.A), b: p.device(l.B)}
-		if relay.a == nil {
-			continue
-		}
-		if relay.b.linkPort == nil {
+	for number, l := range p.district.Links {
+		relay := &path{Link: l, part: p, number: number, a: p.device(l.A), b: p.device(l.B)}
+		if relay.b != nil && relay.b.linkPort == nil {
 			port, err := loopback.Reserve(0)
 			if err != nil {
 				return closeAll, err
 			}
 			relay.b.linkPort = &port
+		}
+		if relay.a == nil {
+			if relay.b != nil {
+				go relay.answer(ctx)
+			}
+			continue
 		}
 		if relay.listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
 			return closeAll, err
@@ -98,26 +90,47 @@ func (p *path) accept(ctx context.Context) {
 	}
 }
 
+// answer takes the calls that come through the hub.
+func (p *path) answer(ctx context.Context) {
+	for ctx.Err() == nil {
+		if caller, err := p.part.throughHub(ctx, pathEnd{p.number, true}); err == nil {
+			go p.relay(ctx, caller)
+		} else {
+			sleep(ctx, joinRetry)
+		}
+	}
+}
+
 func (p *path) relay(ctx context.Context, caller net.Conn) {
 	defer caller.Close()
 	if !p.awaitWorking(ctx) {
 		return
 	}
-	called, err := net.Dial("tcp", p.b.linkPort.Address())
-	if err != nil {
-		return // that device is stopped, and the caller tries again
+	// If that device is stopped, the caller tries again.
+	if called, err := p.call(ctx); err == nil {
+		bothWays(ctx, caller, called, p.carry)
 	}
-	// Once either way has ended, so does the other.
+}
+
+func (p *path) call(ctx context.Context) (net.Conn, error) {
+	if p.b == nil {
+		return p.part.throughHub(ctx, pathEnd{Link: p.number})
+	}
+	return net.Dial("tcp", p.b.linkPort.Address())
+}
+
+// bothWays carries between two connections until either way has ended, and closes them.
+func bothWays(ctx context.Context, a, b net.Conn, carry func(ctx context.Context, to, from net.Conn)) {
 	ctx, cancel := context.WithCancel(ctx)
-	context.AfterFunc(ctx, func() { caller.Close(); called.Close() })
+	context.AfterFunc(ctx, func() { a.Close(); b.Close() })
 	var ways sync.WaitGroup
-	ways.Go(func() { p.carry(ctx, called, caller); cancel() })
-	ways.Go(func() { p.carry(ctx, caller, called); cancel() })
+	ways.Go(func() { carry(ctx, a, b); cancel() })
+	ways.Go(func() { carry(ctx, b, a); cancel() })
 	ways.Wait()
 }
 
 func (p *path) awaitWorking(ctx context.Context) bool {
-	for p.a.unlinked.Load() || p.b.unlinked.Load() {
+	for p.a != nil && p.a.unlinked.Load() || p.b != nil && p.b.unlinked.Load() {
 		if !sleep(ctx, outagePoll) {
 			return false
 		}
@@ -148,7 +161,7 @@ func (p *path) carry(ctx context.Context, to, from net.Conn) {
 		}
 	}()
 	for next := range parcels {
-		if !sleep(ctx, time.Until(next.due)) || !p.awaitWorking(ctx) {
+		if p.a != nil && !sleep(ctx, time.Until(next.due)) || !p.awaitWorking(ctx) {
 			return
 		}
 		if _, err := to.Write(next.bytes); err != nil {

@@ -20,8 +20,11 @@ func TestRunJoinsTwoSitesAndABaseByLinks(t *testing.T) {
 		reads = append(reads, scenario.Op{At: time.Duration(second) * time.Second, Client: 3, Device: 3})
 	}
 	s.Source = scenario.OpList(reads...)
-	out := t.TempDir()
-	run, _ := startLab(t, "run", written(t, s), "--out", out).finished(t, out)
+	// The first site is a part of its own, so one link joins two parts, and the other lies within one.
+	m := newMachines(t, s, 3)
+	m.start(t, 1, "--bare-hub")
+	m.start(t, 2, "--bare-hub")
+	run, _ := m.start(t, 0, "--bare-hub").finished(t, m.outs[0])
 	if faultsOf(run, 2) != "unlink relink" || countOps(run, func(op *record.Op) bool { return op.Device == 3 && op.Outcome == record.OK && op.Kind == record.Read }) == 0 {
 		t.Errorf("no read has crossed the links, whose faults were %q", faultsOf(run, 2))
 	}

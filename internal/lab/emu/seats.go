@@ -74,6 +74,10 @@ func (h *hub) greet(ctx context.Context, l *link) {
 		l.close()
 		return
 	}
+	if c.hello.Path != nil && c.hello.Terms == h.terms {
+		h.paths.take(ctx, *c.hello.Path, l.conn)
+		return
+	}
 	select {
 	case h.calls <- c:
 	case <-ctx.Done():
