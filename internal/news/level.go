@@ -50,7 +50,7 @@ func newStart(now time.Duration, random *rand.Rand) start {
 
 // Resume starts the levelling again, after the device has stood still for a while.
 func (n *News) Resume(now time.Duration) {
-	n.start = newStart(now, n.Rand)
+	n.start, n.lookups.own = newStart(now, n.Rand), nil
 	clear(n.lifelines)
 	for _, g := range n.gaps.list {
 		g.excuse(now) // it was in no island meanwhile
@@ -67,6 +67,12 @@ func (n *News) Unvouched(now time.Duration) bool {
 		return false
 	}
 	return now > s.heardAt+ListenFor || now > max(s.echoAt, s.at)+deafAfter
+}
+
+// hasGathered reports whether the greetings have found the neighbours, and the fullest catalog has yet to be matched.
+// A new crew's devices would each wait for the others to catch up, though an empty disk has no old copy to be wary of.
+func (s *start) hasGathered(now time.Duration, empty bool) bool {
+	return s.gatherUntil != wire.Never && s.matched <= s.target && (now >= s.gatherUntil || empty && now-gatherFor >= s.joinedAt)
 }
 
 // lateBy returns how long the device has been among live neighbours without getting level.
@@ -118,12 +124,16 @@ func (n *News) awaitsOthers(now time.Duration) bool {
 	s := &n.start
 	s.matchedAt = min(s.matchedAt, now)
 	return slices.ContainsFunc(slices.Clone(n.gaps.list), func(g *gap) bool {
-		wait := othersFor
-		if l := n.Links.Link(g.peer); l != nil && now < g.heardAt+deafAfter/2 && slices.Contains(s.echoers, g.peer) && (g.credible || n.Links.Steady(l)) {
-			wait = deafAfter
-		}
-		return now < s.matchedAt+wait && g.since <= s.matchedAt && g.peer != n.self && !n.review(now, g)
+		return now < s.matchedAt+n.awaitedFor(now, g) && g.since <= s.matchedAt && g.peer != n.self && !n.review(now, g)
 	})
+}
+
+// awaitedFor is how long a starting device goes on after a neighbour, once it has all that another has.
+func (n *News) awaitedFor(now time.Duration, g *gap) time.Duration {
+	if l := n.Links.Link(g.peer); l != nil && now < g.heardAt+deafAfter/2 && slices.Contains(n.start.echoers, g.peer) && (g.credible || n.Links.Steady(l)) {
+		return deafAfter
+	}
+	return othersFor
 }
 
 func (n *News) hearHello(now time.Duration, from item.DeviceID, r *wire.Reader) {

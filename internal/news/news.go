@@ -50,6 +50,8 @@ type Config struct {
 	Learned func(now time.Duration, i store.Index)
 	// Telling is called for each notice that this device is about to send first, or in answer, unless it is part of a backlog.
 	Telling func(i store.Index)
+	// Displaced reports whether this device tells an item's readers of a displaced version.
+	Displaced func(item.Key) bool
 }
 
 // change is one rise of the catalog.
@@ -90,6 +92,7 @@ type News struct {
 	insisting []insistence
 	compare   comparison
 	start     start
+	lookups   lookups
 	scratch   wire.Writer
 
 	labels []labelHistory // by item
@@ -213,6 +216,10 @@ func (n *News) take(now time.Duration, from item.DeviceID, kind wire.Kind, r *wi
 		n.hearFilter(now, from, r)
 	case wire.Answered:
 		n.hearAnswered(now, from, r)
+	case wire.Lookup:
+		n.hearLookup(now, from, r)
+	case wire.Found:
+		n.hearFound(now, from, r)
 	case wire.Hello:
 		n.hearHello(now, from, r)
 	}
@@ -239,7 +246,7 @@ func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 }
 
 func (n *News) stepNews(now time.Duration, frames int, idle bool) time.Duration {
-	due := min(n.stepReminders(now), n.stepInsisting(now))
+	due := min(n.stepReminders(now), n.stepInsisting(now), n.stepLookups(now))
 	n.askForNames(now)
 	n.sendProbe(now)
 	n.askForWitness(now)

@@ -1,0 +1,190 @@
+package news
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+// A large catalog takes half a minute to bring level. Meanwhile a device gets level in each item that is read, by the
+// rules of the whole levelling: the neighbours that have echoed its greeting say which version they have, under the same token.
+const (
+	// maxLookups is how many items are asked about at a time, or answered for. They fit one message.
+	maxLookups = 64
+	// Reads of more items than keptLookups wait their turn.
+	keptLookups = 512
+	// lookupLife is how long after its last read an item stays looked up.
+	lookupLife = 5 * time.Second
+)
+
+// What an answer says besides the version.
+const (
+	isSure      = 1 << iota // its sender is level, and would itself serve that version
+	isDisplaced             // readers must be told of a displaced version
+	foundBits   = iota
+)
+
+// lookup is the levelling of one item.
+type lookup struct {
+	key         item.Key
+	usedAt, due time.Duration
+	sureAt      time.Duration // of the first sure answer, or wire.Never
+	answered    []item.DeviceID
+	highest     item.Version
+	displaced   bool
+	level       bool
+}
+
+// lookups are this device's, and those of its neighbours that it has yet to answer.
+type lookups struct {
+	own       []*lookup
+	sentAt    time.Duration
+	owed      []owedLookup
+	answerDue time.Duration
+}
+
+type owedLookup struct {
+	token uint32
+	key   item.Key
+}
+
+// LevelIn reports whether this catalog has, since the start, been brought level with the neighbours' in one item. If not, it sees to that.
+// An item that nobody has never is: only the whole catalog can tell whether another spelling is meant.
+func (n *News) LevelIn(now time.Duration, key item.Key) bool {
+	if n.start.level {
+		return true
+	}
+	l := n.lookups.find(key)
+	if l == nil {
+		l = &lookup{key: key, due: now, sureAt: wire.Never}
+		if len(n.lookups.own) < keptLookups {
+			n.lookups.own = append(n.lookups.own, l)
+		}
+	}
+	l.usedAt = now
+	return l.level
+}
+
+func (ls *lookups) find(key item.Key) *lookup {
+	if at := slices.IndexFunc(ls.own, func(l *lookup) bool { return l.key == key }); at >= 0 {
+		return ls.own[at]
+	}
+	return nil
+}
+
+// stepLookups asks and answers what is due, and returns when more will be.
+func (n *News) stepLookups(now time.Duration) time.Duration {
+	ls, due := &n.lookups, n.answerLookups(now)
+	ls.own = slices.DeleteFunc(ls.own, func(l *lookup) bool { return n.start.level || now > l.usedAt+lookupLife })
+	if len(ls.own) == 0 || !n.start.hasGathered(now, n.order.copied) {
+		return due
+	}
+	var open []*lookup
+	for _, l := range ls.own {
+		if l.level = l.level || n.isSettled(now, l); !l.level && len(open) < maxLookups {
+			if due = min(due, now+n.hop()); now >= l.due {
+				open = append(open, l)
+			}
+		}
+	}
+	if len(open) > 0 && now >= ls.sentAt+helloInterval && n.Air.MaySayAt(now, wire.OfStates) == now {
+		n.sendLookups(now, open)
+	}
+	return due
+}
+
+// isSettled also leaves time for a notice from a neighbour that was not asked, but has a higher version.
+func (n *News) isSettled(now time.Duration, l *lookup) bool {
+	_, mine := n.find(l.key)
+	return now-n.round()/4 >= l.sureAt && mine >= max(l.highest, 1) && (!l.displaced || n.Displaced(l.key)) &&
+		!slices.ContainsFunc(n.start.echoers, func(id item.DeviceID) bool { return n.awaitsAnswer(now, l, id) })
+}
+
+func (n *News) awaitsAnswer(now time.Duration, l *lookup, echoer item.DeviceID) bool {
+	g := n.gaps.byPeer[echoer]
+	return g != nil && (l.sureAt == wire.Never || !slices.Contains(l.answered, echoer) && now < l.sureAt+n.awaitedFor(now, g))
+}
+
+func (n *News) sendLookups(now time.Duration, open []*lookup) {
+	asked := slices.DeleteFunc(slices.Clone(n.start.echoers), func(id item.DeviceID) bool {
+		return !slices.ContainsFunc(open, func(l *lookup) bool { return n.awaitsAnswer(now, l, id) })
+	})
+	w := n.writer()
+	w.Fixed(uint64(n.start.token), 4)
+	w.Uint(uint64(len(asked)))
+	for _, id := range asked {
+		w.Fixed(uint64(id), 4)
+	}
+	for _, l := range open {
+		_, mine := n.find(l.key)
+		w.Fixed(uint64(l.key), 8)
+		w.Uint(uint64(mine))
+		l.due = now + n.round()/4
+	}
+	n.lookups.sentAt = now
+	n.Out.Add(wire.Lookup, *w)
+	n.Air.Said(now, wire.OfStates, 1, len(*w))
+}
+
+// hearLookup has every neighbour tell its higher versions, unless another does so first. Only those that are asked answer besides.
+func (n *News) hearLookup(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	ls, token, asked, due := &n.lookups, uint32(r.Fixed(4)), false, now+n.turn(0, 0.125)
+	for range r.Uint(maxEchoes) {
+		asked = item.DeviceID(r.Fixed(4)) == n.self || asked
+	}
+	for r.More() {
+		owed, theirs := owedLookup{token, item.Key(r.Fixed(8))}, item.Version(r.Uint(uint64(item.MaxVersion)))
+		if !r.OK() {
+			return
+		}
+		if i, mine := n.find(owed.key); mine > theirs {
+			n.flood.addAsked(i, due, from, false, true)
+		}
+		if asked && len(ls.owed) < maxLookups && !slices.Contains(ls.owed, owed) {
+			if ls.owed = append(ls.owed, owed); len(ls.owed) == 1 {
+				ls.answerDue = due
+			}
+		}
+	}
+}
+
+func (n *News) answerLookups(now time.Duration) time.Duration {
+	ls := &n.lookups
+	if len(ls.owed) == 0 {
+		return wire.Never
+	}
+	if due := max(ls.answerDue, n.Air.MaySayAt(now, wire.OfStates)); now < due {
+		return due
+	}
+	w, level := n.writer(), n.start.level && !n.catchingUp(now)
+	for _, owed := range ls.owed {
+		i, mine := n.find(owed.key)
+		sure := level && mine > 0 && !n.Doubts(n.Store.Entry(i).OwnerID)
+		w.Fixed(uint64(owed.token), 4)
+		w.Fixed(uint64(owed.key), 8)
+		w.Uint(uint64(mine)<<foundBits | uint64(isSure*b2i(sure)|isDisplaced*b2i(n.Displaced(owed.key))))
+	}
+	ls.owed = nil
+	n.Out.Add(wire.Found, *w)
+	n.Air.Said(now, wire.OfStates, 1, len(*w))
+	return wire.Never
+}
+
+func (n *News) hearFound(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	for r.More() {
+		token, key, found := uint32(r.Fixed(4)), item.Key(r.Fixed(8)), r.Uint(uint64(item.MaxVersion+1)<<foundBits-1)
+		l := n.lookups.find(key)
+		if !r.OK() || token != n.start.token || l == nil {
+			continue
+		}
+		l.highest, l.displaced = max(l.highest, item.Version(found>>foundBits)), l.displaced || found&isDisplaced != 0
+		if found&isSure != 0 {
+			l.sureAt = min(l.sureAt, now)
+		}
+		if !slices.Contains(l.answered, from) {
+			l.answered = append(l.answered, from)
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package news
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+var thirdNote = item.KeyOf(owner.Device, listing(3, 0).Name)
+
+// neverLevel starts a device with a part of the catalog beside the others, and keeps it from asking for the rest.
+func (a *air) neverLevel(alsoBlocked func(from, to int, kind wire.Kind) bool) *device {
+	a.blocked = func(from, to int, kind wire.Kind) bool {
+		return kind == wire.Ask || kind == wire.Filter || alsoBlocked != nil && alsoBlocked(from, to, kind)
+	}
+	return a.start(catalogOf(5))
+}
+
+func TestAnItemIsLevelOnlyAtTheHighestVersionOfAnyNeighbour(t *testing.T) {
+	edit := listing(3, 2000)
+	for seed := range uint64(40) {
+		fuller, edited := catalogOf(1300), append(catalogOf(1200), edit)
+		a := newAir(t, seed, fuller, fuller, edited, edited)
+		split := func(from, to int, _ wire.Kind) bool { return max(from, to) < 4 && from/2 != to/2 }
+		a.blocked = split
+		a.runFor(5 * time.Second)
+		a.loss = 0.3
+		d := a.neverLevel(split)
+		a.within(15*time.Second, "the item is level", func() bool { return d.LevelIn(a.now, thirdNote) })
+		if _, got := d.find(thirdNote); got != edit.Version || d.Level() {
+			t.Fatalf("seed %d: it has version %d and not %d, or is level in all: %v", seed, got, edit.Version, d.Level())
+		}
+	}
+}
+
+func TestSomeItemsWaitForTheWholeCatalog(t *testing.T) {
+	for name, prepare := range map[string]func(a *air) item.Key{
+		"nobody has it": func(*air) item.Key { return 7 },
+		"readers must be told of a displaced version": func(a *air) item.Key {
+			a.devices[0].displaced, a.devices[1].displaced = thirdNote, thirdNote
+			return thirdNote
+		},
+		"no neighbour is level": func(a *air) item.Key {
+			a.devices = a.devices[:1]
+			a.devices[0].Resume(a.now)
+			return thirdNote
+		},
+	} {
+		a := newAir(t, 1, catalogOf(1300), catalogOf(1300))
+		a.runFor(5 * time.Second)
+		key := prepare(a)
+		d := a.neverLevel(func(from, _ int, kind wire.Kind) bool { return from == 0 && kind == wire.Hello })
+		for range 20 * time.Second / tick {
+			if a.step(); d.LevelIn(a.now, key) {
+				t.Fatalf("an item is level though %s", name)
+			}
+		}
+	}
+}
+
+func TestARecordedAnswerLevelsNothing(t *testing.T) {
+	a := newAir(t, 1, catalogOf(1300), catalogOf(1300))
+	a.runFor(5 * time.Second)
+	d := a.neverLevel(func(_, _ int, kind wire.Kind) bool { return kind == wire.Found })
+	var recorded []byte
+	a.within(5*time.Second, "a neighbour answers", func() bool {
+		for _, packed := range append(a.devices[0].queue, a.devices[1].queue...) {
+			for kind, payload := range wire.Messages(packed) {
+				if kind == wire.Found {
+					recorded = payload
+				}
+			}
+		}
+		return d.LevelIn(a.now, thirdNote) || recorded != nil
+	})
+	d.Resume(a.now)
+	for range 20 * time.Second / tick {
+		d.hear(a.now, a.devices[0].self, wire.Found, recorded)
+		if a.step(); d.LevelIn(a.now, thirdNote) {
+			t.Fatal("it has")
+		}
+	}
+}
