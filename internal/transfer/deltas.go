@@ -9,20 +9,25 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-const maxChainSteps = 12
+const (
+	maxChainSteps = 12
+	// stepBytes is the most that a step's base and lengths take.
+	stepBytes = 2 + 1 + 3
+)
 
 type step struct {
-	base  Base
-	patch []byte
+	base   Base
+	signer []byte // of the version that it makes, if that is not the base's
+	patch  []byte
 }
 
 // chain is the run of small edits that ends in one version. A device passes
 // chains on whether or not it holds the item.
 type chain struct {
 	version item.Version
-	head    []byte // the version's commit
-	whole   int    // the bytes of that and the stored body
-	steps   []step // oldest first
+	head    item.Abridged // the version's commit
+	whole   int           // the bytes of that and the stored body
+	steps   []step        // oldest first
 }
 
 func (c *chain) from(base Base) []step {
@@ -37,9 +42,9 @@ func (c *chain) from(base Base) []step {
 }
 
 func (c *chain) size(steps []step) int {
-	bytes := len(c.head)
+	bytes := 2 + len(c.head)
 	for _, s := range steps {
-		bytes += len(s.patch) + 5
+		bytes += len(s.signer) + len(s.patch) + stepBytes
 	}
 	return bytes
 }
@@ -53,9 +58,10 @@ func (c *chain) shorten() {
 
 func (c *chain) encode(steps []step) []byte {
 	w := make(wire.Writer, 0, c.size(steps))
-	w.Raw(c.head)
+	w.Bytes(c.head)
 	for _, s := range steps {
 		w.Fixed(uint64(s.base), 2)
+		w.Bytes(s.signer)
 		w.Bytes(s.patch)
 	}
 	return w
@@ -63,15 +69,15 @@ func (c *chain) encode(steps []step) []byte {
 
 // parseChain takes the size of the packed body from the catalog, or 0.
 func parseChain(ref Ref, data []byte, packed int) *chain {
-	commit, rest, err := item.ParseHead(data)
-	if err != nil || commit.Key() != ref.Key || commit.Version != ref.Version {
+	r := wire.NewReader(data)
+	c := &chain{version: ref.Version, head: r.Bytes(item.MaxHeadBytes)}
+	size, ok := c.head.Size()
+	if !ok {
 		return nil
 	}
-	c := &chain{version: ref.Version, head: data[:len(data)-len(rest)]}
-	c.whole = len(c.head) + cmp.Or(packed, commit.Size)
-	r := wire.NewReader(rest)
+	c.whole = len(c.head) + cmp.Or(packed, size)
 	for r.More() && len(c.steps) < maxChainSteps {
-		c.steps = append(c.steps, step{Base(r.Fixed(2)), r.Bytes(maxBlobBytes)})
+		c.steps = append(c.steps, step{Base(r.Fixed(2)), r.Bytes(item.SignerBytes), r.Bytes(maxBlobBytes)})
 	}
 	if !r.OK() || r.More() || len(c.steps) == 0 {
 		return nil
@@ -81,14 +87,17 @@ func parseChain(ref Ref, data []byte, packed int) *chain {
 
 // apply returns the unverified version that the chain makes of old, or nil.
 func (c *chain) apply(old *item.Sealed) *item.Sealed {
-	body := old.Body()
+	body, signer := old.Body(), old.Signer()
 	for _, s := range c.from(BaseOf(old.Version)) {
 		var err error
 		if body, err = delta.Apply(body, s.patch); err != nil {
 			return nil
 		}
+		if len(s.signer) > 0 {
+			signer = s.signer
+		}
 	}
-	s, _ := item.Join(c.head, body)
+	s, _ := c.head.Join(&old.Commit, c.version, signer, body)
 	return s
 }
 
@@ -123,9 +132,15 @@ func (d *deltas) size(ref Ref, base Base) int {
 
 // extend records the edit from previous to next, if it is small.
 func (d *deltas) extend(previous, next *item.Sealed) {
-	if patch := delta.Make(previous.Body(), next.Body()); patch != nil && len(patch) < len(next.Stored)/2 {
-		d.add(next.Key(), &chain{next.Version, slices.Clone(next.Head()), len(next.Bytes), []step{{BaseOf(previous.Version), patch}}})
+	s := step{base: BaseOf(previous.Version), patch: delta.Make(previous.Body(), next.Body())}
+	if s.patch == nil || len(s.patch) >= len(next.Stored)/2 {
+		return
 	}
+	if !slices.Equal(previous.Signer(), next.Signer()) {
+		s.signer = next.Signer()
+	}
+	head := next.Abridge()
+	d.add(next.Key(), &chain{next.Version, head, len(head) + len(next.Stored), []step{s}})
 }
 
 func (d *deltas) add(key item.Key, c *chain) {
