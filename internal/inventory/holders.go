@@ -24,8 +24,10 @@ func (n *Neighbour) Word(w int) uint64 {
 	return n.holds.word(w)
 }
 
-// Knows reports whether the neighbour has told of the page that an item is on, the last time that it was due.
-func (n *Neighbour) Knows(key item.Key) bool { return n != nil && n.covered[pageOf(key)] > 0 }
+// Knows reports whether the neighbour has told of the page that an item is on, the last time that it was due, or its group has.
+func (n *Neighbour) Knows(key item.Key) bool {
+	return n != nil && (n.covered[pageOf(key)] > 0 || n.presumed>>pageOf(key)&1 != 0)
+}
 
 // Complete reports whether every member has told most of what it holds.
 func (t *Table) Complete() bool { return t.complete }

@@ -34,26 +34,29 @@ const beaconBytes = 400
 
 // Config joins inventories to the rest of a device.
 type Config struct {
-	Self   item.DeviceID
-	Store  *store.Store
-	Links  *link.Table
-	Out    *wire.Outbox
-	Member func(item.DeviceID) bool
-	Linked func() bool                // if set: whether a link over IP can bring this device what it does not hold
-	Disk   func(item.DeviceID) uint32 // which a device has now, or 0 if that is not known
-	Lacks  func(store.Body) bool      // whether a large version is here only in part, and so is not told of
+	Self    item.DeviceID
+	Store   *store.Store
+	Links   *link.Table
+	Out     *wire.Outbox
+	Member  func(item.DeviceID) bool
+	GroupOf func(item.DeviceID) uint32
+	Linked  func() bool                // if set: whether a link over IP can bring this device what it does not hold
+	Disk    func(item.DeviceID) uint32 // which a device has now, or 0 if that is not known
+	Lacks   func(store.Body) bool      // whether a large version is here only in part, and so is not told of
 }
 
 // Neighbour is what one device has said that it holds.
 type Neighbour struct {
-	id      item.DeviceID
-	disk    uint32
-	holds   bitset
-	known   uint16             // the pages that it has sent
-	covered [pages]store.Index // the length of this device's catalog when each was last told, or 0 if it then could not be
-	edited  []store.Index      // of which it held the version before, and has not told since
-	Linked  bool               // see Config
-	Floor   float32            // the rank below which its cache takes nothing
+	id       item.DeviceID
+	disk     uint32
+	holds    bitset
+	known    uint16             // the pages that it has sent
+	like     *common            // the holdings of the other group that it is typical of, or nil
+	presumed uint16             // the pages that have been filled in from those
+	covered  [pages]store.Index // the length of this device's catalog when each was last told, or 0 if it then could not be
+	edited   []store.Index      // of which it held the version before, and has not told since
+	Linked   bool               // see Config
+	Floor    float32            // the rank below which its cache takes nothing
 }
 
 // Table holds one device's inventory and its neighbours'.
@@ -67,11 +70,14 @@ type Table struct {
 	nextPage   int
 	credit     int // bytes of pages that may be sent
 	neighbours []*Neighbour
+	commons    []*common
 	complete   bool
 	covered    [pages]store.Index // the least among the members
 	fresh      int                // pages that are still to go at the full rate, for the latest newcomer
 
 	scratch, message wire.Writer
+	numbers          []uint32
+	rare             bitset // the rarities of the beacon in hand
 }
 
 // New returns the table for what is in the store now.
@@ -110,6 +116,9 @@ func (t *Table) Superseded(i store.Index) {
 			n.covered[pageOf(t.Store.Entry(i).Key)] = 0
 		}
 		n.holds.set(i, false)
+	}
+	for _, c := range t.commons {
+		c.holds.set(i, false)
 	}
 }
 
@@ -150,7 +159,7 @@ func (t *Table) SendPages(floor float32) {
 		head |= linkedBit
 	}
 	t.message.Fixed(uint64(head), 2)
-	for sent := 0; sent < pages && len(t.message) < t.credit; sent++ {
+	for left := t.writeRarities(&t.message); left > 0 && len(t.message) < t.credit; left-- {
 		t.writePage(&t.message, t.nextPage)
 		t.nextPage, t.fresh = (t.nextPage+1)%pages, max(t.fresh-1, 0)
 	}
@@ -183,8 +192,11 @@ func (t *Table) HearPages(from item.DeviceID, r *wire.Reader) {
 	head := uint32(r.Fixed(2))
 	n.Linked = head&linkedBit != 0
 	n.Floor = math.Float32frombits(head &^ linkedBit << 16)
-	for r.More() {
+	for n.like = t.readRarities(r, n); r.More(); {
 		t.readPage(r, n)
+	}
+	if n.like != nil {
+		t.presume(n.like)
 	}
 }
 
@@ -193,7 +205,7 @@ func (t *Table) checkDisk(n *Neighbour) {
 	if disk := t.Disk(n.id); disk != 0 && disk != n.disk {
 		if n.disk != 0 {
 			clear(n.holds)
-			n.covered, t.fresh = [pages]store.Index{}, 2*pages
+			n.covered, n.like, n.presumed, t.fresh = [pages]store.Index{}, nil, 0, 2*pages
 		}
 		n.disk = disk
 	}
@@ -232,6 +244,7 @@ func (t *Table) Tick() {
 		return l == nil || crowded && l.Quality() < worstLink
 	})
 	t.neighbours = slices.Delete(t.neighbours, min(len(t.neighbours), t.capacity()), len(t.neighbours)) // the catalog may have grown
+	t.reviewGroups()
 	for number := range t.covered {
 		t.covered[number] = store.MaxEntries
 	}

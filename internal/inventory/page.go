@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"example.com/cairn/internal/item"
@@ -13,15 +12,13 @@ import (
 const (
 	pageBits = 4
 	pages    = 1 << pageBits
-	// asBitmap marks a page that has a bit for each item, not the gaps between those held.
-	asBitmap = pages
-	// untold marks one that would take more than maxPageBytes, and comes without its items.
-	untold       = 2 * pages
+	// untold marks a page that would take more than maxPageBytes, and comes without its items.
+	untold       = pages
 	maxPageBytes = 1000
 )
 
 // page is the part of the catalog whose keys begin alike. Devices that agree on
-// its items can name one by its place in the order of keys, in about a byte.
+// its items can name one by its place in the order of keys, in well under a byte.
 type page struct {
 	items  []store.Index
 	sorted bool
@@ -49,23 +46,14 @@ func (t *Table) ordered(number int) []store.Index {
 
 // writePage appends which of a page's items this device holds.
 func (t *Table) writePage(w *wire.Writer, number int) {
-	items, list, next, head := t.ordered(number), t.scratch[:0], 0, byte(number)
-	for at, i := range items {
+	places, head := t.numbers[:0], byte(number)
+	for at, i := range t.ordered(number) {
 		if t.held.has(i) {
-			list.Uint(uint64(at - next))
-			next = at + 1
+			places = append(places, uint32(at))
 		}
 	}
-	if bitmapBytes := (next + 7) / 8; bitmapBytes < len(list) {
-		list, head = list[:bitmapBytes], head|asBitmap
-		clear(list)
-		for at, i := range items[:next] {
-			if t.held.has(i) {
-				list[at/8] |= 1 << (at % 8)
-			}
-		}
-	}
-	if t.scratch = list; len(list) > maxPageBytes {
+	list := appendSet(t.scratch[:0], places)
+	if t.numbers, t.scratch = places, list; len(list) > maxPageBytes {
 		list, head = nil, head|untold
 	}
 	w.Byte(head)
@@ -87,20 +75,12 @@ func (t *Table) readPage(r *wire.Reader, n *Neighbour) {
 		n.holds[w] &^= t.pages[number].set.word(w)
 	}
 	n.edited = slices.DeleteFunc(n.edited, t.pages[number].set.has)
-	n.known, n.covered[number] = n.known|1<<number, store.Index(t.Store.Len())
+	n.known, n.presumed, n.covered[number] = n.known|1<<number, n.presumed&^(1<<number), store.Index(t.Store.Len())
 	items := t.ordered(number)
-	if head&asBitmap != 0 {
-		for at, b := range list {
-			for ; b != 0 && 8*at+bits.TrailingZeros8(b) < len(items); b &= b - 1 {
-				n.holds.set(items[8*at+bits.TrailingZeros8(b)], true)
-			}
-		}
-		return
-	}
-	for gaps, at := wire.NewReader(list), 0; gaps.More(); at++ {
-		if at += int(gaps.Uint(store.MaxItems)); !gaps.OK() || at >= len(items) {
-			return
-		}
+	for at := range setOf(list, uint64(len(items))) {
 		n.holds.set(items[at], true)
+	}
+	if n.like != nil {
+		t.takeForGroup(n, number)
 	}
 }
