@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -100,6 +101,36 @@ func TestAnAskerThatHasLostTheRiderIsStillServed(t *testing.T) {
 	}
 	if s.Expect(s.Read(reader, reader, 0), record.OK); sums == 0 {
 		t.Error("nothing rode on the transfer")
+	}
+	s.End()
+}
+
+// A sum names items, not versions.
+func TestSumsOfAnOlderVersionAreNotGatheredAsTheCurrentOne(t *testing.T) { // bug 780
+	s := eachLacksOne(t, sim.Options{Workers: 1}, asItIs, 5000, 5000)
+	var late [][]byte
+	sender := -1
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		if to == reader && frame.Purpose == "data" && sender < 0 {
+			sender = frame.From
+		}
+		if to == reader && frame.From == sender {
+			late = append(late, bytes.Clone(frame.Bytes))
+		}
+		return sender < 0 && apart(frame, to) || to == reader && (frame.From == sender || frame.Purpose == "data")
+	}
+	s.Read(reader, reader, 0)
+	s.RunFor(2 * time.Second)
+	edit := s.Save(owner, 0)
+	s.Within(time.Minute, "the reader has the news", func() bool {
+		return uint64(s.Node(reader).List(s.Clock(reader), core.Query{}).Items[0].Version) == edit.Version
+	})
+	for _, frame := range late {
+		s.Overhear(reader, frame)
+	}
+	s.RunFor(time.Second)
+	if c := s.Counters(); c["sent_riding_pieces"] == 0 || c["versions_refused"] > 0 {
+		t.Errorf("%d pieces rode, and %d versions were put together only to be refused", c["sent_riding_pieces"], c["versions_refused"])
 	}
 	s.End()
 }

@@ -15,13 +15,17 @@ import (
 
 // A sum is the XOR of one piece each of several current versions: the one that
 // is being sent, and its riders. Whoever holds all but one gets a piece of that one.
-// Their tags and lengths are summed too, so that the header is no longer than a piece's.
+// Their tags, lengths and a byte of each one's number are summed too, so that the header is no longer than a piece's.
 
 const (
 	// MaxRiders is how many versions can be added to the one that is being sent.
 	MaxRiders = 2
 	// A sum's flags have a bit for each version that is ending, and then the number of riders.
 	ridersShift = 1 + MaxRiders
+	// The flags share 7 bytes with the sums of the numbers, tags and lengths.
+	tagShift     = 19 // which holds maxBlobBytes
+	numbersShift = tagShift + 24
+	flagsShift   = numbersShift + 8
 	// The blobs that sums are made or solved with are kept for loadedFor, up to this many and this much.
 	maxLoaded, maxLoadedBytes = 8, (1 + MaxRiders) * maxBlobBytes
 	loadedFor                 = time.Second
@@ -42,7 +46,7 @@ type sum struct {
 
 // add adds a blob's piece. Adding it again takes it out.
 func (s *sum) add(b blob, index int) {
-	s.shape ^= uint64(b.tag)<<24 | uint64(b.bytes)
+	s.shape ^= uint64(b.tag)<<tagShift | uint64(b.bytes)
 	s.scratch = erasure.Piece(s.scratch[:0], b.data, PieceBytes, index)
 	s.data = append(s.data, make([]byte, max(len(s.scratch)-len(s.data), 0))...)
 	subtle.XORBytes(s.data, s.data, s.scratch)
@@ -65,15 +69,15 @@ func (t *Transfers) writeSum(w *wire.Writer, h pieceHeader, main blob, riders []
 		terms = append(terms, rider.advance())
 		s.add(rider.blob, terms[len(terms)-1].index)
 	}
-	flags := byte(len(terms)-1) << ridersShift
+	flags, numbers := byte(len(terms)-1)<<ridersShift, byte(0)
 	for at, m := range terms {
-		if m.Ending {
+		if numbers ^= byte(BaseOf(m.Version)); m.Ending {
 			flags |= 1 << at
 		}
 	}
-	w.Raw([]byte{flags, byte(h.Grade), byte(h.Next), byte(h.tag)})
+	w.Raw([]byte{byte(h.Grade), byte(h.Next), byte(h.tag)})
 	w.Fixed(uint64(h.to), 2)
-	w.Fixed(s.shape, 6)
+	w.Fixed(uint64(flags)<<flagsShift|uint64(numbers)<<numbersShift|s.shape, 7)
 	for _, m := range terms {
 		w.Fixed(uint64(shortKey(m.Key)), 4)
 		w.Fixed(uint64(m.index), 2)
@@ -81,10 +85,11 @@ func (t *Transfers) writeSum(w *wire.Writer, h pieceHeader, main blob, riders []
 	w.Raw(s.data)
 }
 
-// HearSum takes one sum. It takes each version to be the catalog's: if the sender meant another, the tag or the signature shows it.
+// HearSum takes one sum. It takes each version to be the catalog's: if the sender meant another, the numbers or the signature show it.
 func (t *Transfers) HearSum(now time.Duration, from item.DeviceID, r *wire.Reader) {
-	flags, label, check := r.Byte(), air.Label{Grade: air.Grade(r.Byte()), Next: air.Grade(r.Byte())}, r.Byte()
-	to, shapes := address(r.Fixed(2)), r.Fixed(6)
+	label, check := air.Label{Grade: air.Grade(r.Byte()), Next: air.Grade(r.Byte())}, r.Byte()
+	to, sums := address(r.Fixed(2)), r.Fixed(7)
+	flags, numbers, shapes, allKnown := byte(sums>>flagsShift), byte(sums>>numbersShift), sums&(1<<numbersShift-1), true
 	if flags>>ridersShift > MaxRiders {
 		return
 	}
@@ -95,11 +100,17 @@ func (t *Transfers) HearSum(now time.Duration, from item.DeviceID, r *wire.Reade
 		if m.item, m.known = t.Store.FindPrefix(uint32(r.Fixed(4)), 32); m.known {
 			m.Ref = Ref{t.Store.Entry(m.item).Key, t.Store.Entry(m.item).Version}
 		}
+		numbers, allKnown = numbers^byte(BaseOf(m.Version)), allKnown && m.known
 		m.from, m.index, m.Ending = from, int(r.Fixed(2)), flags>>at&1 != 0
 	}
 	data := r.Rest()
 	if !r.OK() {
 		return
+	}
+	if allKnown && numbers != 0 { // news has reached only one of the two, and an old version's pieces must not pass for the new one's
+		for at := range terms {
+			terms[at].Ref, terms[at].known = Ref{}, false
+		}
 	}
 	terms[0].to, terms[0].Grade, terms[0].Next = to, label.Grade, label.Next
 	solved := t.solve(now, terms, shapes, check, data)
@@ -144,7 +155,7 @@ func (t *Transfers) solve(now time.Duration, terms []term, shapes uint64, check 
 		}
 		s.add(b, m.index)
 	}
-	h.tag, h.bytes = uint32(s.shape>>24), int(s.shape&(1<<24-1))
+	h.tag, h.bytes = uint32(s.shape>>tagShift), int(s.shape&(1<<tagShift-1))
 	if lacked == 0 && byte(h.tag) != check || h.bytes == 0 || h.bytes > maxBlobBytes {
 		return false
 	}
