@@ -11,12 +11,15 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
 )
 
 // batchWrites is how many small bodies are saved at once, which hides the radio's round trips.
 // Large ones go in fewer, so that each is across the air within its wait.
 const (
-	batchWrites    = 16
+	batchWrites = 16
+	// Those that fit one frame spend most of their time on round trips. So many leave a node some of its 64 open writes.
+	batchNotes     = 48
 	batchBodyBytes = 2 * item.MaxBodyBytes
 )
 
@@ -38,6 +41,9 @@ func newWriteBatch(ctx context.Context) *writeBatch {
 // start waits for room. It fails if the batch has.
 func (b *writeBatch) start(bytes int, write func() error) error {
 	share := int64(min(max(bytes, batchBodyBytes/batchWrites), batchBodyBytes))
+	if bytes <= wire.MaxMessageBytes {
+		share = batchBodyBytes / batchNotes
+	}
 	if err := b.room.Acquire(b.failed, share); err != nil {
 		return err
 	}

@@ -72,6 +72,9 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 		return 0
 	}
 	grade, pause := x.grade(now, e, &w, from), x.Air.Period()/2
+	if !w.waits(now) && !starving && !x.Host.Urgent(e.index) && !x.lost(e) && x.Air.WritesFollow(now) {
+		return now + pause // its frame would only collide with theirs
+	}
 	spare = spare || w.waits(now) && x.interruptsChunk(now, grade)
 	// On busy air a want has a frame of its own only once, and only if a holder is known. But while few
 	// reads miss and the lists leave their allowance unspent, none is missed for a want that was lost or never told.

@@ -90,7 +90,7 @@ func (h *Holder) Idle(now time.Duration, wall time.Time) (wake time.Duration) {
 	h.Now, h.Wall = now, wall
 	h.EndFlushes()
 	h.followNews()
-	return h.owner.Idle()
+	return min(h.Intake.stepConvoy(), h.owner.Idle())
 }
 
 func (h *Holder) review() {

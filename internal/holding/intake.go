@@ -30,6 +30,7 @@ type intake struct {
 	calledSafe   func() bool // to switch off
 	reservations []*reservation
 	gatherings   []*gathering
+	convoy       convoy
 	turnedAway   map[item.DeviceID]time.Duration // senders whose backups were refused, and when first
 	fullUntil    time.Duration                   // after it has refused one
 	RestUntil    time.Duration                   // after a disk error
@@ -41,6 +42,7 @@ const (
 	reserved stage = iota
 	collecting
 	awaitingChunks
+	inConvoy
 	storing
 	stored // it lingers to answer repeats of the offer
 )
@@ -223,6 +225,7 @@ func (in *intake) step() {
 		return in.Now >= v.lapses
 	})
 	in.stepGatherings()
+	in.WakeBy(in.stepConvoy())
 }
 
 func (in *intake) hearOffer(m *Heard) {
@@ -333,8 +336,7 @@ func (in *intake) take(v *reservation, s *item.Sealed) {
 		in.gather(v, s)
 		return
 	}
-	v.stage = storing
-	in.save(v, s)
+	in.joinConvoy(v, s)
 }
 
 // save puts a version on the disk, and says so once it is synced. A new one is pending until

@@ -118,6 +118,7 @@ type turn struct {
 	engaged    bool
 	Ticket     uint64       // 0 until it accepts
 	working    bool         // it has said that it is collecting
+	waited     bool         // for the air, when that was last looked at
 	Highest    item.Version // that it knows of
 	Clock      int64        // its wall clock, in Unix seconds
 	retries    int          // left before it counts as silent
@@ -182,13 +183,16 @@ func (pl *Placer) Advance(p *Placement) bool {
 		pl.WakeBy(p.sendAt)
 		return true
 	}
-	if pl.WaitsForAir(p) {
+	waits := pl.WaitsForAir(p)
+	if waits {
 		p.pulledAt, p.collectBy = pl.Now, max(p.collectBy, pl.Now+SlowestRetry)
-		if pl.Now < p.answeredAt+p.Motive.patience() {
-			p.sendAt = pl.After(p.Motive.retry())
-			pl.WakeBy(p.sendAt)
-			return true
-		}
+	}
+	// A small write that was waiting at the last look may still be in the radio, or in its keeper's convoy.
+	justSent := p.waited && p.engaged && p.working && p.Motive == ForWrite && IsSmall(p.Size)
+	if p.waited = waits; (waits || justSent) && pl.Now < p.answeredAt+p.Motive.patience() {
+		p.sendAt = pl.After(p.Motive.retry())
+		pl.WakeBy(p.sendAt)
+		return true
 	}
 	if p.engaged && (p.retries == 0 || p.Ticket != 0 && pl.Now >= p.collectBy) {
 		if p.engaged = false; p.peer != Anyone {

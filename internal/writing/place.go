@@ -13,14 +13,20 @@ import (
 
 // A write that may go ahead is taken from here to its second device.
 
-// placing counts the writes that take the air.
-func (wr *Writer) placing() (placing int) {
+// placing counts the writes that take the air. Several small ones count as one, since they mostly wait for answers.
+func (wr *Writer) placing() int {
+	const smallAsOne = 4
+	small, others := 0, 0
 	for _, w := range wr.writes {
-		if p := w.placement; p != nil && (p.Ticket != 0 || len(w.waiters) > 0) {
-			placing++
+		switch p := w.placement; {
+		case p == nil || p.Ticket == 0 && len(w.waiters) == 0:
+		case holding.IsSmall(p.Size):
+			small++
+		default:
+			others++
 		}
 	}
-	return placing
+	return others + small/smallAsOne
 }
 
 // startPlacing refuses a new write that the air could not carry in time, unless it is urgent.
