@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/store"
 )
 
 // The checker sees only the list, so it cannot tell whether "saved" waited for the chunks.
@@ -31,4 +32,26 @@ func TestALargeBodyIsWholeOnEitherDiskTheMomentItIsSaved(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A slow card pins copies a few at a time, so the sync of the list does not cover them all.
+func TestAKeeperSyncsTheChunksThatItHadAsCopiesBeforeTheWriteIsSaved(t *testing.T) {
+	t.Parallel()
+	sc, body := crew(3, 1000), noise.Bytes(12_000_000)
+	sc.Radio.BitsPerS = 12_000_000 // or the copies would be old enough to be synced anyway
+	s := beginUnder(t, "lru", sc)
+	s.walk(harbour, colleague)
+	s.saveLarge(body)
+	s.walk(hill, owner, colleague)
+	s.expectLarge(body, colleague)
+	if pinned := s.chunkBytes(colleague, store.Pinned); pinned > 0 {
+		t.Fatalf("%d bytes are pinned already", pinned)
+	}
+	s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: colleague, Arg: 100})
+	s.saveLarge(body)
+	s.Play(colleague, scenario.Kill, scenario.DiskOK, scenario.Start)
+	s.Play(owner, scenario.Kill)
+	s.RunFor(10 * time.Second)
+	s.expectLarge(body, colleague)
+	s.End()
 }
