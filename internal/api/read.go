@@ -62,6 +62,9 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	if result.Sealed == nil {
 		return unreachable(w, result.Reason, result.RetryAfter, cmp.Or(result.Detail, s.withCause(unreachableDetails[result.Reason])))
 	}
+	if result.Recycle != nil {
+		defer result.Recycle()
+	}
 	sealed, header := result.Sealed, w.Header()
 	describeCommit(header, &sealed.Commit)
 	s.threads().describe(header, &sealed.Commit)

@@ -77,7 +77,8 @@ type ReadResult struct {
 	Reason       string
 	Detail       string // sentences for a person, if there is more to say than the Reason
 	RetryAfter   time.Duration
-	Moving       bool // it is large, and still arriving
+	Moving       bool   // it is large, and still arriving
+	Recycle      func() // unless nil, it lets a later read reuse the memory of Sealed, which must not be used afterwards
 }
 
 // HoldingState is what a device would do with its bytes of an item.

@@ -204,6 +204,7 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 	e := n.store.Entry(i)
 	version, savedAt := e.Version, e.SavedAt
 	held, holds := n.store.Held(i)
+	var recycle func()
 	switch {
 	case e.Deleted:
 		s = n.store.Tombstone(i)
@@ -217,6 +218,8 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 		if s, err = n.store.Get(i, version); err != nil && !errors.Is(err, store.ErrDamaged) { // the store drops and reports a damaged body
 			n.awaitReadable(w, err)
 			return true
+		} else if err == nil && !s.IsLarge() { // a list stays in use for its chunks
+			recycle = n.store.Recycler(i, s)
 		}
 	default:
 		return false
@@ -228,7 +231,7 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 		return true
 	}
 	result := ReadResult{ID: w.id, Sealed: s, Age: max(n.now-savedAt, 0), Checked: n.checked(i), Displaced: n.keeper.Displaced(e.Key), Conflict: n.keeper.Notices.Conflict(e.Key)}
-	result.Caveats = n.caveats(i, version, savedAt)
+	result.Caveats, result.Recycle = n.caveats(i, version, savedAt), recycle
 	if version < e.Version {
 		result.SupersededBy = e.Version
 	}

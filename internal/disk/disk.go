@@ -27,6 +27,8 @@ type FS interface {
 	List() ([]File, error)
 	// ReadFile returns a file's content, which the caller must not change.
 	ReadFile(name string) ([]byte, error)
+	// Recycle takes back what ReadFile gave, once nothing uses it any more.
+	Recycle(data []byte)
 	// ReadPart is ReadFile for so many bytes from an offset, or as many as there are.
 	ReadPart(name string, at, size int) ([]byte, error)
 	// Reread is ReadFile for a synced file, from the medium and not from the system's cache.
@@ -88,6 +90,8 @@ type Dir struct {
 
 	mu       sync.Mutex
 	standIns standIns
+
+	buffers buffers
 }
 
 // Open makes the folder if need be, and locks it until Close or the end of the process.
@@ -179,7 +183,7 @@ func (d *Dir) ReadFile(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
+	data := bytes.NewBuffer(d.buffers.take(int(info.Size()) + bytes.MinRead))
 	_, err = data.ReadFrom(f)
 	return data.Bytes(), err
 }

@@ -132,3 +132,6 @@ func (d *draft) Sync(string) error       { return nil }
 func (d *draft) SyncEach([]string) error { return nil }
 func (d *draft) SyncDir() error          { return nil }
 func (d *draft) Space() Space            { return Space{Bytes: Unlimited, Files: Unlimited} }
+
+// Recycle does nothing, since what is written stays in memory.
+func (d *draft) Recycle([]byte) {}

@@ -32,6 +32,16 @@ func (s *Store) Get(i Index, version item.Version) (*item.Sealed, error) {
 	return sealed, err
 }
 
+// Recycler returns a function that gives a version's memory to a later Get, or nil if that is shared. The version must
+// have just come from Get. Any thread may call the function, once, when nothing uses the version any more.
+func (s *Store) Recycler(i Index, sealed *item.Sealed) func() {
+	if n := s.slotOf[bodyID{i, sealed.Version}]; n == 0 || s.Writing(i) || s.fs.Locate(s.slot(n).file).InMemory() {
+		return nil
+	}
+	folder := s.fs
+	return func() { folder.Recycle(sealed.Bytes) }
+}
+
 // load returns a body's bytes, from memory if they are not written yet.
 func (s *Store) load(body *slot) (data []byte, err error) {
 	if len(s.queue)+len(s.misnamed) == 0 {

@@ -302,3 +302,6 @@ func (d *Disk) find(name string) (*file, error) {
 }
 
 func (d *Disk) names() []string { return slices.Sorted(maps.Keys(d.files)) }
+
+// Recycle does nothing, since files and their readers share their bytes.
+func (d *Disk) Recycle([]byte) {}
