@@ -27,6 +27,7 @@ const (
 	MaxUplinks           = uplink.MaxLinks
 	MinLinkBitsPerSecond = uplink.MinBitsPerSecond
 	RedialWithin         = uplink.RedialWithin
+	RedialAfter          = uplink.RedialAfter
 
 	// farPatience is the least time between custody's repeats on a device with no radio. A link loses nothing, but may be slow.
 	farPatience = 500 * time.Millisecond
@@ -61,7 +62,6 @@ func (n *Node) Receive(clock Clock, from UplinkID, packet []byte) {
 func (n *Node) Disconnect(clock Clock, id UplinkID) { n.uplinks.Close(n.at(clock), id) }
 
 func (n *Node) tickUplinks() {
-	n.uplinks.AirTwins(n.now, &n.radio.out)
 	if n.uplinks.Tick(n.now); n.now >= n.uplinks.summaryAt && n.uplinks.Working() {
 		n.uplinks.summaryAt = n.now + summaryEvery
 		if summary := n.keeper.NoticesSummary(); summary != nil {

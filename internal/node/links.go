@@ -107,7 +107,9 @@ func (d *Device) keepDialling(ctx context.Context, config Links, endpoint *tunne
 		c, wait := &connection{dialled: state}, redialPause
 		var err error
 		if c.Conn, err = endpoint.Dial(ctx, state.Address); err == nil {
+			paidAt := time.Now().Add(core.RedialAfter)
 			err = d.converse(ctx, config, c)
+			wait = max(wait, time.Until(paidAt))
 		}
 		if c.refused || errors.Is(err, identity.ErrStranger) {
 			wait = refusedPause

@@ -105,7 +105,7 @@ func (c *comparison) endTurn() {
 func (c *comparison) describe(s span) {
 	var w wire.Writer
 	s.write(&w)
-	if rows, _ := c.in(s); len(rows) <= mostListed || s.depth == deepest {
+	if rows, _ := c.in(s); len(rows) <= mostListed && s.depth > 0 || s.depth == deepest {
 		for _, r := range rows {
 			w.Fixed(uint64(r.key), 8)
 			w.Version(uint64(r.version))
@@ -154,8 +154,13 @@ func (u *Uplinks) hearSums(l *link, s span, r *wire.Reader) {
 		r.Fail()
 		return
 	}
-	for n := range parts {
-		theirs := r.Fixed(sumBytes)
+	var sums [parts]uint64
+	for n := range sums {
+		sums[n] = r.Fixed(sumBytes)
+	}
+	for turn := range parts {
+		n := (u.firstPart(l) + turn) % parts
+		theirs := sums[n]
 		switch rows, sum := c.in(s.part(n)); {
 		case !r.OK() || sum == theirs:
 		case theirs == 0:

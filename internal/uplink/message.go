@@ -30,6 +30,7 @@ const (
 	kindCancel
 	kindPiece    // serve.go
 	kindOverlaps // twins.go
+	kindAgain    // filling.go
 )
 
 const (
@@ -151,6 +152,7 @@ func (u *Uplinks) Hear(now time.Duration, from ID, packet []byte) {
 		u.noteRun(l.id, l.greeting.session, sentAt)
 		u.Presence.HeardAfar(sentAt, l.Peer.Device, l.greeting.session, l.greeting.disk)
 	}
+	u.judgeRuns()
 }
 
 func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
@@ -179,10 +181,12 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
 		u.hearNames(l, r)
 	case kindSums, kindList, kindLacked, kindTurnEnd:
 		u.hearComparison(l, k, r)
+	case kindAgain:
+		u.compareAgain(l)
 	case kindWords:
 		u.Presence.ReadAfar(sentAt, l.id, r, l.told, u.noteRun)
 	case kindOverlaps:
-		u.hearOverlaps(sentAt, r, false)
+		u.hearOverlaps(sentAt, r)
 	case kindCustody:
 		if u.now <= sentAt+custodyTransit {
 			u.Host.HearCustody(l.id, r.Raw(min(r.Len(), wire.MaxMessageBytes)))

@@ -55,6 +55,7 @@ type backlog struct {
 	token    uint64
 	compared bool          // once it is, the far end has all of the catalog but this
 	downAt   time.Duration // when its link was last heard, if that is down
+	filling  filling
 
 	places []place // by item
 	queues [lanes][]pending
@@ -183,8 +184,10 @@ func (u *Uplinks) hearNotices(l *link, sentAt time.Duration, r *wire.Reader) {
 			l.backlog.add(u.now, i, place{lane: ages})
 		case news.Fresh:
 			u.asking.cameBy(i, l.id)
-			fallthrough
+			l.backlog.filling.repeated = 0
+			l.backlog.move(i, place{})
 		case news.Known:
+			l.backlog.filling.repeated++
 			l.backlog.move(i, place{})
 		}
 	})
@@ -250,6 +253,7 @@ func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	if !r.OK() {
 		return
 	}
+	u.reviewFilling(l, owed)
 	if theirs.Settled || u.now > l.openedAt+levelWithin {
 		u.News.LevelWith(u.now, l.far)
 	}

@@ -25,11 +25,17 @@ const (
 
 	// The rate counts what TLS and the driver add to a packet, and what TCP and IP add to each segment.
 	recordOverhead, segmentOverhead, segmentBytes = 26, 52, 1400
+	// It also counts what each end has sent to set up TCP and TLS, and TCP's answer to each segment that comes.
+	handshakeBytes = 2600
 )
 
 func costOf(packetBytes int) int {
-	bytes := packetBytes + recordOverhead
-	return bytes + segmentOverhead*((bytes+segmentBytes-1)/segmentBytes)
+	return packetBytes + recordOverhead + headersOf(packetBytes)
+}
+
+// headersOf returns the bytes of TCP and IP around a packet. TCP's answers take at most as many.
+func headersOf(packetBytes int) int {
+	return segmentOverhead * ((packetBytes + recordOverhead + segmentBytes - 1) / segmentBytes)
 }
 
 // pipe paces one connection. The kernel would take seconds' worth of bodies at once, and news would queue behind them.
@@ -71,16 +77,29 @@ func (c farClock) doubt(now time.Duration) time.Duration {
 }
 
 func newPipe(now time.Duration, bitsPerSecond int) pipe {
-	return pipe{
-		began: now, bitsPerSecond: bitsPerSecond, paidUntil: now, window: firstWindow, heardAt: now, ackAt: wire.Never,
+	p := pipe{
+		began: now, sentBytes: handshakeBytes, receivedBytes: handshakeBytes, paidUntil: now, window: firstWindow, heardAt: now, ackAt: wire.Never,
 		quickest: stallAfter, clock: farClock{roundTrip: stallAfter, at: now},
 	}
+	p.limit(bitsPerSecond)
+	return p
 }
 
-// limit takes the far end's rate. The lower one holds in both directions.
+// limit takes either end's rate. The lower one holds in both directions, from the first byte on.
 func (p *pipe) limit(bitsPerSecond int) {
 	if bitsPerSecond != 0 && (p.bitsPerSecond == 0 || bitsPerSecond < p.bitsPerSecond) {
 		p.bitsPerSecond = max(bitsPerSecond, MinBitsPerSecond)
+		p.paidUntil = p.began + p.timeFor(int(p.sentBytes))
+	}
+}
+
+func (p *pipe) timeFor(bytes int) time.Duration {
+	return time.Duration(bytes) * 8 * time.Second / time.Duration(p.bitsPerSecond)
+}
+
+func (p *pipe) spend(now time.Duration, bytes int) {
+	if p.sentBytes += uint64(bytes); p.bitsPerSecond != 0 {
+		p.paidUntil = max(p.paidUntil, now) + p.timeFor(bytes)
 	}
 }
 
@@ -112,9 +131,9 @@ func (p *pipe) seal(now time.Duration, messages []byte, told []pending) []byte {
 	}
 	w.Raw(messages)
 	cost := costOf(len(w))
-	if p.unacked, p.ackAt, p.sentBytes = 0, wire.Never, p.sentBytes+uint64(cost); p.bitsPerSecond != 0 {
-		p.paidUntil = max(p.paidUntil, now) + time.Duration(cost)*8*time.Second/time.Duration(p.bitsPerSecond)
-	}
+	p.unacked, p.ackAt = 0, wire.Never
+	p.spend(now, cost)
+	p.receivedBytes += uint64(headersOf(len(w)))
 	if len(messages) == 0 {
 		cost = 0 // it is acknowledged only in passing, and must not fill the window meanwhile
 	}
@@ -125,6 +144,7 @@ func (p *pipe) seal(now time.Duration, messages []byte, told []pending) []byte {
 // open takes a packet's header, and returns when it was sent, by this device's clock. That holds once the pipe is timed.
 func (p *pipe) open(now time.Duration, r *wire.Reader) (sentAt time.Duration) {
 	p.receivedBytes += uint64(costOf(r.Len()))
+	p.spend(now, headersOf(r.Len()))
 	stamp, acked := r.Age(time.Millisecond), int(r.Uint(uint64(len(p.flying))))
 	if acked > 0 {
 		if held := r.Age(time.Millisecond); r.OK() {

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,21 +9,21 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// Twins at the ends of different links never hear each other. So a device that has fresh word of two runs of one name tells all its
-// far ends of both. Mostly that is a restart. But no earlier run can have been heard of since this one began, so a twin knows itself.
-// Two runs that have gone on side by side are also passed on by radio, since a twin may have no link of its own.
+// Twins at different sites never hear each other, and word of either may be minutes old when it reaches a link. So a linked device
+// that has word of two runs of one name, on disks that do not follow from each other, has that pair go round by links and beacons.
+// Mostly a disk was lost. But the device of that name puts in its own run, so twins keep their pair fresh, however far apart they are.
+// No earlier run can have been heard of since this one began, so a twin knows itself.
 
 const (
-	// Two runs are told while both have been heard of within overlapFor.
-	// They are remembered for longer, since word from several hops away is seldom.
-	overlapFor, rememberedFor = 30 * time.Second, 2 * time.Minute
-	// startSlop covers the errors of a time that has crossed several links.
-	startSlop = 4 * time.Second
+	// A pair goes round until one of its runs has not been heard of for overlapFor, since a twin may be in another island just now.
+	overlapFor = 30 * time.Minute
+	// slop covers the errors of a time that has crossed several links.
+	slop = 4 * time.Second
 	// runUnit is that of a run's age, which is rounded up, or it would grow younger as it goes round.
 	runUnit     = time.Second
 	maxOverlaps = 32
-	// airEvery is how often a device tells its neighbours of twins.
-	airEvery = 2 * time.Second
+	// A message has so many of the freshest pairs, and one of the others at random.
+	alwaysTold = 2
 )
 
 // run is the latest word of one start of a device.
@@ -35,107 +36,120 @@ type run struct {
 type overlap struct {
 	id   item.DeviceID
 	runs [2]run
-	// Both runs had begun by bothAt. If both have been heard of since, it was no restart.
-	bothAt time.Duration
 }
 
-func (o *overlap) twins() bool { return min(o.runs[0].heardAt, o.runs[1].heardAt) > o.bothAt+startSlop }
+// twins is what a device knows of names that may have two devices.
+type twins struct {
+	overlaps []*overlap
+	unjudged []overlap // shown by the packet that is being read
+}
 
-func (o *overlap) take(r run) {
+// bothAt is until when both runs are known to have lived.
+func (o *overlap) bothAt() time.Duration { return min(o.runs[0].heardAt, o.runs[1].heardAt) }
+
+// take reports whether a word is later than that known. A step within the errors does not count, or slow frames could keep a dead run alive.
+func (o *overlap) take(r run) (later bool) {
 	at := slices.IndexFunc(o.runs[:], func(known run) bool { return known.session == r.session })
 	if at < 0 {
-		if at = 0; o.runs[1].heardAt < o.runs[0].heardAt {
-			at = 1
-		}
+		at = slices.IndexFunc(o.runs[:], func(known run) bool { return known.heardAt == o.bothAt() })
 	}
-	if r.heardAt > o.runs[at].heardAt {
-		if r.session != o.runs[at].session {
-			o.bothAt = max(o.bothAt, r.heardAt)
-		}
+	if later = r.heardAt > o.runs[at].heardAt+slop; later {
 		o.runs[at] = r
 	}
+	return later
 }
 
-func (o *overlap) over(now time.Duration) bool {
-	return now > min(o.runs[0].heardAt, o.runs[1].heardAt)+overlapFor
-}
-
-// noteRun takes word of a device, before the table of presence does.
+// noteRun takes a link's word of a device, before the table of presence does.
 func (u *Uplinks) noteRun(id item.DeviceID, session uint32, heardAt time.Duration) {
-	if id == u.Identity.DeviceID {
-		if session != u.Session && heardAt > u.StartedAt+startSlop {
-			u.Presence.HeardOfTwin(heardAt)
-		}
-		return
+	if r := (run{session, heardAt}); u.isTwin(id, r) {
+		u.takeOverlap(overlap{id, [2]run{r, {u.Session, u.now}}})
+	} else if last, _, known, heard := u.Presence.Word(id); heard && known != session {
+		u.twins.unjudged = append(u.twins.unjudged, overlap{id, [2]run{r, {known, last}}})
 	}
-	o := first(u.overlaps, func(o *overlap) bool { return o.id == id })
-	if last, _, known, heard := u.Presence.Word(id); o == nil && heard && known != session && len(u.overlaps) < maxOverlaps {
-		if o = (&overlap{id, [2]run{{known, last}, {session, heardAt}}, max(last, heardAt)}); !o.over(u.now) {
-			u.overlaps = append(u.overlaps, o)
+}
+
+// judgeRuns passes over mere restarts, once the table of presence has compared the disks.
+func (u *Uplinks) judgeRuns() {
+	for _, o := range u.twins.unjudged {
+		if _, lostAt := u.Presence.Starts(o.id); u.now < lostAt+overlapFor {
+			u.takeOverlap(o)
 		}
-	} else if o != nil {
-		o.take(run{session, heardAt})
+	}
+	u.twins.unjudged = nil
+}
+
+func (u *Uplinks) isTwin(id item.DeviceID, r run) bool {
+	return id == u.Identity.DeviceID && r.session != u.Session && r.heardAt > u.StartedAt+slop
+}
+
+func (u *Uplinks) takeOverlap(heard overlap) {
+	o := first(u.twins.overlaps, func(o *overlap) bool { return o.id == heard.id })
+	if o == nil {
+		o = &heard
+		u.twins.overlaps = append(u.twins.overlaps, o)
+		u.rankOverlaps()
+	}
+	for _, r := range heard.runs {
+		switch later := o.take(r); {
+		case !u.isTwin(o.id, r):
+		case later: // it lives while word of it keeps coming, however long that is on the way
+			u.Presence.HeardOfTwin(u.now)
+		default:
+			u.Presence.HeardOfTwin(r.heardAt)
+		}
+	}
+}
+
+// rankOverlaps brings the pairs up to date, and puts the freshest first, so that lost disks never crowd out twins.
+func (u *Uplinks) rankOverlaps() {
+	t := &u.twins
+	for _, o := range t.overlaps {
+		if o.id == u.Identity.DeviceID {
+			o.take(run{u.Session, u.now})
+		}
+	}
+	slices.SortStableFunc(t.overlaps, func(a, b *overlap) int { return cmp.Compare(b.bothAt(), a.bothAt()) })
+	t.overlaps = slices.DeleteFunc(t.overlaps[:min(len(t.overlaps), maxOverlaps)], func(o *overlap) bool { return u.now > o.bothAt()+overlapFor })
+}
+
+// AppendTwins writes the pairs for a beacon or a far end. Mostly there are none.
+func (u *Uplinks) AppendTwins(now time.Duration, w *wire.Writer) {
+	u.now = now
+	u.rankOverlaps()
+	told := u.twins.overlaps
+	if others := len(told) - alwaysTold; others > 1 {
+		told = append(told[:alwaysTold:alwaysTold], told[alwaysTold+u.Rand.IntN(others)])
+	}
+	for _, o := range told {
+		w.Fixed(uint64(o.id), 4)
+		for _, r := range o.runs {
+			w.Fixed(uint64(r.session), 4)
+			w.Age(now-r.heardAt+runUnit, runUnit)
+		}
 	}
 }
 
 func (u *Uplinks) tellOverlaps(d *draft) {
-	if w := u.writeOverlaps(false); len(w) > 0 {
+	var w wire.Writer
+	if u.AppendTwins(u.now, &w); len(w) > 0 {
 		d.add(kindOverlaps, w)
 	}
 }
 
-// AirTwins tells the neighbours of the twins that links have shown. It is called about once a second.
-func (u *Uplinks) AirTwins(now time.Duration, out *wire.Outbox) {
-	if len(u.overlaps) == 0 || now < u.airedAt+airEvery {
-		return
-	}
-	u.now, u.airedAt = now, now
-	if w := u.writeOverlaps(true); len(w) > 0 {
-		out.Add(wire.FarTwins, w)
-	}
-}
-
-// HearTwins takes what a live neighbour's AirTwins wrote.
+// HearTwins takes what a live neighbour's AppendTwins wrote.
 func (u *Uplinks) HearTwins(now time.Duration, r *wire.Reader) {
 	u.now = now
-	u.hearOverlaps(now, r, true)
+	u.hearOverlaps(now, r)
 }
 
-func (u *Uplinks) writeOverlaps(onlyTwins bool) (w wire.Writer) {
-	u.overlaps = slices.DeleteFunc(u.overlaps, func(o *overlap) bool { return o.over(u.now - rememberedFor) })
-	for _, o := range u.overlaps {
-		if last, _, session, heard := u.Presence.Word(o.id); heard { // the radio may have brought it
-			o.take(run{session, last})
-		}
-		if o.over(u.now) || onlyTwins && !o.twins() {
-			continue
-		}
-		w.Fixed(uint64(o.id), 4)
-		for _, r := range o.runs {
-			w.Fixed(uint64(r.session), 4)
-			w.Age(u.now-r.heardAt+runUnit, runUnit)
-		}
-	}
-	return w
-}
-
-func (u *Uplinks) hearOverlaps(sentAt time.Duration, r *wire.Reader, twins bool) {
+func (u *Uplinks) hearOverlaps(sentAt time.Duration, r *wire.Reader) {
 	for r.More() {
-		o := &overlap{id: item.DeviceID(r.Fixed(4))}
+		o := overlap{id: item.DeviceID(r.Fixed(4))}
 		for at := range o.runs {
 			o.runs[at] = run{uint32(r.Fixed(4)), sentAt - r.Age(runUnit)}
 		}
-		if o.bothAt = max(o.runs[0].heardAt, o.runs[1].heardAt); twins {
-			o.bothAt = wire.LongAgo
-		}
-		if !r.OK() || o.over(u.now) {
-			continue
-		}
-		if known := slices.ContainsFunc(u.overlaps, func(other *overlap) bool { return other.id == o.id }); !known && o.id != u.Identity.DeviceID && len(u.overlaps) < maxOverlaps {
-			u.overlaps = append(u.overlaps, o)
-		}
-		for _, heard := range o.runs {
-			u.noteRun(o.id, heard.session, heard.heardAt)
+		if r.OK() {
+			u.takeOverlap(o)
 		}
 	}
 }

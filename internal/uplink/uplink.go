@@ -31,6 +31,8 @@ const (
 	MinBitsPerSecond = 9600
 	// RedialWithin is how soon a driver must connect once a path works again. The promised minute runs from then.
 	RedialWithin = 5 * time.Second
+	// RedialAfter is how long it must wait between connections, or their handshakes alone would pass the lowest rate.
+	RedialAfter = handshakeBytes * 8 * time.Second / MinBitsPerSecond
 )
 
 // ID names a connection. The driver chooses it, and never uses it again.
@@ -95,8 +97,7 @@ type Uplinks struct {
 	resting  []*backlog // of links that are down, the oldest first
 	asking   asking
 	partials []*partial
-	overlaps []*overlap
-	airedAt  time.Duration // when twins were last told by radio
+	twins    twins
 	packets  []Packet
 }
 

@@ -27,6 +27,8 @@ type pair struct {
 	nodes    [2]*core.Node
 	now      time.Duration
 
+	bitsPerSecond int
+
 	connection core.UplinkID
 	open       bool
 	coming     [2][][]byte
@@ -43,7 +45,7 @@ func must[T any](v T, err error) T {
 
 func newPair(t *testing.T) *pair {
 	keys, pool := rand.NewChaCha8([32]byte{}), fake.NewPool()
-	p := &pair{T: t, incident: must(identity.NewIncident("flood", keys))}
+	p := &pair{T: t, bitsPerSecond: 50_000, incident: must(identity.NewIncident("flood", keys))}
 	p.author = must(p.incident.Enroll("author", keys))
 	for side, name := range []string{"van", "base"} {
 		p.ids[side], p.disks[side] = must(p.incident.Enroll(name, keys)), pool.NewDisk(0)
@@ -66,7 +68,7 @@ func (p *pair) connect() {
 	p.nodes[0].Disconnect(p.clock(), p.connection)
 	p.connection, p.open, p.coming = p.connection+1, true, [2][][]byte{}
 	for side, n := range p.nodes {
-		n.Connect(p.clock(), core.Connection{ID: p.connection, Peer: p.ids[1-side].Peer(), Dialled: side == 0, BitsPerSecond: 50_000})
+		n.Connect(p.clock(), core.Connection{ID: p.connection, Peer: p.ids[1-side].Peer(), Dialled: side == 0, BitsPerSecond: p.bitsPerSecond})
 	}
 }
 
@@ -189,4 +191,30 @@ func FuzzPackets(f *testing.F) {
 		p.held(0)
 		p.held(1)
 	})
+}
+
+func TestRateCoversTheHandshakeAndTCPsAnswers(t *testing.T) {
+	t.Parallel()
+	// The sizes are a real connection's. At this rate a packet is one segment.
+	const handshake, record, headers, span = 2416, 26, 52, 30 * time.Second
+	p := newPair(t)
+	for n := range 600 {
+		p.give(n%2, fmt.Sprint("note/", n), 1)
+	}
+	p.bitsPerSecond = core.MinLinkBitsPerSecond
+	sent := [2]int{handshake, handshake}
+	for p.connect(); p.now < span; {
+		p.run(tick)
+		for to, packets := range p.coming {
+			for _, packet := range packets {
+				sent[1-to] += len(packet) + record + headers
+				sent[to] += headers
+			}
+		}
+	}
+	for side, bytes := range sent {
+		if rate := bytes * 8 / int(span.Seconds()); rate > p.bitsPerSecond*101/100 || rate < p.bitsPerSecond*9/10 {
+			t.Errorf("side %d has sent %d bits a second", side, rate)
+		}
+	}
 }

@@ -18,8 +18,8 @@ import (
 // manyNames have notices that take the slowest link a minute and a half.
 const manyNames = 400
 
-func sitesWithLongNames() *scenario.Scenario {
-	sc := twoSites(simtest.Together, notes(manyNames, 200)...)
+func sitesWithLongNames(names int) *scenario.Scenario {
+	sc := twoSites(simtest.Together, notes(names, 200)...)
 	for n := range sc.Items {
 		sc.Items[n].Name = fmt.Sprintf("%03d%s", n, strings.Repeat("x", 250))
 	}
@@ -68,7 +68,7 @@ func TestLinkEndThatOwesOldNewsDoubtsWhatAnotherOwes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const hazard = manyNames - 1
-			sc := sitesWithLongNames()
+			sc := sitesWithLongNames(manyNames)
 			for n := range hazard {
 				sc.Items[n].Exists = n == 0
 			}
@@ -112,7 +112,7 @@ func TestLinkThatOwesAVanOldNewsStopsNoOtherSite(t *testing.T) {
 func TestBaseWithAnEmptyDiskHidesNoEdits(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
-	sc := sitesWithLongNames()
+	sc := sitesWithLongNames(manyNames)
 	base := addBase(sc)
 	sc.Links = []scenario.Link{slowest(westVan, base), slowest(eastVan, base)}
 	s := onDemand(t, sc)

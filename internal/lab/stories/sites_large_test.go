@@ -1,0 +1,76 @@
+package stories
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/longtest"
+)
+
+func TestTwinsFarFromTheVansOfLargeSitesNoticeEachOther(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	const each, spacingM, twin = 40, simtest.Hop / 3, 40 // so 13 hops from each twin to its van
+	sc := simtest.Row(each, spacingM, 1000)
+	sc.Seed, sc.Links = seed, []scenario.Link{satellite(each-1, 2*each-1)}
+	addSite(sc, 1, each, spacingM)
+	s := onDemand(t, sc)
+	seesTwin := func(device int) bool {
+		return slices.ContainsFunc(s.Status(device).Risks, func(risk string) bool { return strings.Contains(risk, "this one's name") })
+	}
+	s.RunFor(time.Minute)
+	s.become(twin, owner)
+	begun := s.Now()
+	s.Within(3*time.Minute, "both report it", func() bool { return s.Now()%time.Second == 0 && seesTwin(owner) && seesTwin(twin) })
+	t.Logf("noticed after %v", s.Now()-begun)
+	for range 12 {
+		s.RunFor(10 * time.Second)
+		s.Expect(s.Edit(owner, 0), record.NotSaved)
+		s.Expect(s.Edit(twin, 0), record.NotSaved)
+	}
+	s.Play(twin, scenario.Kill)
+	s.RunFor(2 * time.Minute)
+	s.Save(owner, 0)
+	s.End()
+}
+
+func TestBaseWithAnEmptyDiskIsFilledByAllItsLinksTogether(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	for name, links := range map[string]func(base int) []scenario.Link{
+		"a quick one beside a slow one": func(base int) []scenario.Link {
+			return []scenario.Link{satellite(westVan, base), slowest(eastVan, base)}
+		},
+		"four slow ones": func(base int) []scenario.Link {
+			return []scenario.Link{slowest(westVan, base), slowest(colleague, base), slowest(eastVan, base), slowest(eastMate, base)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sc := sitesWithLongNames(2 * manyNames) // five minutes of one slow link
+			base := addBase(sc)
+			sc.Links = links(base)
+			s := onDemand(t, sc)
+			s.Expect(s.ReadPatiently(eastReader, 0), record.OK)
+			s.Play(base, scenario.Kill, scenario.Wipe)
+			edit := s.Save(owner, 0)
+			s.Play(base, scenario.Start)
+			var behind time.Duration
+			for second := time.Second; second < 5*time.Minute; second += time.Second {
+				if s.RunFor(time.Second); s.Status(base).Behind || s.Status(owner).Behind || s.Status(eastReader).Behind {
+					behind = second
+				}
+			}
+			if t.Logf("behind for %v", behind); behind > 150*time.Second {
+				t.Error("that is over half of what one slow link would need")
+			}
+			s.expectToRead(edit, eastReader)
+			s.End()
+		})
+	}
+}
