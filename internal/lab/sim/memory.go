@@ -14,7 +14,7 @@ const gcPercent = 60
 
 // MemoryNeeded estimates a run's peak memory in bytes, after PrepareHeap.
 func MemoryNeeded(sc *scenario.Scenario) int64 {
-	const perDevice, perCatalogEntry, perDeviceSecond = 2_000_000, 200, 500
+	const perDevice, perCatalogEntry, perDeviceSecond = 2_000_000, 30, 500
 	live := int64(sc.Devices()) * int64(perDevice+perCatalogEntry*len(sc.Items)+perDeviceSecond*sc.Seconds)
 	for _, it := range sc.Items {
 		live += int64(it.Bytes) * 5 / 4
