@@ -75,13 +75,11 @@ func (c *Client) board(ctx context.Context, query url.Values, wait time.Duration
 
 // itemsOf gives the saved items that a record's status rests on, and whether the body of each was read.
 func itemsOf(r Record) map[*Item]bool {
-	items, thread := map[*Item]bool{}, schema.Thread{}
+	items := map[*Item]bool{}
 	if r.Item != nil {
-		items[r.Item], thread = r.Fields != nil, r.Item.Thread
-	} else if r.Queued != nil {
-		thread = r.Queued.Thread
+		items[r.Item] = r.Fields != nil
 	}
-	for _, f := range thread.FollowUps.All() {
+	for _, f := range r.FollowUps() {
 		if f.Item != nil {
 			items[f.Item] = false
 		}

@@ -12,7 +12,6 @@ import (
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/board"
-	"example.com/cairn/internal/item"
 )
 
 // recordOptions are for the commands that make up a body, and leave the rest to put.
@@ -63,8 +62,8 @@ unless --over names the status that it corrects.
 
 func (o *recordOptions) record(s *session, args []string) error {
 	name := schema.RecordPrefix + args[0] + "/" + args[1]
-	kind, _, isRecord := board.KindOf(name)
-	if !isRecord || kind.Name != args[0] {
+	kind, id, isRecord := board.KindOf(name)
+	if !isRecord || id != args[1] {
 		return badInput(fmt.Errorf("a record needs an ID, and a kind: %s", strings.Join(kindNames(), ", ")))
 	}
 	if o.given("people") {
@@ -78,29 +77,7 @@ func (o *recordOptions) record(s *session, args []string) error {
 		return badInput(err)
 	}
 	o.Type, o.IfAbsent, s.in = "application/json", o.IfVersion == 0, bytes.NewReader(body)
-	if o.IfAbsent {
-		if err := o.refuseTakenID(s, name); err != nil {
-			return s.failedOn(client.Me, name, err)
-		}
-	}
-	return o.run(s, []string{client.Me + "/" + name})
-}
-
-// refuseTakenID says at once what the outbox would find out only on meeting a neighbour, when the writer has moved on.
-func (o *recordOptions) refuseTakenID(s *session, name string) error {
-	queued, err := s.Outbox(s.ctx)
-	taken := o.IdempotencyKey == "" && s.listsOwn(name) // with a key, that may be this write
-	for _, q := range queued {
-		if q.IdempotencyKey == o.IdempotencyKey && o.IdempotencyKey != "" { // this is a repeat
-			return nil
-		} else if item.Look(q.Name) == item.Look(name) && q.State == schema.StateWaiting {
-			taken = !q.Delete
-		}
-	}
-	if taken {
-		return &client.Error{Kind: client.ErrConditionFailed, Detail: "This device already has a record with this ID. Choose another ID."}
-	}
-	return err
+	return o.run(s, []string{client.Me + "/" + schema.RecordPrefix + kind.Name + "/" + id})
 }
 
 func (o *recordOptions) mark(s *session, args []string) error {
@@ -112,16 +89,24 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	if err := board.CheckStatus(kind, args[1]); err != nil {
 		return badInput(err)
 	}
-	if o.Type = "text/plain; charset=utf-8"; o.given("over") {
-		if err := board.CheckStatus(kind, o.fields.Status); err != nil {
-			return badInput(err)
-		}
-		o.Type += "; over=" + o.fields.Status
+	if err := board.CheckStatus(kind, o.fields.Status); err != nil && o.given("over") {
+		return badInput(err)
 	}
 	// A look is not a read, after which the follow-up would be about a version that its writer has not seen.
 	record, err := s.unseen.Record(s.ctx, owner, name, client.NoWait)
 	if err != nil {
 		return s.failedOn(owner, name, err)
+	}
+	self, err := s.Status(s.ctx)
+	if err != nil {
+		return err
+	}
+	o.Type = "text/plain; charset=utf-8"
+	if over := board.TakenBack(kind, record.FollowUps(), self.Device, args[1], o.fields.Status); over != "" {
+		o.Type += "; over=" + over
+	}
+	if record.Place != nil { // so that it can still be found if its record is deleted
+		o.place = record.Place.String()
 	}
 	s.in = strings.NewReader(o.fields.Note)
 	return o.run(s, []string{fmt.Sprintf("%s/%s/@%s/%s", client.Me, record.Name, record.Owner, args[1])})

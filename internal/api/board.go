@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
-	"strings"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/board"
@@ -21,14 +20,12 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 	}
 	// The outbox comes first: a write that has left it by now is in the catalog.
 	t := s.threads()
-	g, err := s.gather(r, schema.RecordPrefix)
+	g, err := s.gather(r)
 	if err != nil {
 		return err
 	}
-	g.fetch(func(l core.Listed) bool {
-		_, _, isRecord := board.KindOf(l.Name)
-		return isRecord && l.Bytes <= board.MaxBytes
-	})
+	others := g.listRecords()
+	g.fetch(func(l core.Listed) bool { return l.Bytes <= board.MaxBytes })
 	var records []schema.Record
 	for _, l := range g.Items {
 		if record, ok := g.savedRecord(t, l); ok && len(t.waitingFor(l.Owner, l.Name)) == 0 {
@@ -40,13 +37,33 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 			records = append(records, record)
 		}
 	}
-	sums := board.Sum(records)
+	sums := board.Sum(append(records, g.deletedRecords(t, others)...))
 	if sums.Unplaced, sums.Behind = g.Unplaced, g.Behind; !asCSV {
 		return writeJSON(w, http.StatusOK, sums)
 	}
 	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
 	_ = board.WriteCSV(w, sums.Records) // fails only if the client has gone
 	return nil
+}
+
+// listRecords lists the selection's records, and returns the other items among which their follow-ups are.
+// Those have other owners, and a record's name may be spelled in other ways than the prefix.
+func (g *gathering) listRecords() (others []core.Listed) {
+	wider, unplaced := core.Selection{}, 0
+	if g.request.query.Has("name") {
+		wider.Prefix = g.selected.Prefix
+	}
+	g.Page = g.listAll(wider, board.NameHint, func(l core.Listed) bool {
+		_, _, isRecord := board.KindOf(l.Name)
+		if !isRecord {
+			others = append(others, l)
+		} else if g.selected.Near.Known && !l.Place.Known && g.selects(l.Owner, l.Name, g.selected.Near) {
+			unplaced++
+		}
+		return isRecord && g.isNamed(l) && g.selects(l.Owner, l.Name, l.Place)
+	})
+	g.Unplaced = unplaced
+	return others
 }
 
 // savedRecord reads a record without counting that as demand, since a board is read whole, again and again.
@@ -91,7 +108,7 @@ func (g *gathering) queuedRecord(t threads, entry outbox.Entry) (_ schema.Record
 // selects does for a write in the outbox what the catalog does for its items.
 func (g *gathering) selects(owner, name string, place item.Place) bool {
 	s := g.selected
-	return cmp.Or(s.Owner, owner) == owner && strings.HasPrefix(item.Look(name), item.Look(s.Prefix)) && (!g.request.query.Has("name") || item.Look(name) == item.Look(s.Prefix)) &&
+	return item.Look(cmp.Or(s.Owner, owner)) == item.Look(owner) && board.HasPrefix(item.Look(name), item.Look(s.Prefix)) && (!g.request.query.Has("name") || item.Look(name) == item.Look(s.Prefix)) &&
 		(!s.Near.Known || place.Known && s.Distance(place) <= s.WithinM)
 }
 

@@ -66,13 +66,14 @@ type lacks struct {
 
 // features writes one item at a time, so that a large selection takes no more memory than its largest layer.
 func (s *Server) features(w http.ResponseWriter, r request) error {
-	g, err := s.gather(r, "")
+	g, err := s.gather(r)
 	if err != nil {
 		return err
 	}
 	if g.olderOK, err = r.option("older", "ok"); err != nil {
 		return err
 	}
+	g.Page = s.listAll(g.selected, "", g.isNamed)
 	g.fetch(seemsLayer)
 	w.Header().Set("Content-Type", "application/geo+json")
 	out, separator := bufio.NewWriterSize(w, 64<<10), ""
@@ -141,6 +142,8 @@ func (g *gathering) featuresOf(t threads, l core.Listed) (features []feature, pr
 	if record, isRecord := g.savedRecord(t, l); isRecord {
 		describeRecord(marker, own, record)
 		problem = cmp.Or(problem, record.Problem)
+	} else if record, shown := g.recordShownBy(t, l); shown {
+		describeRecord(marker, own, record)
 	}
 	describeFeature(own, l, problem)
 	if len(drawn.Features) == 0 && l.Place.Known {

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -215,4 +216,40 @@ func TestWhatCannotBeDrawnDoesNotPassForEmpty(t *testing.T) {
 	}
 	ada.put("cleared.geojson", `{"type": "FeatureCollection", "features": []}`, client.WriteOptions{})
 	ada.await("/v1/features?owner=ada&name=cleared.geojson", `"cairn_broken":0`, `"cairn_unplaced":1`)
+}
+
+func TestARecordIsNotQueuedUnderAnIDThatIsTaken(t *testing.T) {
+	longtest.Slow(t)
+	ada, _, _, _ := twoIslands(t)
+	saved := client.WriteOptions{IfAbsent: true, IdempotencyKey: "saved", FirstTry: true}
+	ada.put("records/victim/7", "{}", saved)
+	ada.MoveTo(2)
+	for i, try := range []struct {
+		id, key string
+		want    error
+	}{{"7", "", client.ErrConditionFailed}, {"7", "saved", nil}, {"8", "waits", nil}, {"8", "", client.ErrConditionFailed}, {"8", "waits", nil}} {
+		options := client.WriteOptions{IfAbsent: true, Queue: true, Wait: client.NoWait, IdempotencyKey: try.key, FirstTry: i == 2}
+		if _, err := ada.Put(t.Context(), "records/victim/"+try.id, []byte("{}"), options); !errors.Is(err, try.want) {
+			t.Errorf("%+v got %v", try, err)
+		}
+	}
+	if queued, err := ada.Outbox(t.Context()); len(queued) != 1 {
+		t.Errorf("the outbox has %+v: %v", queued, err)
+	}
+}
+
+func TestADeletedRecordStaysAmongTheFeaturesWhileAnotherCrewsWordStands(t *testing.T) {
+	longtest.Slow(t)
+	ada, bo, _, _ := twoIslands(t)
+	there := client.WriteOptions{Place: &client.Place{Lat: 53.5, Lon: 9.9}}
+	for id, finder := range map[string]member{"7": bo, "8": ada} {
+		ada.put("records/victim/"+id, "{}", there)
+		finder.put("records/victim/"+id+"/@ada/found", "", there)
+		if _, err := ada.Delete(t.Context(), "records/victim/"+id, client.WriteOptions{Wait: patience}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := ada.await("/v1/features", `"cairn_status":"found"`, `"cairn_disputed":true`); strings.Count(got, "cairn_status") != 1 {
+		t.Error("an owner cannot take back its own words:", got)
+	}
 }

@@ -35,8 +35,8 @@ type gathering struct {
 	fetched  map[item.Key]core.ReadResult
 }
 
-// gather lists the items that a request selects, as far as their names start with under.
-func (s *Server) gather(r request, under string) (*gathering, error) {
+// gather takes a request's parameters. Its caller lists the items.
+func (s *Server) gather(r request) (*gathering, error) {
 	g := &gathering{Server: s, request: r, fetched: map[item.Key]core.ReadResult{}}
 	wait, err := r.wait()
 	if g.deadline = time.Now().Add(wait); err != nil {
@@ -54,14 +54,12 @@ func (s *Server) gather(r request, under string) (*gathering, error) {
 		}
 		g.selected.Owner, g.selected.Prefix = s.device.StoredName(g.selected.Owner, r.query.Get("name"))
 	}
-	listed := g.selected
-	if strings.HasPrefix(under, listed.Prefix) {
-		listed.Prefix = under
-	}
-	g.Page = s.listAll(listed, func(l core.Listed) bool {
-		return strings.HasPrefix(l.Name, under) && (!r.query.Has("name") || l.Name == g.selected.Prefix)
-	})
 	return g, nil
+}
+
+// isNamed is false for the items that only start with the name that a request gives.
+func (g *gathering) isNamed(l core.Listed) bool {
+	return !g.request.query.Has("name") || l.Name == g.selected.Prefix
 }
 
 // parseFloors takes min=0, and min=VERSION,OWNER/NAME for any number of items.
@@ -83,8 +81,8 @@ func (g *gathering) parseFloors() error {
 }
 
 // listAll returns all the pages of a selection as one.
-func (s *Server) listAll(selection core.Selection, wanted func(core.Listed) bool) (all core.Page) {
-	query := core.Query{Prefix: selection.Prefix, Owner: selection.Owner, Near: selection.Near, WithinM: selection.WithinM}
+func (s *Server) listAll(selection core.Selection, contains string, wanted func(core.Listed) bool) (all core.Page) {
+	query := core.Query{Contains: contains, Prefix: selection.Prefix, Owner: selection.Owner, Near: selection.Near, WithinM: selection.WithinM}
 	for page := s.device.List(query); ; page = s.device.List(query) {
 		all.Behind, all.Unplaced, all.Cursor = all.Behind || page.Behind, page.Unplaced, cmp.Or(all.Cursor, page.Cursor)
 		for _, l := range page.Items {

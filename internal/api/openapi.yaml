@@ -746,7 +746,7 @@ components:
               place: *place
               usng: *text
               fields: {type: object, nullable: true, properties: {status: *text, sector: *text, people: *count, triage: *text, note: *text}}
-              problem: {type: object, description: Why it has no fields., properties: {reason: *text, detail: *text}}
+              problem: {type: object, description: "Why it has no fields. With the reason deleted, only follow-ups are left of it, and item is what stands in its place.", properties: {reason: *text, detail: *text}}
               present: {$ref: "#/components/schemas/Claim"}
               disputes: {type: array, description: "They say that it is further on, and nobody has knowingly taken them back.", items: {$ref: "#/components/schemas/Claim"}}
               furthest: {type: string, description: "The furthest status of those. Whoever has seen them gives it as over= in a follow-up's type."}
@@ -756,7 +756,7 @@ components:
         missing: {type: integer, description: The records that could not be reached.}
         broken: {type: integer, description: Those whose bodies are no records.}
         disputed: *count
-        unplaced: {type: integer, description: "With near, the records and follow-ups that were left out only for having no place."}
+        unplaced: {type: integer, description: "With near, the records that were left out only for having no place."}
         behind: *flag
     Listing:
       type: object

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/board"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
@@ -18,6 +19,8 @@ import (
 
 // queue answers a write that may wait in the outbox.
 func (s *Server) queue(w http.ResponseWriter, r request, write core.WriteRequest) error {
+	// By the time a neighbour came, its writer would have moved on, and the victim would be on no board.
+	_, _, write.RefuseTaken = board.KindOf(write.Name)
 	entry, left, err := s.outbox.Write(r.Context(), write)
 	switch {
 	case errors.Is(err, outbox.ErrUnsure):

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/board"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/writing"
@@ -175,6 +176,10 @@ func (s *Server) answerWrite(w http.ResponseWriter, r request, write core.WriteR
 		case writing.Unconfirmed:
 			s.tellIfMoving(w, write)
 			failure.body.Detail, failure.body.IdempotencyKey = s.withCause(failure.body.Detail), w.Header().Get(schema.HeaderIdempotency)
+		case writing.ConditionFailed:
+			if _, _, isRecord := board.KindOf(write.Name); isRecord && write.IfAbsent {
+				failure.body.Detail = "This device already has a record with this ID. Choose another ID."
+			}
 		case writing.Busy:
 			w.Header().Set("Retry-After", "1")
 		}

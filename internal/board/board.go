@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -31,16 +32,29 @@ var Kinds = []schema.Kind{
 // ErrTooLarge can be told from the catalog, so such a body is not fetched.
 var ErrTooLarge = fmt.Errorf("it has over %d bytes", MaxBytes)
 
+// NameHint is in every record's name, in some case.
+const NameHint = "record"
+
+// recordName forgives capitals and plurals, since a victim whose name is typed so must still be counted.
+var recordName = regexp.MustCompile(`(?is)^` + NameHint + `s?/([a-z]+?)s?/(.+)$`)
+
 // KindOf reports whether an item of this name is a record.
 func KindOf(name string) (kind schema.Kind, id string, isRecord bool) {
-	if _, _, follows := item.Followed(name); !follows {
+	parts := recordName.FindStringSubmatch(name)
+	if _, _, follows := item.Followed(name); parts != nil && !follows {
 		for _, kind := range Kinds {
-			if id, ok := strings.CutPrefix(name, schema.RecordPrefix+kind.Name+"/"); ok && id != "" {
-				return kind, id, true
+			if strings.EqualFold(parts[1], kind.Name) {
+				return kind, parts[2], true
 			}
 		}
 	}
 	return schema.Kind{}, "", false
+}
+
+// HasPrefix reports whether a record's name starts so, as it is or as the manual spells it.
+func HasPrefix(name, prefix string) bool {
+	kind, id, _ := KindOf(name)
+	return strings.HasPrefix(name, prefix) || strings.HasPrefix(schema.RecordPrefix+kind.Name+"/"+id, prefix)
 }
 
 // Parse reads a record's body. Its errors are for a person.
@@ -79,7 +93,7 @@ func Sum(records []schema.Record) schema.Board {
 	kindRank := func(name string) int {
 		return slices.IndexFunc(Kinds, func(k schema.Kind) bool { return k.Name == name })
 	}
-	slices.SortFunc(board.Records, func(a, b schema.Record) int {
+	slices.SortStableFunc(board.Records, func(a, b schema.Record) int {
 		return cmp.Or(kindRank(a.Kind)-kindRank(b.Kind), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Owner, b.Owner))
 	})
 	at := map[schema.Count]int{}
@@ -97,7 +111,7 @@ func Sum(records []schema.Record) schema.Board {
 		}
 		if r.Problem != nil && r.Problem.Reason == schema.ReasonBroken {
 			board.Broken++
-		} else if r.Problem != nil {
+		} else if r.Problem != nil && r.Problem.Reason != schema.ReasonDeleted {
 			board.Missing++
 		}
 		board.Disputed += min(len(r.Disputes), 1)

@@ -62,6 +62,20 @@ func Judge(r *schema.Record, kind schema.Kind, first schema.Claim, thread []sche
 	r.Furthest = slices.MaxFunc(append([]schema.Claim{r.Present}, r.Disputes...), func(a, b schema.Claim) int { return rank(a.Status) - rank(b.Status) }).Status
 }
 
+// Outlasts reports whether a judged record stays on the board though its owner has deleted it.
+//
+// An owner can take back only its own words. If another device has given a status, the record stays until its kind's
+// last one, and the deletion is a dispute for as long as there is something to do.
+func Outlasts(r *schema.Record, kind schema.Kind, deletion schema.Claim, thread []schema.FollowUp) bool {
+	if deletion.Status = schema.ReasonDeleted; r.Open {
+		r.Disputes = append(r.Disputes, deletion)
+	}
+	return r.Present.Status != kind.Statuses[len(kind.Statuses)-1] && slices.ContainsFunc(thread, func(f schema.FollowUp) bool {
+		w, stands := wordOf(f)
+		return stands && w.By != deletion.By && slices.Contains(kind.Statuses, w.Status)
+	})
+}
+
 // unseenByCancellation returns the newest follow-up that has got somewhere and that no later one names, or else the cancellation.
 // A crew that calls a report false must not hide that another has found the victim meanwhile.
 func unseenByCancellation(followUps []word, rank func(string) int, cancellation word) word {
@@ -92,4 +106,15 @@ func wordOf(f schema.FollowUp) (w word, stands bool) {
 		w.over = found[1]
 	}
 	return w, stands
+}
+
+// TakenBack returns the furthest of over and the statuses that a device's follow-ups with this label take back, or "".
+// A follow-up that replaces those must name it, or the disputes that they settled would come back.
+func TakenBack(kind schema.Kind, thread []schema.FollowUp, device, label, over string) string {
+	for _, f := range thread {
+		if w, stands := wordOf(f); stands && f.Counts && w.By == device && f.Label == label && slices.Index(kind.Statuses, w.over) > slices.Index(kind.Statuses, over) {
+			over = w.over
+		}
+	}
+	return over
 }

@@ -26,6 +26,7 @@ type Request struct {
 	IfMatch        item.Version
 	OrMatch        []item.Version // further versions that IfMatch accepts
 	IfAbsent       bool
+	RefuseTaken    bool // with IfAbsent, Accept refuses it if its name is known to be taken
 	IfPresent      bool
 	After          string // the key of the write that it was made over
 	Wait           time.Duration

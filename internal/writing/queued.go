@@ -30,7 +30,23 @@ func (wr *Writer) Accept(r Request) (order.Ticket, Result) {
 	if w == nil {
 		return order.Ticket{}, result
 	}
+	if r.RefuseTaken && r.IfAbsent && w.held && wr.isBoundToFail(w) {
+		wr.Withdraw(r.IdempotencyKey, false)
+		return order.Ticket{}, Result{Outcome: ConditionFailed}
+	}
 	return w.ticket, Result{}
+}
+
+// isBoundToFail judges a write's condition ahead of its turn, as if those before it had had theirs.
+func (wr *Writer) isBoundToFail(w *write) bool {
+	over := wr.tip(w.key)
+	for _, before := range wr.ahead(w) {
+		if wr.judge(before, over).goes() {
+			over = before.asTip()
+		}
+	}
+	t := wr.judge(w, over)
+	return t.verdict != order.IsTip && t.verdict != order.AwaitTip && wr.failsAsNew(t)
 }
 
 func (wr *Writer) accept(r Request) (*write, Result) {

@@ -211,8 +211,7 @@ func (wr *Writer) conclude(t turn) bool {
 	w, result := t.write, Result{Outcome: ConditionFailed, Version: t.tip.Version}
 	findsNothing := w.Delete && t.tip.Version == 0 && !w.EvenIfUnknown && !w.escaped && !w.undoesSent &&
 		!slices.ContainsFunc(t.passed, func(p *write) bool { return p.mayHaveLeft() })
-	// A condition's failure says that nothing changed, which is not known of a write that may have been saved before.
-	failsAsNew := !t.holds && !w.escaped && (w.ticket.IsNewIn(wr.run) || w.ticket.Kind == order.Undated) && !wr.isPassed(w)
+	failsAsNew := wr.failsAsNew(t)
 	switch {
 	case t.verdict == order.IsTip:
 		w.ending, result = found, Result{Outcome: Saved, Version: t.tip.Version, Created: w.created}
@@ -232,6 +231,11 @@ func (wr *Writer) conclude(t turn) bool {
 	}
 	wr.finish(w, result)
 	return true
+}
+
+// failsAsNew reports whether a write may be told that its condition has failed. That says that nothing changed, which is not known of one that may have been saved before.
+func (wr *Writer) failsAsNew(t turn) bool {
+	return !t.holds && !t.escaped && (t.ticket.IsNewIn(wr.run) || t.ticket.Kind == order.Undated) && !wr.isPassed(t.write)
 }
 
 // isPassed reports whether a write has been saved, or dropped, and is not the held version.

@@ -6,6 +6,9 @@ const RecordPrefix = "records/"
 // StatusUnknown is the status of a record that cannot be read, and that no follow-up has moved on.
 const StatusUnknown = "unknown"
 
+// ReasonDeleted is the Problem of a record that is left only in its follow-ups, and the status that its owner claims by that.
+const ReasonDeleted = "deleted"
+
 // Kind is one kind of record.
 type Kind struct {
 	Name     string   `json:"name"`
@@ -52,6 +55,16 @@ type Record struct {
 	Queued   *QueuedWrite  `json:"queued,omitempty"`
 }
 
+// FollowUps returns a record's, the newest first.
+func (r Record) FollowUps() []FollowUp {
+	if r.Item != nil {
+		return r.Item.FollowUps.All()
+	} else if r.Queued != nil {
+		return r.Queued.FollowUps.All()
+	}
+	return nil
+}
+
 // Count sums the records of one kind, sector and status.
 type Count struct {
 	Kind    string `json:"kind"`
@@ -69,6 +82,6 @@ type Board struct {
 	Missing  int      `json:"missing"` // of those, how many could not be reached
 	Broken   int      `json:"broken"`
 	Disputed int      `json:"disputed"`
-	Unplaced int      `json:"unplaced"` // records and follow-ups left out of an area only for having no place
+	Unplaced int      `json:"unplaced"` // records left out of an area only for having no place
 	Behind   bool     `json:"behind"`
 }

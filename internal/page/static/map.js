@@ -10,7 +10,7 @@ import { Layers } from "./layers.js";
 import { keepFresh, remember } from "./live.js";
 import { crewMarkers, itemMarkers, legend, peopleMarkers, shadeBeyond } from "./markers.js";
 import { PositionBox, usngOf } from "./position.js";
-import { Records, recordRow } from "./records.js";
+import { Records, markedBy, recordRow } from "./records.js";
 import { rows } from "./rows.js";
 import { keyOf } from "./threads.js";
 import { Waiting, unplaced, withWaiting } from "./waiting.js";
@@ -157,7 +157,7 @@ export function mapView(view) {
   // Records may wait for the radio, so they come apart from the rest.
   const refreshRecords = keepFresh(signal, async () => {
     if (!centre || map.hidden) return;
-    records = new Map((await board.get(areaAround(centre))).records.map((record) => [keyOf(record), record]));
+    records = new Map((await board.get(areaAround(centre))).records.map((record) => [keyOf(markedBy(record)), record]));
     draw();
   });
   let recordsOf = "";

@@ -13,7 +13,7 @@ import { parseFollowUp } from "./threads.js";
 const labels = new Map(Object.entries({ status: "First status", sector: "Sector", people: "People", triage: "Triage", note: "Note" }));
 
 /** Returns the kind, if this is a record's name. @param {string} name */
-export const kindIn = (name) => (parseFollowUp(name) ? undefined : /^records\/(victim|hazard|worksite)\/./s.exec(name)?.[1]);
+export const kindIn = (name) => (parseFollowUp(name) ? undefined : /^records?\/(victim|hazard|worksite)s?\/./is.exec(name)?.[1].toLowerCase());
 
 /** @param {string} text @returns {Record<string, unknown> | undefined} */
 function objectIn(text) {

@@ -69,6 +69,9 @@ export class Records {
   }
 }
 
+/** Returns the item whose marker stands for a record. Of a deleted one that is a follow-up. @param {BoardRecord} record */
+export const markedBy = (record) => (record.problem?.reason === "deleted" ? record.item?.follow_ups?.find(({ item }) => item?.place)?.item : undefined) ?? record;
+
 /** @param {BoardRecord} record */
 export const peopleText = ({ fields }) => (fields?.people === undefined ? "" : `${fields.people} ${fields.people === 1 ? "person" : "people"}`);
 
@@ -77,7 +80,7 @@ const statusTags = ({ present, disputes, open, problem, item, queued }) => [
   tag(open ? "open" : "closed", capital(present.status)),
   disputes.length > 0 && tag("doubted", "Disputed"),
   present.before_edit && tag("doubted", "Before the last edit"),
-  problem && tag("doubted", problem.reason === "broken" ? "Broken" : "Details out of reach"),
+  problem && tag("doubted", { broken: "Broken", deleted: "Deleted by its owner" }[problem.reason] ?? "Details out of reach"),
   item?.conflict && tag("doubted", "In conflict"),
   item?.revoked && tag("doubted", "From a lost device"),
   (queued || present.waiting) && tag("queued", "In your outbox"),
