@@ -27,6 +27,28 @@ A beacon has one to six words. The neighbours' positions in `link` were no use: 
 
 A client's callsign must be known by its own uid, or direct chat cannot find it. So that part of its report is an item, written once a session and only if it differs.
 
+## Data packages
+
+The requests, the fields of a search and the receipts are as ATAK's public source has them (`missionpackagemanager.cpp`, `MissionPackageQueryResult.java`). It fetches an offered package at once, tries a set number of times, and then reports failure for good.
+
+| Option, judged on paper | Verdict |
+| --- | --- |
+| Packages under `tak/`, which every TAK device keeps | One photo of 4 MB would take 20 s of air in every crew, and 8% of every budget |
+| Pass the offer on, and fetch when the client asks | The offer overtakes its package, and the client's tries end long before a split does |
+| Hold the offer until the receiver's device has the package | Chosen. Only those who are to get it pay. The receiver is not told that something is on its way |
+
+Whether a package is private comes in a request of its own, after the upload. It is an empty item, since a new type on the package would be a second large write.
+
+ATAK gives every receipt its own uid as the event's. As items they would have replaced one another, so a receipt is named by its offer and its client. That also keeps a replay from offering a package twice.
+
+The port is a flag with no default, or two nodes on one machine could not both start.
+
+## Shapes on the map
+
+Events were only points there. With their shapes a second fault would have shown: a route that another device had deleted or moved stays an item of its first writer. The event's time is now in its item's type, for 11 bytes of news, so the catalog alone says which stands. Reading the other items would have failed just when they are out of reach.
+
+ATAK gives a route the point 0,0, so it had no place. It now gets that of its corners.
+
 ## Not done
 
-Data packages, which need large bodies and TAK's HTTP routes. Certificates of single phones cannot be revoked.
+Certificates of single phones cannot be revoked.

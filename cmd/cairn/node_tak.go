@@ -17,18 +17,19 @@ import (
 	"example.com/cairn/internal/tak"
 )
 
-type takOptions struct{ address, authorityFile string }
+type takOptions struct{ address, packagesAddress, authorityFile string }
 
 func (o *takOptions) addTo(flags *pflag.FlagSet) {
 	flags.StringVar(&o.address, "tak", "", "serve ATAK and other TAK clients at this `address`; beyond loopback it needs --tak-authority")
+	flags.StringVar(&o.packagesAddress, "tak-packages", "", "serve their data packages and photos at this `address`; they expect port 8443 with TLS, and 8080 without")
 	flags.StringVar(&o.authorityFile, "tak-authority", "", "`file` from \"cairn tak-package\": speak TLS, and only to its phones")
 }
 
 // open takes the address, if there is one, and returns what serves it.
 func (o takOptions) open(device *node.Device, queued *outbox.Outbox, log io.Writer) (serve func(context.Context) error, err error) {
 	if o.address == "" {
-		if o.authorityFile != "" {
-			return nil, badInput(errors.New("--tak-authority needs --tak"))
+		if o.authorityFile != "" || o.packagesAddress != "" {
+			return nil, badInput(errors.New("--tak-packages or --tak-authority needs --tak"))
 		}
 		return func(context.Context) error { return nil }, nil
 	}
@@ -52,11 +53,17 @@ func (o takOptions) open(device *node.Device, queued *outbox.Outbox, log io.Writ
 	if err != nil {
 		return nil, err
 	}
+	server := tak.NewServer(own, device.Identity().Device, log)
+	if o.packagesAddress != "" {
+		if server.Packages, err = tak.Listen(o.packagesAddress, authority); err != nil {
+			return nil, blameInput(err, tak.ErrBadAddress)
+		}
+	}
 	return func(ctx context.Context) error {
 		fmt.Fprintf(log, "TAK clients can connect to %s\n", phones.Addr())
 		workers, ctx := errgroup.WithContext(ctx)
 		workers.Go(func() error { return api.New(device, queued, access).Serve(ctx, door) })
-		workers.Go(func() error { return tak.NewServer(own, device.Identity().Device, log).Serve(ctx, phones) })
+		workers.Go(func() error { return server.Serve(ctx, phones) })
 		return workers.Wait()
 	}, nil
 }

@@ -36,7 +36,8 @@ func isPicture(l core.Listed) bool { return strings.HasPrefix(item.MediaType(l.T
 
 // seemsLayer goes by the catalog, which is all that is known of an item out of reach. A layer has an extent unless it is one point, or broken.
 func seemsLayer(l core.Listed) bool {
-	return !isPicture(l) && l.Place.Extent.Known() || claimsLayer(l)
+	isEvent := l.Place.Known && strings.HasPrefix(item.MediaType(l.Type), schema.EventType)
+	return !isPicture(l) && l.Place.Extent.Known() || claimsLayer(l) || isEvent
 }
 
 // claimsLayer leaves out what only covers ground, as a plan or a note may.
@@ -73,7 +74,7 @@ func (s *Server) features(w http.ResponseWriter, r request) error {
 	if g.olderOK, err = r.option("older", "ok"); err != nil {
 		return err
 	}
-	g.Page = s.listAll(g.selected, "", g.isNamed)
+	g.Page = s.listAll(g.selected, "", func(l core.Listed) bool { return g.isNamed(l) && !s.isOverruled(l) })
 	g.fetch(seemsLayer)
 	w.Header().Set("Content-Type", "application/geo+json")
 	out, separator := bufio.NewWriterSize(w, 64<<10), ""

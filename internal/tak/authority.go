@@ -78,7 +78,7 @@ func Listen(address string, a *Authority) (net.Listener, error) {
 	}
 	clients := x509.NewCertPool()
 	clients.AddCert(a.pair.Leaf)
-	return tls.Listen("tcp", address, &tls.Config{
+	listener, err := tls.Listen("tcp", address, &tls.Config{
 		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: clients,
 		// A device does not know beforehand by which name or address a phone reaches it.
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
@@ -90,4 +90,11 @@ func Listen(address string, a *Authority) (net.Listener, error) {
 			return &tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key}, err
 		},
 	})
+	if err != nil {
+		return nil, err
+	}
+	return tlsListener{listener}, nil
 }
+
+// tlsListener tells by its type which scheme its URLs have.
+type tlsListener struct{ net.Listener }

@@ -2,6 +2,7 @@ package tak
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -136,8 +137,12 @@ func (e event) setPoint(place client.Place) {
 
 func (e event) isPing() bool      { return e.kind() == "t-x-c-t" }
 func (e event) isDeletion() bool  { return e.kind() == "t-x-d-d" }
-func (e event) isChat() bool      { return strings.HasPrefix(e.kind(), "b-t-f") }
 func (e event) isEmergency() bool { return strings.HasPrefix(e.kind(), "b-a-o") }
+
+// isMessage holds for chat, deletions, and the offers and receipts of packages. They are about no place.
+func (e event) isMessage() bool {
+	return strings.HasPrefix(e.kind(), "b-t-f") || strings.HasPrefix(e.kind(), "b-f-t") || e.isDeletion()
+}
 
 // isForServer reports whether it is talk between a client and its server, such as an offer of protobuf.
 func (e event) isForServer() bool { return strings.HasPrefix(e.kind(), "t-x-") && !e.isDeletion() }
@@ -154,6 +159,9 @@ func (e event) isTrack() bool {
 
 // subject is the uid of the thing that the event makes, changes or ends.
 func (e event) subject() string {
+	if request := e.find("detail/ackresponse", "uid"); request != "" {
+		return receiptSubject(request, cmp.Or(e.find("detail/ackresponse", "senderUid"), e.attr("uid")))
+	}
 	for _, link := range e.FindElements("detail/link[@uid]") {
 		if e.isDeletion() || e.kind() == "b-a-o-can" && strings.HasPrefix(link.SelectAttrValue("type", ""), "b-a-o") {
 			return link.SelectAttrValue("uid", "")

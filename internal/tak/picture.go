@@ -62,15 +62,15 @@ type change struct {
 // so a slow one holds up nobody, and a new one is brought up to date in the same way.
 type picture struct {
 	mu      sync.Mutex
-	byKey   map[string][]*entry  // one for each item, the one that stands last
-	last    map[string]time.Time // of each subject, whoever it was for
+	byKey   map[string][]*entry // one for each item, the one that stands last
+	last    map[string]*entry   // of each subject, whoever it was for
 	changes []change
 	count   uint64
 	changed chan struct{} // closed by the next change
 }
 
 func newPicture() *picture {
-	return &picture{byKey: map[string][]*entry{}, last: map[string]time.Time{}, changed: make(chan struct{})}
+	return &picture{byKey: map[string][]*entry{}, last: map[string]*entry{}, changed: make(chan struct{})}
 }
 
 func (p *picture) top(key string) *entry {
@@ -88,6 +88,11 @@ func (p *picture) standing(e *entry) *entry {
 }
 
 func (p *picture) lastTime(subject string) time.Time {
+	return cmp.Or(p.lastOf(subject), &entry{}).at
+}
+
+// lastOf returns the latest entry that a subject has had, or nil.
+func (p *picture) lastOf(subject string) *entry {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.last[subject]
@@ -105,8 +110,8 @@ func (p *picture) latest(e *entry) *entry {
 func (p *picture) put(e *entry) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if e.at.After(p.last[e.subject]) {
-		p.last[e.subject] = e.at
+	if last := p.last[e.subject]; last == nil || e.at.After(last.at) {
+		p.last[e.subject] = e
 	}
 	entries := p.byKey[e.key()]
 	at := slices.IndexFunc(entries, func(old *entry) bool { return old.owner == e.owner && old.name == e.name })

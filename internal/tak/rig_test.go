@@ -57,7 +57,7 @@ func (s *station) serve(authority *Authority) {
 
 func (s *station) serveOn(listener net.Listener) {
 	server := NewServer(s.api, s.name, s.t.Output())
-	s.server = server
+	s.server, server.Packages = server, must(Listen("127.0.0.1:0", nil))
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- server.Serve(ctx, listener) }()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/cairn/client"
 )
@@ -24,6 +25,8 @@ const (
 
 // Server joins TAK clients to one device.
 type Server struct {
+	Packages net.Listener // where data packages are served, if anywhere; from Listen
+
 	device *client.Client
 	self   string
 	log    io.Writer
@@ -37,6 +40,8 @@ type Server struct {
 	loaded     chan struct{} // closed once the items have been gone through
 	markLoaded func()
 
+	fetching *semaphore.Weighted // packages for offers
+
 	sharing sync.Mutex // held while an event is ordered and written
 	paced   []*entry   // wait for their turn on the air
 }
@@ -44,6 +49,7 @@ type Server struct {
 // NewServer returns a server for the device of that name. It reports what no client can be told to log.
 func NewServer(device *client.Client, name string, log io.Writer) *Server {
 	s := &Server{device: device, self: name, log: log, shared: newPicture(), positions: newPicture(), joined: make(chan struct{}, 1), loaded: make(chan struct{})}
+	s.fetching = semaphore.NewWeighted(packagesAtOnce)
 	s.markLoaded = sync.OnceFunc(func() { close(s.loaded) })
 	return s
 }
@@ -59,6 +65,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	workers.Go(func() { s.followItems(ctx) })
 	workers.Go(func() { s.followDevices(ctx) })
 	workers.Go(func() { s.sharePaced(ctx) })
+	if s.Packages != nil {
+		workers.Go(func() { s.servePackages(ctx) })
+	}
 	for ctx.Err() == nil {
 		switch conn, err := listener.Accept(); {
 		case err == nil:

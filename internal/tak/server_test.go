@@ -228,3 +228,17 @@ func TestAPhoneThatHasLeftIsNotShownWithItsDevice(t *testing.T) {
 	s[1].connect().send(report("phone-7", "Medic"))
 	ada.see("cairn-bo", "t-x-d-d")
 }
+
+func TestTheMapHasARouteUntilAnotherDeviceDeletesIt(t *testing.T) {
+	stations := newStations(t, "ada", "bo")
+	ada, scout, medic := stations[0], stations[0].connect(), stations[1].connect()
+	isShown := func() (feature, layer bool) {
+		return strings.Contains(ask("GET", ada.URL+"/v1/features", ""), `"LineString"`), strings.Contains(ask("GET", ada.URL+"/v1/layers?near=53.5,9.9", ""), "tak/way")
+	}
+	// ATAK gives a route no point of its own.
+	scout.send(strings.Replace(cot("way", "b-m-r", time.Now(), `<link point="53.5,9.9"/><link point="53.6,9.9"/>`), `lat="53.55" lon="9.99"`, `lat="0" lon="0"`, 1))
+	medic.see("way", "b-m-r")
+	eventually(t, "it is shown", func() bool { feature, layer := isShown(); return feature && layer })
+	medic.send(cot("gone", "t-x-d-d", time.Now(), `<link uid="way"/>`))
+	eventually(t, "it is gone", func() bool { feature, layer := isShown(); return !feature && !layer })
+}

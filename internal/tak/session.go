@@ -22,8 +22,9 @@ const stallTimeout = 30 * time.Second
 
 // session is one client's connection.
 type session struct {
-	conn net.Conn
-	card event // as this session has last shared it
+	conn  net.Conn
+	card  event        // as this session has last shared it
+	offer func(*entry) // sends it when its package has come; nil if none are served
 
 	mu    sync.Mutex
 	names []string      // its uid and callsign, once it has reported itself
@@ -49,14 +50,19 @@ func (s *Server) attend(ctx context.Context, conn net.Conn) {
 		return
 	}
 	conn.SetReadDeadline(time.Time{})
+	if s.Packages != nil {
+		c.offer = func(e *entry) { senders.Go(func() { s.offer(ctx, c, e) }) }
+	}
 	senders.Go(func() { c.follow(ctx, s.shared, c.named) })
 	senders.Go(func() { c.follow(ctx, s.positions, nil) })
 	for e, err := range events(conn) {
 		if err == nil {
 			err = s.take(ctx, c, e)
 		}
-		if err != nil {
-			c.send(complaint(e, err).text())
+		if err != nil && e.Element == nil {
+			c.send(complaint("An event", err).text())
+		} else if err != nil {
+			c.send(complaint(fmt.Sprintf("The event %.80q", e.attr("uid")), err).text())
 		}
 	}
 }
@@ -137,7 +143,11 @@ func (c *session) follow(ctx context.Context, p *picture, named <-chan struct{})
 func (c *session) sendAll(entries []*entry, names []string) {
 	for _, e := range entries {
 		isItself := e.isContact() && slices.Contains(names, e.subject)
-		if e.from != c && !e.isCard && !isItself && e.isFor(names) {
+		switch {
+		case e.from == c || e.isCard || isItself || !e.isFor(names):
+		case e.offered() != "" && c.offer != nil:
+			c.offer(e)
+		default:
 			c.send(e.served(time.Now()))
 		}
 	}
@@ -166,12 +176,9 @@ func (c *session) introduce(contact event) bool {
 }
 
 // complaint is a chat message, since the stream has no other way to tell a person that something has failed.
-func complaint(about event, problem error) event {
+func complaint(what string, problem error) event {
 	const room, sender = "All Chat Rooms", "Cairn"
-	what, id := "An event", rand.Text()
-	if about.Element != nil {
-		what = fmt.Sprintf("The event %.80q", about.attr("uid"))
-	}
+	id := rand.Text()
 	e := newEvent("GeoChat."+sender+"."+room+"."+id, "b-t-f", time.Now())
 	chat := setAttrs(e.detail("__chat"), "id", room, "chatroom", room, "senderCallsign", sender, "messageId", id)
 	setAttrs(chat.CreateElement("chatgrp"), "id", room, "uid0", sender, "uid1", room)

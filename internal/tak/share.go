@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	prefix    = "tak/"
-	mediaType = "application/cot+xml"
+	prefix = "tak/"
 	// pace is the time between two writes of what clients send by themselves again and again. One feed of aircraft would otherwise fill the air.
 	pace     = 10 * time.Second
 	maxPaced = 256 // beyond it a new track is shown only on this device
@@ -40,6 +39,9 @@ func (s *Server) take(ctx context.Context, c *session, e event) error {
 	case e.isContact() && c.introduce(e):
 		return s.takeOwnReport(ctx, c, e)
 	default:
+		if err := s.markOffer(ctx, e); err != nil {
+			return err
+		}
 		return s.share(ctx, c, e)
 	}
 	return nil
@@ -89,9 +91,13 @@ func (s *Server) share(ctx context.Context, c *session, e event) error {
 // write returns once the entry is on this device's disk. The outbox saves it as soon as there is a neighbour.
 func (s *Server) write(ctx context.Context, e *entry) error {
 	body := e.text()
-	options := client.WriteOptions{Type: mediaType, Queue: true, Wait: client.NoWait, NoPlace: true, Urgent: e.isEmergency() && len(body) <= maxUrgentBytes}
-	if place, _ := e.point(); place != (client.Place{}) && !e.isChat() {
+	options := client.WriteOptions{Type: schema.EventTypeAt(e.at), Queue: true, Wait: client.NoWait, NoPlace: true, Urgent: e.isEmergency() && len(body) <= maxUrgentBytes}
+	switch place, _ := e.point(); {
+	case e.isMessage():
+	case place != client.Place{}:
 		options.Place, options.NoPlace = &place, false
+	default: // a route has no point of its own, so the device places it by its corners
+		options.NoPlace = e.FindElement("detail/link[@point]") == nil && e.FindElement("detail/link[@line]") == nil
 	}
 	_, err := s.device.Put(ctx, e.name, body, options)
 	return err

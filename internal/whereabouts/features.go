@@ -33,8 +33,8 @@ type Drawing struct {
 // drawing lets one layer at a time be taken apart, which needs several times its size in memory.
 var drawing sync.Mutex
 
-// Draw gives the features of GeoJSON, KML or GPX, bare or packed. It is zero for any other file.
-// The styles of KML and GPX become the properties stroke, stroke-width, fill, fill-opacity and marker-color.
+// Draw gives the features of GeoJSON, KML, GPX or Cursor on Target, bare or packed. It is zero for any other file.
+// Styles become the properties stroke, stroke-width, fill, fill-opacity and marker-color.
 func Draw(file []byte) Drawing {
 	if isPhoto(file) || len(file) > maxLayerBytes {
 		return Drawing{}

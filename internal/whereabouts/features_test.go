@@ -85,7 +85,8 @@ func TestABrokenLayerSaysWhyAndABrokenFeatureSpoilsNoOther(t *testing.T) {
 }
 
 func FuzzAnyFileGivesWellFormedFeaturesOrNone(f *testing.F) {
-	for _, file := range []string{styledKML, namedGPX, zipped("doc.kml", styledKML), collection("EPSG:4326", feature(point), feature(floodGeo)), overlay("<north>2</north><south>1</south><east>3</east><west>2</west>")} {
+	for _, file := range []string{eventOf("u-d-p", threeCorners+`<ellipse major="9" minor="3" angle="7"/><fillColor value="-1"/>`), eventOf(rangeLine, `<range value="3"/><bearing value="1"/>`),
+		styledKML, namedGPX, zipped("doc.kml", styledKML), collection("EPSG:4326", feature(point), feature(floodGeo)), overlay("<north>2</north><south>1</south><east>3</east><west>2</west>")} {
 		f.Add([]byte(file))
 	}
 	var wellFormed func(*Geometry) bool

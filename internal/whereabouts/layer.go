@@ -41,6 +41,8 @@ type layer struct {
 	features []*Feature
 	objects  int // of GeoJSON
 
+	ringPositions int // that the ellipses of events are drawn with
+
 	linksOut, hasOverlay bool // KML's, whose content is not read
 
 	wraps    int    // archives around what is being read

@@ -28,6 +28,7 @@ type markup struct {
 	text    []byte             // since the last tag
 	numbers map[string]float64 // the parts of a KML box or location
 	marks   *placemarks        // nil unless features are wanted
+	event   eventShape
 }
 
 // readMarkup uses HTML's tokenizer, which passes over what XML forbids and files still
@@ -73,8 +74,8 @@ func (m *markup) read(tokens *html.Tokenizer) error {
 			} else if m.root == "" {
 				m.root, ended = name, kind == html.SelfClosingTagToken
 			}
-			if err = m.open(name, tokens); err == nil && kind == html.SelfClosingTagToken && m.marks != nil {
-				err = m.marks.close(name, nil)
+			if err = m.open(name, tokens); err == nil && kind == html.SelfClosingTagToken {
+				err = m.closeFeature(name)
 			}
 		case html.EndTagToken:
 			name := localName(tokens)
@@ -130,11 +131,20 @@ func (m *markup) close(name string) (err error) {
 		}
 		m.numbers = nil
 	}
-	if err == nil && m.marks != nil {
-		err = m.marks.close(name, m.text)
+	if err == nil {
+		err = m.closeFeature(name)
 	}
 	m.text = m.text[:0]
 	return err
+}
+
+func (m *markup) closeFeature(name string) error {
+	if m.marks == nil {
+		return nil
+	} else if formats[m.root] == cursorOnTarget {
+		return m.closeInEvent(name)
+	}
+	return m.marks.close(name, m.text)
 }
 
 func (m *markup) has(names ...string) bool {

@@ -101,15 +101,20 @@ func (p *placemarks) close(name string, text []byte) error {
 	return nil
 }
 
-// shape takes the positions since the last one. Longitudes count on across the 180th meridian, so that no line runs round the world.
+// shape takes the positions since the last one.
 func (p *placemarks) shape() (points [][2]float64) {
-	for i, at := range p.positions[p.from:] {
+	points, p.from = coordinatesOf(p.positions[p.from:]), len(p.positions)
+	return points
+}
+
+// coordinatesOf counts longitudes on across the 180th meridian, so that no line runs round the world.
+func coordinatesOf(positions []position) (points [][2]float64) {
+	for i, at := range positions {
 		if i > 0 && math.Abs(at.lon-points[i-1][0]) > longestStep {
 			at.lon += math.Copysign(360, points[i-1][0]-at.lon)
 		}
 		points = append(points, [2]float64{at.lon, at.lat})
 	}
-	p.from = len(p.positions)
 	return points
 }
 
@@ -188,9 +193,11 @@ func (p *placemarks) setColour(style map[string]any, text string) {
 	}
 	style[property] = "#" + hex.EncodeToString([]byte{parts[3], parts[2], parts[1]})
 	if property == "fill" && style["fill-opacity"] == nil {
-		style["fill-opacity"] = math.Round(float64(parts[0])/255*100) / 100
+		style["fill-opacity"] = opacityOf(parts[0])
 	}
 }
+
+func opacityOf(alpha byte) float64 { return math.Round(float64(alpha)/255*100) / 100 }
 
 // applyStyles comes last, since a style may stand below its features.
 func (p *placemarks) applyStyles() {

@@ -108,6 +108,11 @@ export class Layers {
     return new Set(this.#layers.filter((layer) => layer.got?.drawing || isBasemap(layer) || (layer.item.extent && !layer.got)).map(({ item }) => keyOf(item)));
   }
 
+  /** The device lists every placed TAK event as a layer, unless another device has edited or deleted it since. @param {Item} item */
+  isOverruled({ owner, name, type }) {
+    return type.startsWith("application/cot+xml") && !this.#layers.some(({ item }) => item.name === name && item.owner === owner);
+  }
+
   /** @param {HTMLCanvasElement} canvas @param {Place} centre @param {Projection} project @param {number} pxPerM */
   paint(canvas, centre, project, pxPerM) {
     const [density, drawn] = [Math.min(devicePixelRatio, 2), this.#drawn()];

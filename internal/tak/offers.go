@@ -1,0 +1,74 @@
+package tak
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+)
+
+// An offer is the event that tells clients to fetch a data package. They try at once, and soon give up for good.
+// So each device first fetches the package, however long a split lasts, and then offers it under its own address.
+const (
+	// offerTag marks an offer whose package is an item. Any other names an address that is no concern of Cairn's.
+	offerTag = "__cairn_package"
+	// longestPause is between two tries at a package that is out of reach.
+	longestPause = 30 * time.Second
+)
+
+// markOffer is done by the sender's device, which alone can tell: elsewhere an offer may come ahead of the news of its package.
+func (s *Server) markOffer(ctx context.Context, e event) error {
+	hash := strings.ToLower(e.find("detail/fileshare", "sha256"))
+	if _, err := s.copiesOf(ctx, hash); errors.Is(err, errUnknownPackage) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	e.detail(offerTag).CreateAttr("sha256", hash)
+	return nil
+}
+
+// offered returns the hash of the package that a marked offer names, or "".
+func (e event) offered() string { return e.find("detail/"+offerTag, "sha256") }
+
+// receiptSubject names a client's answer to an offer. ATAK gives all its answers its own uid.
+func receiptSubject(request, client string) string { return "receipt." + request + "." + client }
+
+// hasReceived reports whether a client has said, on any device, that it has an offer's package.
+func (s *Server) hasReceived(c *session, offer *entry) bool {
+	names := c.knownAs()
+	if len(names) == 0 {
+		return false
+	}
+	receipt := s.shared.lastOf(receiptSubject(offer.find("detail/ackrequest", "uid"), names[0]))
+	return receipt != nil && receipt.find("detail/ackresponse", "success") == "true"
+}
+
+// offer returns once the client has been sent the offer, or needs it no more.
+func (s *Server) offer(ctx context.Context, c *session, e *entry) {
+	for pause := retryAfter; s.shared.standing(e) == e && !s.hasReceived(c, e); pause = min(2*pause, longestPause) {
+		if s.fetchPackage(ctx, e.offered()) == nil {
+			here := *e
+			here.event = e.clone()
+			here.dropDetails(offerTag)
+			here.detail("fileshare").CreateAttr("senderUrl", s.packageURL(c.conn.LocalAddr(), e.offered()))
+			c.send(here.served(time.Now()))
+			return
+		}
+		if !sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+func (s *Server) fetchPackage(ctx context.Context, hash string) error {
+	if copies, err := s.copiesOf(ctx, hash); err != nil || copies[0].Held {
+		return err
+	}
+	if err := s.fetching.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.fetching.Release(1)
+	_, err := s.readPackage(ctx, hash)
+	return err
+}

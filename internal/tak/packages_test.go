@@ -1,0 +1,137 @@
+package tak
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+)
+
+const formType = "multipart/form-data; boundary=edge"
+
+func form(body string) string {
+	return "--edge\r\nContent-Disposition: form-data; name=\"assetfile\"; filename=\"p.zip\"\r\n\r\n" + body + "\r\n--edge--\r\n"
+}
+
+func packageOf(photoBytes int64) string {
+	var file bytes.Buffer
+	archive := zip.NewWriter(&file)
+	must(io.CopyN(must(archive.Create("photo.jpg")), rand.NewChaCha8([32]byte{}), photoBytes))
+	must(0, archive.Close())
+	return file.String()
+}
+
+func (s *station) url(path string) string {
+	return "http://" + s.server.Packages.Addr().String() + "/Marti/" + path
+}
+
+// ask returns an answer's status, a space and its body.
+func ask(method, url, body string, header ...string) string {
+	request := must(http.NewRequest(method, url, strings.NewReader(body)))
+	request.Header.Set("Content-Type", formType)
+	if header != nil {
+		request.Header.Set(header[0], header[1])
+		request.Host = request.Header.Get("Host")
+	}
+	answer := must(http.DefaultClient.Do(request))
+	defer answer.Body.Close()
+	return fmt.Sprint(answer.StatusCode, " ", string(must(io.ReadAll(answer.Body))))
+}
+
+func offerOf(uid, hash, url string) string {
+	return cot(uid, "b-f-t-r", time.Now(), `<fileshare sha256="`+hash+`" senderUrl="`+url+`"/><ackrequest uid="`+uid+`"/><marti><dest callsign="Medic"/></marti>`)
+}
+
+func TestAPackageThatIsSentAloneIsOfferedOnceItHasCrossedTheSplit(t *testing.T) {
+	stations := newStations(t, "ada", "bo", "cy")
+	ada, cy := stations[0], stations[2]
+	ada.MoveTo(1)
+	medic := cy.connect()
+	medic.send(report("medic", "Medic"))
+	photo, plan := packageOf(300_000), packageOf(10)
+	hash := hashOf([]byte(photo))
+	for _, step := range [][4]string{
+		{"GET", "sync/missionquery?hash=" + hash, "", "404"},
+		{"POST", "sync/missionupload?filename=roof.zip&hash=" + hash, form(photo), "200 " + ada.url("sync/content?hash="+hash)},
+		{"PUT", "api/sync/metadata/" + hash + "/tool", "private", "200"},
+		{"GET", "sync/missionquery?hash=" + hash, "", "200"},
+		{"GET", "sync/content?hash=" + hash, "", "200 " + photo},
+		{"POST", "sync/missionupload?filename=a/%09plan", form(plan), "200"},
+	} {
+		if got := ask(step[0], ada.url(step[1]), step[2]); !strings.HasPrefix(got, step[3]) {
+			t.Fatalf("%s got %.200q", step[1], got)
+		}
+	}
+	scout := ada.connect()
+	scout.send(offerOf("photo", hash, "http://ada"), offerOf("outside", "", "http://elsewhere"))
+	scout.settle()
+	ada.restart()
+
+	ada.MoveTo(0)
+	medic.see("outside", "http://elsewhere")
+	offer := medic.see("photo", cy.url("sync/content"))
+	eventually(t, "a search lists only the plan", func() bool {
+		found := ask("GET", cy.url("sync/search?keywords=missionpackage"), "")
+		return strings.Contains(found, `"Name":"a__plan"`) && strings.Contains(found, `"resultCount":1`)
+	})
+	eventually(t, "the plan can be fetched", func() bool { return ask("GET", cy.url("sync/content?hash="+hashOf([]byte(plan))), "") == "200 "+plan })
+	cy.MoveTo(2)
+	if got := ask("GET", offer.find("detail/fileshare", "senderUrl")+"&receiver=Medic", ""); got != "200 "+photo {
+		t.Fatalf("it was offered before it had come: %.200q", got)
+	}
+
+	medic.send(cot("medic", "b-f-t-a", time.Now(), `<ackresponse uid="photo" senderUid="medic" success="true"/><marti><dest callsign="Scout"/></marti>`))
+	medic.settle()
+	for uid, want := range map[string]bool{"medic": true, "another": false} {
+		if cy.server.hasReceived(&session{names: []string{uid}}, newEntry(offer, "ada", 0)) != want {
+			t.Errorf("that %s needs no second offer must be %v", uid, want)
+		}
+	}
+}
+
+func TestABrokenOrHugePackageIsRefusedWithItsCause(t *testing.T) {
+	ada := newStations(t, "ada")[0]
+	scout := ada.connect()
+	scout.send(report("scout", "Scout"))
+	scout.settle()
+	good := packageOf(10)
+	for _, try := range [][4]string{
+		{"", form(good[:len(good)-9]), "400", "not a whole ZIP"},
+		{hashOf(nil), form(good), "400", "damaged on its way"},
+		{"", form(good)[:150], "400", "did not arrive whole"},
+		{"", form(strings.Repeat("x", maxPackageBytes+1)), "413", "over 16 MiB"},
+	} {
+		if got := ask("POST", ada.url("sync/missionupload?creatorUid=scout&hash="+try[0]), try[1]); !strings.HasPrefix(got, try[2]) || !strings.Contains(got, try[3]) {
+			t.Errorf("got %q, not %q", got, try[2:])
+		}
+		scout.see("GeoChat.Cairn", try[3])
+	}
+	for _, header := range []string{"Origin", "Host"} {
+		if got := ask("POST", ada.url("sync/missionupload"), form(good), header, "site.test"); !strings.HasPrefix(got, "403") {
+			t.Errorf("another site's page got %q", got)
+		}
+	}
+	if all := must(ada.server.storedAs(t.Context(), "")); len(all) > 0 {
+		t.Errorf("it has stored %v", all)
+	}
+}
+
+func FuzzUploads(f *testing.F) {
+	f.Add(formType, form(packageOf(10)))
+	f.Add("text/plain", "")
+	f.Fuzz(func(t *testing.T, contentType, sent string) {
+		request := httptest.NewRequest("POST", "/", strings.NewReader(sent))
+		request.Header.Set("Content-Type", contentType)
+		_, body, err := readUpload(httptest.NewRecorder(), request)
+		if _, refused := errors.AsType[refusal](err); !refused && !bytes.Contains(body, []byte("PK\x05\x06")) {
+			t.Errorf("it takes %q: %v", body, err)
+		}
+	})
+}
