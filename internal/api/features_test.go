@@ -253,3 +253,16 @@ func TestADeletedRecordStaysAmongTheFeaturesWhileAnotherCrewsWordStands(t *testi
 		t.Error("an owner cannot take back its own words:", got)
 	}
 }
+
+func TestTheBoardIsCompressedForAClientThatTakesThat(t *testing.T) {
+	longtest.Slow(t)
+	ada, _, _, _ := twoIslands(t)
+	note := strings.Repeat("cellar ", 500)
+	ada.put("records/victim/7", `{"note": "`+note+`"}`, client.WriteOptions{})
+	ada.await("/v1/board", note)
+	answer, err := http.Get(ada.URL + "/v1/board")
+	if err != nil || !answer.Uncompressed {
+		t.Fatal("it did not come compressed:", err)
+	}
+	answer.Body.Close()
+}

@@ -118,7 +118,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 			"GET": other("", s.forecasts), "PUT": other(selectionParams+" for empty", s.expect), "DELETE": other(selectionParams+" id", s.unexpect),
 		},
 		"/v1/features":     {"GET": takes(gatherParams+" older", gatherings.limit(s.features))},
-		"/v1/board":        {"GET": takes(gatherParams+" format", gatherings.limit(s.board))},
+		"/v1/board":        {"GET": takes(gatherParams+" format", gatherings.limit(packed(s.board)))},
 		"/v1/layers":       {"GET": other(selectionParams, s.layers)},
 		"/v1/tiles/":       {"GET": other("version z x y", s.tile)},
 		"/v1/usng":         {"GET": other("at", bothForms)},
