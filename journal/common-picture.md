@@ -16,7 +16,7 @@ Go does, and the page only draws. The readers that find a layer's place already 
 
 Each is a program that calls one function of the library, measured once by `RssAnon`. The format's own library has the clients of three clouds and SQLite in the package that reads a header. Every device would carry them, and the lab 640 times. The directory is 100 lines, and is tested on the specification's numbers and a real file.
 
-The one Go module for MGRS that we asked for was not available. `internal/usng` is tested against GDAL's projection and references from the npm package `mgrs`. The page asks the device to convert, so there is one implementation.
+The Go modules for MGRS that we asked for, `tzneal/coordconv` and `klaus-tockloth/coco`, were not available. `internal/usng` is tested against GDAL's projection and references from the npm package `mgrs`. The page asks the device to convert, so there is one implementation.
 
 A map library for the page would have had to be copied into the repository, since `go install` runs no npm.
 
@@ -42,4 +42,13 @@ The sector is in the body, where it can be corrected. In the name it would be kn
 
 The board reads what the device holds without counting that as demand, or an open board would outweigh everything else in the cache.
 
-A board of 3,000 held records took 86 to 135 ms and 1.7 MB (five requests over loopback, on the same busy machine). It is not paged.
+A board of 5,000 held victims with 2,500 follow-ups took 256 to 354 ms, and a small area of it 31 to 40 ms (five requests each over loopback, on a machine with more work than cores). Chromium showed it in 0.5 s, and each refresh held the page for about 0.1 s.
+It is not paged, since its counts need every record and pages could disagree. But its 3.8 MB every 2 s would have filled a phone's link, so it is now compressed, to 0.27 MB.
+
+## Photos from the page
+
+The page shrank photos to 262,144 bytes, which lost the detail that a structures specialist needs, and all EXIF data but the date. It now sends the original behind a preview, which it draws on a canvas: 3,832 bytes for the sample of 2.2 MB. The price is that photo's 11 s of air, where it was 1.3 s.
+
+In one `lab demo`, saving that photo took 21 s on busy air. The page promised 70, 39 and 54 s more during its slow first 9 s, and from then on 16, 11, 7, 4 and 3 s where 10, 8, 6, 4 and 2 were left.
+
+A draft's file moved to IndexedDB, since `localStorage` has room for one original at most. Pictures have blob URLs, or a data URL of megabytes would be built at each key. A request's time limit now grows with its body.

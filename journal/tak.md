@@ -23,6 +23,15 @@ A deletion is such an event too. A Cairn deletion would remove only one device's
 | A message kind of its own in beacons | about 12 bytes a word | A second gossip beside that of `presence` |
 | Riding on the words of `presence` | 8 bytes a word, and 8 for the sender | Chosen |
 
+**Price.** `harbor --seconds 240`, seed 1, was run with positions and batteries, and with a build that leaves them out of every word.
+
+| | Beacons' share of the used air | Miss |
+| --- | --- | --- |
+| with | 2.525% | 42.02% |
+| without | 2.474% | 42.08% |
+
+That is 0.05% of the air, or 0.1% of what is read. At 13% for a point of miss it costs under 0.01 points, against a limit of 0.2. All beacons together cost about 0.4. The misses are those of caches that are still filling, and one pair of runs cannot show so small a change.
+
 A beacon has one to six words. The neighbours' positions in `link` were no use: they have only the low bits, and need a fix at both ends.
 
 A client's callsign must be known by its own uid, or direct chat cannot find it. So that part of its report is an item, written once a session and only if it differs.

@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/cdproto/storage"
+	"github.com/chromedp/chromedp"
+
 	"example.com/cairn/client"
 )
 
@@ -19,7 +22,7 @@ func TestARestoredDraftHasItsPhotoAndItsChoiceOfPlace(t *testing.T) {
 	b.seePressed("No place")
 	b.tap("Save")
 	b.see("Saved on two devices")
-	if got := ada.get("photo"); got.Place != nil || got.Type != "image/jpeg" || len(got.Body) < 10_000 {
+	if got := ada.get("photo"); got.Place != nil || got.Type != "image/png" || len(got.Body) < 300_000 {
 		t.Errorf("saved %d bytes of %s at %v", len(got.Body), got.Type, got.Place)
 	}
 }
@@ -27,7 +30,7 @@ func TestARestoredDraftHasItsPhotoAndItsChoiceOfPlace(t *testing.T) {
 func TestADraftWhosePhotoDidNotFitInTheBrowserIsNotSavedWithoutIt(t *testing.T) {
 	ada, _ := newPair(t)
 	b := ada.open("write")
-	b.await(`(() => { try { for (let i = 0; ; i++) localStorage.setItem(i, "x".repeat(50000)) } catch { localStorage.removeItem(0); return true } })()`)
+	must(chromedp.Call(b.ctx, storage.OverrideQuotaForOrigin, storage.OverrideQuotaForOriginParams{Origin: ada.URL, QuotaSize: new(100_000.0)}))
 	b.fill("#name", "photo")
 	b.choosePhoto()
 	b.see("no room for the draft")

@@ -18,7 +18,7 @@ import (
 var static embed.FS
 
 // policy lets the page load nothing from elsewhere, and makes the browser refuse any text given as markup.
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self' data:; " +
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self' data: blob:; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 
 // Handler serves the page at /, and leaves the paths that are none of its files to notFound.

@@ -3,16 +3,17 @@ package page_test
 import (
 	"bytes"
 	"encoding/binary"
+	"image/jpeg"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
-	"example.com/cairn/internal/whereabouts"
+	"example.com/cairn/client"
 )
 
-// photoTaken returns a JPEG that is far too large for an item, with a date in its EXIF.
+// photoTaken returns a JPEG that is large enough to travel in chunks, with a date in its EXIF.
 func photoTaken(date string) []byte {
 	exif := []byte("Exif\x00\x00II*\x00")
 	for _, part := range []any{
@@ -23,14 +24,19 @@ func photoTaken(date string) []byte {
 	return slices.Concat(binary.BigEndian.AppendUint16([]byte("\xff\xd8\xff\xe1"), uint16(2+len(exif))), exif, photoFrom(53.54, 9.98)[2:])
 }
 
-func TestAShrunkPhotoKeepsItsDateAndShowsIt(t *testing.T) {
+func TestAPhotoGoesWholeBehindItsPreviewAndShowsItsDate(t *testing.T) {
 	ada, bo := newPair(t)
 	b := ada.open("write")
 	b.fill("#name", "roof")
-	b.chooseFile("roof.jpg", photoTaken("2022:08:14 14:12:31"))
+	photo := photoTaken("2022:08:14 14:12:31")
+	b.chooseFile("roof.jpg", photo)
 	b.saveAndFind(ada, "roof")
-	if taken := whereabouts.Taken(ada.get("roof").Body); taken != "2022-08-14T14:12:31" {
-		t.Fatalf("the saved photo was taken at %q", taken)
+	if !bytes.Equal(ada.get("roof").Body, photo) {
+		t.Fatal("the saved photo is not the original")
+	}
+	preview := must(ada.Get(t.Context(), "ada", "roof", client.ReadOptions{Preview: true})).Body
+	if size, err := jpeg.DecodeConfig(bytes.NewReader(preview)); size.Width < 100 || len(preview) > 8000 {
+		t.Fatalf("the preview has %d bytes and %+v: %v", len(preview), size, err)
 	}
 	b = bo.open("item?owner=ada&name=roof")
 	b.seeInOrder("Taken", "days", "2022-08-14 at 14:12", "Written")
@@ -63,7 +69,7 @@ func TestAFileThatCannotBeAttachedLeavesTheOneThatIs(t *testing.T) {
 			b.fill("#name", "roof")
 			b.chooseFile("roof.jpg", photoFrom(53.585, 9.98))
 			b.chooseFile(name, bytes.Repeat([]byte{0xff}, size))
-			b.await(showing("not attached") + ` || !document.querySelector(".picture img")?.src.includes("/9j/")`)
+			b.see("not attached")
 			if !b.holds(showing("still attached")) {
 				t.Fatal("the photo is gone")
 			}

@@ -327,3 +327,47 @@ func TestTheBoardHasWhatWaitsAndSaysWhatItCannotReach(t *testing.T) {
 	b.see("1 record could not be read", "Unknown\t1", "Found\t4", "Details out of reach", "In your outbox")
 	b.look("board-unreached")
 }
+
+func TestAVictimWhoseRecordIsDeletedStaysUntilSomebodyCancelsIt(t *testing.T) {
+	ada, bo := newPair(t)
+	there := client.WriteOptions{Place: &client.Place{Lat: 53.54, Lon: 9.98}}
+	ada.save("Records/Victim/7", "{}", there)
+	bo.save("Records/Victim/7/@ada/found", "", there)
+	must(ada.Delete(t.Context(), "Records/Victim/7", client.WriteOptions{Wait: patience}))
+	b := bo.open(atStart)
+	b.awaitAt(`[aria-label="Victim 7: found?"]`, 0, 0)
+	b.tap("Board")
+	b.see("1 record disputed", "Found\t1", "Deleted by its owner")
+	b.tap("Victim 7")
+	b.seeInOrder("Found", "says bo", "Deleted, said ada")
+	b.look("deleted-victim")
+	b.tap("Cancelled")
+	b.tap("Save")
+	b.see("Follow-up to")
+	b.tap("Board")
+	b.see("knows of no victim")
+}
+
+func TestATAKShapeIsDrawnUntilAnotherDeviceDeletesIt(t *testing.T) {
+	ada, bo := newPair(t)
+	ada.save("tak/ring", `<event type="u-d-c-c"><point lat="53.54" lon="9.98"/><detail><shape><ellipse major="100" minor="100"/></shape>
+		<strokeColor value="-65281"/><strokeWeight value="6"/><contact callsign="Keep out"/></detail></event>`, client.WriteOptions{Type: schema.EventTypeAt(time.Unix(1, 0))})
+	b := bo.open(atStart)
+	b.seeColour(80, 0, "#ff00ff")
+	b.see("Keep out")
+	b.look("tak-shape")
+	bo.save("tak/ring", `<event type="t-x-d-d"/>`, client.WriteOptions{Type: schema.EventTypeAt(time.Unix(2, 0))})
+	b.seeGone("#features .card, .marker")
+}
+
+func TestAMergeShowsWhereAnotherCrewIsAndItsBattery(t *testing.T) {
+	add := newCrew(t)
+	ada, bo := add("ada", 0), add("bo", 1)
+	bo.StandAt(0, 300)
+	must(0, bo.TellBattery(t.Context(), client.Battery{Percent: new(80)}))
+	b := ada.open("device")
+	b.see("Incident")
+	b.seeNo("battery")
+	bo.MoveTo(0)
+	b.see("300\u00a0m\u00a0N", "battery\u00a080%")
+}

@@ -20,9 +20,9 @@ import (
 // floodOutline covers where the devices start, and has its middle 5 km north of there.
 const floodOutline = `{"type": "Polygon", "coordinates": [[[9.97, 53.53], [9.99, 53.53], [9.99, 53.64], [9.97, 53.64], [9.97, 53.53]]]}`
 
-// photoFrom returns a JPEG that is far too large for an item, with a position north and east in its EXIF.
+// photoFrom returns a JPEG that is large enough to travel in chunks, with a position north and east in its EXIF.
 func photoFrom(lat, lon float64) []byte {
-	noise := image.NewGray(image.Rect(0, 0, 1600, 1200))
+	noise := image.NewGray(image.Rect(0, 0, 900, 600))
 	must(rand.NewChaCha8([32]byte{}).Read(noise.Pix))
 	var photo bytes.Buffer
 	if err := jpeg.Encode(&photo, noise, nil); err != nil {

@@ -18,9 +18,9 @@ import (
 	"example.com/cairn/client"
 )
 
-// choosePhoto picks one that is far too large for an item.
+// choosePhoto picks one that is just large enough to travel in chunks.
 func (b browser) choosePhoto() {
-	noise, photo := image.NewGray(image.Rect(0, 0, 1600, 1200)), filepath.Join(b.t.TempDir(), "photo.png")
+	noise, photo := image.NewGray(image.Rect(0, 0, 640, 480)), filepath.Join(b.t.TempDir(), "photo.png")
 	must(rand.NewChaCha8([32]byte{}).Read(noise.Pix))
 	file := must(os.Create(photo))
 	defer file.Close()
@@ -36,7 +36,7 @@ func (b browser) seePhoto() {
 	b.await(`document.querySelector(".picture img")?.naturalWidth > 500`)
 }
 
-func TestAPhotoIsShrunkToFitAndHasACaption(t *testing.T) {
+func TestAPhotoHasACaption(t *testing.T) {
 	ada, bo := newPair(t)
 	const caption = `Stra` + "ß" + `e 7; charset=x, "north" \ <b>wall`
 	b := ada.open("write")
@@ -51,7 +51,7 @@ func TestAPhotoIsShrunkToFitAndHasACaption(t *testing.T) {
 	b.see("Saved on two devices", caption)
 	b.seePhoto()
 	photo := ada.get("photo")
-	if kind, parameters, err := mime.ParseMediaType(photo.Type); kind != "image/jpeg" || parameters["caption"] != caption {
+	if kind, parameters, err := mime.ParseMediaType(photo.Type); kind != "image/png" || parameters["caption"] != caption {
 		t.Errorf("the type is %q: %v", photo.Type, err)
 	}
 	bo.open("items").see(caption)

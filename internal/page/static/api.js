@@ -46,6 +46,8 @@ import { reasons } from "./reasons.js";
 /** The longest that the page asks the device to wait for the radio. */
 export const waitSeconds = 5;
 const graceSeconds = 10;
+/** Of a poor link between a phone and its device. A whole photo takes its time there. */
+const slowestBytesPerS = 60_000;
 
 /** The device has answered, with an error. */
 export class Refusal extends Error {
@@ -78,14 +80,20 @@ export function expected(error) {
  * @throws {Refusal | Silence}
  */
 export async function send(path, query = {}, init = {}) {
-  const timeout = AbortSignal.timeout(1000 * (waitSeconds + graceSeconds));
-  const signal = AbortSignal.any(init.signal ? [init.signal, timeout] : [timeout]);
+  const timeout = new AbortController();
+  const allowFor = (bytes = 0) => setTimeout(() => timeout.abort(), 1000 * (waitSeconds + graceSeconds + bytes / slowestBytesPerS));
+  const signal = AbortSignal.any(init.signal ? [init.signal, timeout.signal] : [timeout.signal]);
+  let timer = allowFor(init.body instanceof Uint8Array ? init.body.length : 0);
   let response, bytes;
   try {
     response = await fetch(`${location.origin}${path}?${new URLSearchParams(query)}`, { ...init, signal });
+    clearTimeout(timer);
+    timer = allowFor(Number(response.headers.get("Content-Length")));
     bytes = new Uint8Array(await response.arrayBuffer());
   } catch {
     throw new Silence();
+  } finally {
+    clearTimeout(timer);
   }
   if (!response.headers.has("Cairn-Incident")) throw new Silence(); // a proxy spoke in its place
   const json = () => JSON.parse(new TextDecoder().decode(bytes));

@@ -2,7 +2,6 @@
 
 import { maxSmallBytes, pictureType } from "./contenttype.js";
 import { size } from "./format.js";
-import { withTaken } from "./taken.js";
 
 /** @import { Body } from "./reader.js" */
 
@@ -14,30 +13,27 @@ export const unreadable = "It is damaged, or cannot be read.";
 /** @param {Blob} blob @returns {Promise<Body>} */
 const bodyOf = async (blob) => ({ type: blob.type, bytes: new Uint8Array(await blob.arrayBuffer()) });
 
-const longestSidePx = 2048;
-const shrinkStep = 0.8;
-const jpegQuality = 0.75;
-
-/**
- * Returns a file as it is if it fits in an item, and a photo shrunk until it takes seconds of the air, not minutes.
- * Otherwise it says why the file cannot be attached.
- * @param {File} file
- * @param {string} [taken] the date that a shrunk photo keeps
- * @returns {Promise<Body | string>}
- */
-export async function fitted(file, taken) {
+/** Returns a file as it is, with all its EXIF data, or why it cannot be attached. It fails for a damaged photo. @param {File} file @returns {Promise<Body | string>} */
+export async function attached(file) {
+  if (file.size > maxBodyBytes) return `It has ${size(file.size)}, and an item holds up to ${size(maxBodyBytes)}.`;
   const isPhoto = pictureType(file.type) && file.type !== "image/svg+xml"; // which makes no bitmap
-  const photo = await createImageBitmap(file).catch(() => undefined);
-  if (isPhoto && !photo) return unreadable;
-  if (file.size <= (photo ? maxSmallBytes : maxBodyBytes)) return bodyOf(file);
-  if (!photo) return `It has ${size(file.size)}, and an item holds up to ${size(maxBodyBytes)}.`;
-  for (let scale = Math.min(1, longestSidePx / Math.max(photo.width, photo.height)); ; scale *= shrinkStep) {
+  if (isPhoto) (await createImageBitmap(file)).close();
+  return bodyOf(file);
+}
+
+const [previewSidePx, maxPreviewBytes, previewQuality] = [320, 8000, 0.5];
+
+/** Returns the small JPEG that goes ahead of a large photo, if this browser can draw that. @param {Body} body @returns {Promise<Body | undefined>} */
+export async function previewOf({ bytes, type }) {
+  const photo = bytes.length > maxSmallBytes && (await createImageBitmap(new Blob([bytes], { type })).catch(() => undefined));
+  if (!photo) return undefined;
+  for (let scale = previewSidePx / Math.max(photo.width, photo.height); ; scale *= 7 / 8) {
     const canvas = new OffscreenCanvas(Math.ceil(photo.width * scale), Math.ceil(photo.height * scale));
     const pen = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext("2d"));
-    pen.fillStyle = "white"; // JPEG would turn what is transparent black
+    Object.assign(pen, { fillStyle: "white", imageSmoothingQuality: "high" }); // JPEG would turn what is transparent black
     pen.fillRect(0, 0, canvas.width, canvas.height);
     pen.drawImage(photo, 0, 0, canvas.width, canvas.height);
-    const jpeg = withTaken(await canvas.convertToBlob({ type: "image/jpeg", quality: jpegQuality }), taken);
-    if (jpeg.size <= maxSmallBytes) return bodyOf(jpeg);
+    const jpeg = await canvas.convertToBlob({ type: "image/jpeg", quality: previewQuality });
+    if (jpeg.size <= maxPreviewBytes) return bodyOf(jpeg);
   }
 }

@@ -10,6 +10,7 @@ import { Records, capital, recordButtons, recordRow } from "./records.js";
 /** @import { Board, BoardRecord, Count, Kind } from "./records.js" */
 
 const mostRows = 200;
+const sectorsOnAPhone = 2;
 
 /** What is in doubt comes first, and then what is still to do. @param {BoardRecord} record */
 const rank = ({ disputes, open }) => (disputes.length > 0 ? 0 : open ? 1 : 2);
@@ -41,7 +42,8 @@ export function boardView(view) {
       unread > 0 && notice("warning", `${count(unread, "record")} could not be read`, "Such a record may be in any sector, and about more people than the one that is counted."),
       disputed > 0 && notice("warning", `${count(disputed, "record")} disputed`, "Crews have reported different things. The status that leaves more to do is counted."),
       all.length > 0 ? countsTable(kind, counts, sectors) : notice("plain", `This device knows of no ${kind.name}`),
-      el("p", { className: "facts" }, board.behind && "This device may not have heard the latest news. ", "Crews out of reach may know more."),
+      el("p", { className: "facts" }, sectors.length > sectorsOnAPhone && `The table has ${sectors.length} sectors, and slides sideways. `,
+        board.behind && "This device may not have heard the latest news. ", "Crews out of reach may know more."),
       recordButtons(),
       sectors.length > 1 && toggles([["", "Every sector"], ...sectors.filter(Boolean).map((sector) => /** @type {[string, string]} */ ([sector, sector.slice(0, 20)]))], choice.sector, (sector) => choose({ sector })),
       el("ul", {}, ...listed.slice(0, mostRows).map((record) => recordRow(record, status().place))),

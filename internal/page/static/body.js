@@ -1,7 +1,7 @@
 // @ts-check
 // Shows a body as a picture, as text or as a download, and never as markup.
 
-import { maxSmallBytes, parameter, pictureType } from "./contenttype.js";
+import { maxSmallBytes, parameter, pictureType, unknownType } from "./contenttype.js";
 import { button, el } from "./dom.js";
 import { nameText, size } from "./format.js";
 import { fieldsTable, kindIn } from "./recordfields.js";
@@ -45,6 +45,20 @@ export const fromBase64 = (text) => Uint8Array.from(atob(text), (c) => c.charCod
 /** Unlike a blob's, a data URL's content never has this page's origin. @param {Body} body @param {string} type */
 const dataURL = (body, type) => `data:${type};base64,${base64(body)}`;
 
+/** @type {WeakMap<Uint8Array, string>} */
+const blobURLs = new WeakMap();
+const unused = new FinalizationRegistry(URL.revokeObjectURL);
+
+/** A photo's data URL has megabytes, and a view is drawn again at each key. With this type a browser draws it, or else only downloads it. @param {Body} body */
+function blobURL({ bytes }) {
+  if (!blobURLs.has(bytes)) {
+    const url = URL.createObjectURL(new Blob([bytes], { type: unknownType }));
+    blobURLs.set(bytes, url);
+    unused.register(bytes, url);
+  }
+  return blobURLs.get(bytes);
+}
+
 /** @param {string} type */
 export function captionElement(type) {
   const caption = parameter(type, "caption");
@@ -60,12 +74,11 @@ export function bodyElement(body, name) {
   if (text !== undefined) return text !== "" && ((kindIn(name) && fieldsTable(text)) || el("pre", { className: "text" }, text));
   const picture = pictureType(body.type);
   if (!picture) {
-    // Its address is made only when it is wanted, since that may have 20 MB, and a view is refreshed every few seconds.
-    const download = () => el("a", { href: dataURL(body, "application/octet-stream"), download: name.split("/").at(-1) }).click();
+    const download = () => el("a", { href: blobURL(body), download: name.split("/").at(-1) }).click();
     return el("p", {}, button(`Download (${size(body.bytes.length)})`, download));
   }
   return el("div", {}, takenElement(body), el("div", { className: "picture" }, el("img", {
-    src: dataURL(body, picture), alt: name, title: "Tap to zoom", className: zoomed.has(body) ? "zoomed" : "",
+    src: /svg/i.test(picture) ? dataURL(body, picture) : blobURL(body), alt: name, title: "Tap to zoom", className: zoomed.has(body) ? "zoomed" : "",
     onclick({ target }) {
       if (/** @type {HTMLElement} */ (target).classList.toggle("zoomed")) zoomed.add(body);
       else zoomed.delete(body);

@@ -1,7 +1,8 @@
 // @ts-check
 // What is typed in a form outlasts a closed tab, a look at another item, and a change of the item.
 
-import { base64, fromBase64 } from "./body.js";
+import { fromBase64 } from "./body.js";
+import { dropFile, loadFile, storeFile } from "./draftfiles.js";
 
 /** @import { Place } from "./api.js" */
 /** @import { View } from "./live.js" */
@@ -21,9 +22,6 @@ import { base64, fromBase64 } from "./body.js";
  * @typedef {{sending: Sending, write: Omit<Write, "body">, type: string, base64?: string, checksum?: number}} Sent
  */
 /** address leads to its form. @typedef {{key: string, subject: string, address: string, at: number, fields: Fields}} Stored */
-
-/** No browser has room for a larger file, and trying would hold up every key that is typed. */
-const mostStoredBytes = 4_000_000;
 
 /** A page that is closed lets go of its draft within this time, as a rule. */
 const letGoMs = 500;
@@ -69,9 +67,16 @@ const hold = (key, { signal }) => new Promise((resolve) => {
 
 export class Draft {
   /** @type {Body | undefined} */
-  #storedFile;
+  #file;
+  /** Ties the fields to their file, since the two are not stored in one step. */
+  #fileID = 0;
+  #fieldsKept = true;
+  #fileKept = true;
+
   /** False while the browser has no room for all of it. */
-  isKept = true;
+  get isKept() {
+    return this.#fieldsKept && this.#fileKept;
+  }
 
   /**
    * Takes up a draft on a subject that no other tab is writing: this tab's before a reload, the one that the address names, or else the newest. Or it starts one.
@@ -80,39 +85,46 @@ export class Draft {
   static async open(view, subject) {
     const rank = (/** @type {Stored} */ { key }) => [view.parameters.get("draft"), reloadedFrom].lastIndexOf(key);
     for (const stored of storedDrafts(view).sort((a, b) => rank(b) - rank(a))) {
-      if (stored.subject === subject && (await hold(stored.key, view))) return new Draft(stored.key, subject);
+      if (stored.subject === subject && (await hold(stored.key, view))) return new Draft(stored.key, subject, await loadFile(stored.key));
     }
     const key = keyPrefix(view) + crypto.getRandomValues(new Uint32Array(2)).join("-");
     await hold(key, view);
     return new Draft(key, subject);
   }
 
-  /** @param {string} key @param {string} subject */
-  constructor(key, subject) {
+  /** @param {string} key @param {string} subject @param {{id: number, body: Body}} [file] */
+  constructor(key, subject, file) {
     this.key = key;
-    this.fileKey = `file/${key}`;
+    [this.#file, this.#fileID] = [file?.body, file?.id ?? 0];
     this.subject = subject;
     this.address = location.hash;
   }
 
   /** The file is missing, although hasFile is set, if the browser had no room for it. @returns {{fields: Fields, file?: Body} | undefined} */
   load() {
-    const [stored, file] = [this.key, this.fileKey].map((key) => JSON.parse(localStorage.getItem(key) ?? "null"));
-    this.#storedFile = file ? { type: file.type, bytes: fromBase64(file.base64) } : undefined;
-    return stored ? { fields: stored.fields, file: this.#storedFile } : undefined;
+    const stored = JSON.parse(localStorage.getItem(this.key) ?? "null");
+    const old = stored?.fileID === undefined && JSON.parse(localStorage.getItem(`file/${this.key}`) ?? "null"); // as earlier releases kept it
+    if (stored && old) return { fields: stored.fields, file: { type: old.type, bytes: fromBase64(old.base64) } };
+    return stored ? { fields: stored.fields, file: stored.fileID === this.#fileID ? this.#file : undefined } : undefined;
   }
 
   /** @param {Fields} fields @param {Body} [file] */
   store(fields, file) {
-    if (file !== this.#storedFile) this.#dropFile();
+    this.keepFile(file);
     try {
-      localStorage.setItem(this.key, JSON.stringify({ subject: this.subject, address: this.address, at: Date.now(), fields }));
-      if (file && file.bytes.length > mostStoredBytes) return void (this.isKept = false);
-      if (file && !this.#storedFile) localStorage.setItem(this.fileKey, JSON.stringify({ type: file.type, base64: base64(file) }));
-      [this.#storedFile, this.isKept] = [file, true];
+      localStorage.setItem(this.key, JSON.stringify({ subject: this.subject, address: this.address, at: Date.now(), fields, fileID: this.#fileID }));
+      this.#fieldsKept = true;
     } catch {
-      this.isKept = false;
+      this.#fieldsKept = false;
     }
+  }
+
+  /** @param {Body} [file] */
+  async keepFile(file) {
+    if (file === this.#file) return;
+    [this.#file, this.#fileID, this.#fileKept] = [file, Math.random(), true];
+    if (!file) await dropFile(this.key);
+    else if (!(await storeFile(this.key, this.#fileID, file)) && file === this.#file) this.#fileKept = false;
   }
 
   /** Keeps every other form from the draft until a save has ended. @param {Promise<void>} save */
@@ -123,12 +135,8 @@ export class Draft {
 
   clear() {
     localStorage.removeItem(this.key);
-    this.#dropFile();
-    this.isKept = true;
-  }
-
-  #dropFile() {
-    localStorage.removeItem(this.fileKey);
-    this.#storedFile = undefined;
+    localStorage.removeItem(`file/${this.key}`);
+    this.keepFile(undefined);
+    this.#fieldsKept = true;
   }
 }

@@ -1,7 +1,7 @@
 // @ts-check
 // The fields of a new item, an edit or a follow-up.
 
-import { fitted, maxUrgentBytes, unreadable } from "./attachment.js";
+import { attached, maxUrgentBytes, unreadable } from "./attachment.js";
 import { base64, bodyElement, checksum, fromBase64, textOf } from "./body.js";
 import { maxSmallBytes, maxTypeBytes, parameter, withParameter } from "./contenttype.js";
 import { actions, button, el, notice, show } from "./dom.js";
@@ -157,7 +157,8 @@ export class Form {
     this.element.disabled = true;
     show(this.#choice, notice("plain", "Reading the file…"));
     const located = await locateChosen(chosen, this.start);
-    const file = await fitted(chosen, located.taken).catch(() => unreadable);
+    const file = await attached(chosen).catch(() => unreadable);
+    if (typeof file !== "string") await this.draft.keepFile(file);
     this.#chooser.value = "";
     this.element.disabled = false;
     if (typeof file === "string") {

@@ -10,6 +10,7 @@ import { keepFresh } from "./live.js";
 import { reasons } from "./reasons.js";
 import { title } from "./rows.js";
 import { firstAge, firstVersion, keyOf, parseFollowUp } from "./threads.js";
+import { progressOf } from "./transfers.js";
 import { discards } from "./writer.js";
 
 /** @import { Entry, Item, QueuedWrite, SameAs } from "./api.js" */
@@ -176,10 +177,11 @@ export function outboxView({ root, signal }) {
   const refresh = keepFresh(signal, async () => {
     await queued.refresh(() => true, mostListedBytes);
     const writes = queued.writes.toReversed();
+    const progress = await Promise.all(writes.map((write) => progressOf(write.state === "waiting" ? write : undefined)));
     show(content,
       writes.length === 0 && el("p", {}, "Nothing is waiting. What you write with no other device in reach waits here until one appears."),
-      ...writes.map((write) => queuedNotice(write,
-        el("a", { href: itemLink(write) }, title(write)), queued.bodyElement(write),
+      ...writes.map((write, i) => queuedNotice(write,
+        el("a", { href: itemLink(write) }, title(write)), progress[i], queued.bodyElement(write),
         queuedActions(write, (state) => (show(outcome, state), scrollTo(0, 0), refresh())))));
   });
 }

@@ -11,25 +11,25 @@ import { jitterM, metres } from "./geo.js";
 /** @import { Content } from "./form.js" */
 
 /** @typedef {"here" | "spot" | "file" | "nowhere"} Where */
-/** What a chosen file says of its place. With leads, that is the item's unless the person chooses another. @typedef {{place: Place | null, detail: string, isPhoto: boolean, leads: boolean, taken?: string}} Located */
+/** What a chosen file says of its place. With leads, that is the item's unless the person chooses another. @typedef {{place: Place | null, detail: string, isPhoto: boolean, leads: boolean}} Located */
 
 /** A place may be off by this much from rounding. */
 const sameM = 1;
 
 /**
- * Reads a file's place and date, which shrinking a photo would lose.
+ * Asks the device for a file's own place.
  * @param {File} file @param {Content} start what the form began with
  * @returns {Promise<Located>}
  */
 export async function locateChosen(file, start) {
   const isPhoto = file.type.startsWith("image/");
   try {
-    const { place, detail, taken } = await locate(file);
+    const { place, detail } = await locate(file);
     // A photo that does not say where it was taken is most likely from just now. A layer is not about where it was added.
     const leads = place ? !(await isPlacedByHand(start)) : detail !== "" && !isPhoto && !start.place;
-    return { place, detail, isPhoto, leads, taken };
+    return { place, detail, isPhoto, leads };
   } catch (error) {
-    return { place: null, detail: `The file's own place and date are not known. ${expected(error).message} Choose it again, or choose a place.`, isPhoto, leads: !start.place };
+    return { place: null, detail: `The file's own place is not known. ${expected(error).message} Choose it again, or choose a place.`, isPhoto, leads: !start.place };
   }
 }
 

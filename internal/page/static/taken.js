@@ -32,26 +32,3 @@ function describe(taken) {
   return el("p", {}, ms > staleMs && el("span", { className: "tag doubted" }, `Taken ${ago(ms)}`),
     ms > staleMs ? " on " : "Taken on ", `${taken.slice(0, 10)} at ${taken.slice(11, 16)}, by the camera's clock`);
 }
-
-/** Puts a date into a JPEG that a canvas has made, as EXIF. @param {Blob} jpeg @param {string} [taken] */
-export function withTaken(jpeg, taken) {
-  if (!taken) return jpeg;
-  const two = (/** @type {number} */ n) => [n >> 8, n & 255];
-  const four = (/** @type {number} */ n) => [0, 0, ...two(n)];
-  const ascii = (/** @type {string} */ text) => [...new TextEncoder().encode(text), 0];
-  /** @param {number} id @param {number} type @param {number} count @param {number} at */
-  const tag = (id, type, count, at) => [...two(id), ...two(type), ...four(count), ...four(at)];
-  /** @param {number[][]} tags */
-  const directory = (tags) => [...two(tags.length), ...tags.flat(), ...four(0)];
-
-  const [date, offset] = [taken.slice(0, 19).replaceAll("-", ":").replace("T", " "), taken.slice(19)].map(ascii);
-  const [firstAt, cameraAt, tags] = [8, 26, offset.length > 1 ? 2 : 1];
-  const dateAt = cameraAt + 6 + 12 * tags;
-  const exif = [
-    ...ascii("Exif\0"), ...ascii("MM"), 42, ...four(firstAt),
-    ...directory([tag(0x8769, 4, 1, cameraAt)]),
-    ...directory([tag(0x9003, 2, date.length, dateAt), tag(0x9011, 2, offset.length, dateAt + date.length)].slice(0, tags)),
-    ...date, ...offset,
-  ];
-  return new Blob([jpeg.slice(0, 2), Uint8Array.of(0xff, 0xe1, ...two(2 + exif.length), ...exif), jpeg.slice(2)], { type: jpeg.type });
-}

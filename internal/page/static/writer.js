@@ -2,6 +2,8 @@
 // Saving and deleting, and the words for how that can end.
 
 import { Refusal, expected, itemPath, list, send, toHeader } from "./api.js";
+import { previewOf } from "./attachment.js";
+import { base64 } from "./body.js";
 import { notice } from "./dom.js";
 import { raiseFloor } from "./floors.js";
 import { extentText, placeText } from "./geo.js";
@@ -50,6 +52,8 @@ export async function save(status, write, sending, tell, resumed = false) {
   const began = performance.now();
   unsettled++;
   try {
+    const preview = write.body && (await previewOf(write.body));
+    if (preview) init.headers.set("Cairn-Preview", base64(preview) ?? "");
     for (let inDoubt = resumed; ; inDoubt = true) {
       const elapsed = Math.max(performance.now() - began, Date.now() - sending.at, 1); // only the wall clock counts sleep
       init.headers.set("Cairn-Repeat-After-Ms", String(inDoubt ? Math.ceil(elapsed) : 0));
