@@ -46,6 +46,7 @@ func Check(r *Record) Verdict {
 			c.checkDatedRepeats, c.checkSuperseded, c.checkRestoring, c.checkUndoing, c.checkDisplaced,
 			c.checkStatuses, c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkDeletions,
 			c.checkReleases, c.checkRepairs, c.checkEnding, c.checkHaste,
+			c.checkRanges, c.checkChunks, c.checkHandOver, c.checkMeetings, c.checkSettling,
 		} {
 			check(s)
 		}

@@ -257,6 +257,12 @@ var doctorings = map[string]func(s *sample){
 	"empty-success":  func(s *sample) { s.named["keep"].Kind = kindNoMatch },
 	"place-not-kept": func(s *sample) { s.named["edit"].KeepsPlace, s.named["fresh"].Content.Place = true, "" },
 
+	"blend":              func(s *sample) { s.readPart() },
+	"chunks-left":        func(s *sample) { s.Items[closed].Bytes, s.LargeOn = maxBodyBytes+1, [][2]int{{cy, closed}} },
+	"not-handed-over":    func(s *sample) { s.runLow(ada) },
+	"only-in-crew":       func(s *sample) { s.Meetings = []Meeting{{[]int{ada, bob}, 140 * second, 200 * second}} },
+	"conflict-unsettled": func(s *sample) { s.settle().Conflict = true },
+
 	"slow-restore": func(s *sample) { s.restoreAt(130) },
 
 	"displaced-one-holder": func(s *sample) { s.named["displaced too"].Status = http.StatusNotFound },

@@ -30,6 +30,7 @@ type client struct {
 	record   *Record
 	incident string
 	floors   map[[2]int]int64 // by client and item
+	large    []largeBody
 }
 
 func newClient(r *Record, urls []string, zeroUnixMs int64) *client {
@@ -79,7 +80,14 @@ func (c *client) read(x *Exchange) []byte {
 	if x.OlderOK {
 		query += "&older=ok"
 	}
+	if x.To > 0 {
+		header.Set("Range", fmt.Sprintf("bytes=%d-%d", x.From, x.To-1))
+	}
 	answer, body := c.send(x, "/v1/items/"+c.itemPath(x.Item)+query, header, nil)
+	if x.Status == http.StatusPartialContent {
+		c.fit(x, answer.Get("Content-Range"), body)
+	}
+	x.expect(x.To == 0 || x.Status != http.StatusOK, "the range was ignored")
 	if x.servedVersion() {
 		x.Version = headerNumber(x, answer, "Cairn-Version")
 		x.Age, x.Checked = headerNumber(x, answer, "Cairn-Age-Ms"), headerNumber(x, answer, "Cairn-Checked-Ms")
@@ -125,6 +133,11 @@ func (c *client) write(x *Exchange, body []byte) {
 	}
 	if x.Queue {
 		query += "&queue=ok"
+	}
+	if len(body) > maxBodyBytes && x.WantRefusal == 0 {
+		c.mu.Lock()
+		c.large = append(c.large, largeBody{x.Item, x.Content.Digest, body})
+		c.mu.Unlock()
 	}
 	answer, _ := c.send(x, "/v1/items/"+c.itemPath(x.Item)+query, header, body)
 	if x.saved() {

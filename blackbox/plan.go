@@ -25,6 +25,8 @@ const (
 	// Harbor's crews stand together at first. Skipping that lets a short run see them split.
 	skipped = 60 * second
 
+	movementFile = "mobility.movements"
+
 	gatherTime  = 5 * second
 	gatherGridM = 15
 	calmTime    = 70 * second // the promised 60 s, and time to see that they have passed
@@ -44,9 +46,12 @@ type plan struct {
 	booked       [][]span // each device's episodes
 }
 
-// makePlan has the binary write harbor, and adds faults, writes and a calm ending.
+// makePlan lays out harbor or the sites, and adds faults, writes and a calm ending.
 func makePlan(c Config, folder string) (*plan, error) {
 	devices := c.Crews * devicesPerCrew
+	if c.sites {
+		devices = base + 1
+	}
 	p := &plan{
 		Record: &Record{RangeM: radioRangeM, BudgetBytes: c.BudgetBytes},
 		random: rand.New(rand.NewPCG(c.Seed, 0)),
@@ -59,27 +64,32 @@ func makePlan(c Config, folder string) (*plan, error) {
 	p.stop = p.loadAt + c.Load.Milliseconds()
 	p.CalmAt = p.stop + gatherTime
 	p.AuditAt = p.CalmAt + calmTime
+	layOut, strike := p.layOutHarbor, p.addEpisodes
+	if c.sites {
+		layOut, strike = p.layOutSites, p.addSites
+	} else if c.drill {
+		strike = p.addDrill
+	}
+	if err := layOut(c, folder); err != nil {
+		return nil, err
+	}
+	p.addNotes()
+	strike()
+	p.addChasers()
+	slices.SortStableFunc(p.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	return p, cmp.Or(p.writeTracks(filepath.Join(folder, movementFile)), p.writeFaults(folder))
+}
+
+func (p *plan) layOutHarbor(c Config, folder string) error {
 	out, err := exec.Command(c.Binary, "lab", "scenario", "harbor", "--out", folder,
 		"--crews", fmt.Sprint(c.Crews), "--seed", fmt.Sprint(c.Seed), "--seconds", fmt.Sprint((skipped+p.AuditAt)/second),
 		"--range", fmt.Sprint(radioRangeM), "--budget", fmt.Sprint(c.BudgetBytes),
 		"--write-rate", fmt.Sprint(writesPerDevice*float64(p.paced))).CombinedOutput()
 	if err != nil {
-		return nil, fmt.Errorf("lab scenario: %w: %s", err, out)
+		return fmt.Errorf("lab scenario: %w: %s", err, out)
 	}
-	movement := filepath.Join(folder, "mobility.movements")
-	if err := cmp.Or(p.readTracks(movement), p.readItems(folder), p.readOps(folder)); err != nil {
-		return nil, err
-	}
-	p.addNotes()
-	if c.drill {
-		p.addDrill()
-	} else {
-		p.addEpisodes()
-	}
-	p.addChasers()
-	slices.SortStableFunc(p.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
-	slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
-	return p, cmp.Or(p.writeTracks(movement), p.writeFaults(folder))
+	return cmp.Or(p.readTracks(filepath.Join(folder, movementFile)), p.readItems(folder), p.readOps(folder))
 }
 
 func (p *plan) readTracks(path string) error {
@@ -186,7 +196,7 @@ func (p *plan) writeFaults(folder string) error {
 	text := []byte("ms,fault,device,arg\n")
 	for _, f := range p.Faults {
 		text = fmt.Appendf(text, "%d,%s,%d,", f.At, f.Kind, f.Device)
-		if f.Kind == "skew" {
+		if f.Kind == "skew" || f.Kind == "low-battery" {
 			text = fmt.Append(text, f.Arg)
 		}
 		text = append(text, '\n')

@@ -27,11 +27,14 @@ type Record struct {
 	BudgetBytes int64
 	Faults      []Fault
 	Forks       []Fork
+	Links       [][2]int // over IP
+	Meetings    []Meeting
 	CalmAt      Millis // from here on all devices are together, and none has a fault
 	AuditAt     Millis
 	Exchanges   []*Exchange
 	Watches     []Watch
-	Files       []File // the bodies in the data folders at the audit
+	Files       []File   // the bodies in the data folders at the audit
+	LargeOn     [][2]int // the devices whose folders then had bytes of a large item, each with that item
 }
 
 // Item is a name that the run uses.
@@ -57,6 +60,12 @@ type Fault struct {
 type Fork struct {
 	Item                  int
 	CutAt, WipeAt, BackAt Millis
+}
+
+// Meeting is the first time that a crew spends beside others.
+type Meeting struct {
+	Crew     []int
+	From, To Millis
 }
 
 // The kinds of exchange.
@@ -95,6 +104,9 @@ type Exchange struct {
 	NoFloor     bool  `json:",omitempty"`
 	FloorAsETag bool  `json:",omitempty"`
 	OlderOK     bool  `json:",omitempty"`
+
+	From, To int      `json:",omitempty"` // a read's Range, without To, unless that is 0
+	Fits     []string `json:",omitempty"` // the digests of the bodies that have the part which it got
 
 	Write       int    `json:",omitempty"` // shared by a write and its repeats
 	Key         string `json:",omitempty"`
@@ -170,7 +182,7 @@ type File struct {
 
 func (x *Exchange) servedVersion() bool {
 	return (x.Kind == kindRead || x.Kind == kindSurvey) &&
-		slices.Contains([]int{http.StatusOK, http.StatusNotModified, http.StatusGone}, x.Status)
+		slices.Contains([]int{http.StatusOK, http.StatusPartialContent, http.StatusNotModified, http.StatusGone}, x.Status)
 }
 
 func (x *Exchange) saved() bool {
@@ -201,6 +213,7 @@ func (x *Exchange) String() string {
 	}{
 		{x.Item != noItem, fmt.Sprintf("item %d wait=%dms", x.Item, x.Wait)},
 		{x.Kind == kindRead && !x.NoFloor, fmt.Sprintf("min=%d", x.Floor)},
+		{x.To > 0, fmt.Sprintf("bytes=%d-%d", x.From, x.To-1)},
 		{x.OlderOK, "older=ok"},
 		{x.Queue, "queue=ok"},
 		{x.IfMatch != 0, fmt.Sprintf("if-match=%d", x.IfMatch)},

@@ -87,3 +87,23 @@ func (c *checker) sharedAPause(s *story, number int64) bool {
 			slices.ContainsFunc(s.writes, func(o *write) bool { return o != w && waited(o) })
 	})
 }
+
+// checkSettling: once an owner has told of a conflict, its next new write ends it, on every device that serves that write.
+func (c *checker) checkSettling(s *story) {
+	told := slices.IndexFunc(s.reads, func(x *Exchange) bool {
+		return x.Conflict && x.Device == s.Owner && !c.lostDisk(s.Owner, x.Sent, never)
+	})
+	if told < 0 {
+		return
+	}
+	last := s.writes[len(s.writes)-1]
+	first, before := last.tries[0], s.reads[told]
+	if !first.saved() || first.undated() || first.Sent < before.End || c.session(s.Owner, before.Sent) != c.session(s.Owner, never) {
+		return
+	}
+	for _, x := range s.reads {
+		if x.Version == first.Version && c.together(x.Device, s.Owner, span{first.End, x.Sent}) {
+			c.holdUnless("conflict-unsettled", !x.Conflict, c.sharedAPause(s, x.Displaced), x, "after", first)
+		}
+	}
+}

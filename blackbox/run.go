@@ -27,7 +27,7 @@ type Config struct {
 	BudgetBytes int64
 	District    bool // the whole district has the writes and faults of 64 devices, instead of every 64 having them
 
-	drill bool
+	drill, sites bool
 }
 
 // cluster is the lab's cluster.json.
@@ -129,6 +129,9 @@ func (p *plan) play(lab cluster) error {
 	}
 	open.Wait()
 	err := p.listFiles(folders)
+	if len(c.large) > 0 {
+		c.findLarge(folders)
+	}
 	c.audit(p, first)
 	return err
 }

@@ -24,6 +24,7 @@ var (
 	out      = flag.String("out", "", "keep the scenario, the logs and record.jsonl.gz in this new `folder`; with several plans, in one below it for each")
 	binary   = flag.String("cairn", "", "run this built `binary` instead of building one")
 	large    = flag.Bool("large", false, "play the plans of 640 devices, which need the machine to themselves")
+	sites    = flag.Bool("sites", false, "play the plan of two linked sites")
 	replay   = flag.String("replay", "", "check this `record` again instead of making one")
 )
 
@@ -38,23 +39,22 @@ var rare = []string{
 // drilled rules apply only in the drill.
 var drilled = []string{"bound-too-high", "place-not-kept", "keep-astray", "empty-success"}
 
+// sited rules are sure to apply only at the linked sites.
+var sited = []string{"blend", "chunks-left", "not-handed-over", "only-in-crew", "conflict-unsettled"}
+
 func TestPromises(t *testing.T) {
 	if os.Getenv("CAIRN_LONG") != "1" {
 		t.Skip("takes 5 minutes; set CAIRN_LONG=1")
 	}
 	t.Parallel()
-	required := slices.DeleteFunc(slices.Sorted(maps.Keys(doctorings)), func(rule string) bool { return slices.Contains(rare, rule) || slices.Contains(drilled, rule) })
+	required := slices.DeleteFunc(slices.Sorted(maps.Keys(doctorings)), func(rule string) bool { return slices.Contains(slices.Concat(rare, drilled, sited), rule) })
 	if *replay != "" {
 		judge(t, replayed(t), required)
 		return
 	}
 	list := strings.Split(*seeds, ",")
 	for _, text := range list {
-		seed, err := strconv.ParseUint(text, 10, 64)
-		if err != nil {
-			t.Fatalf("-seed: %v", err)
-		}
-		c := Config{Binary: *binary, Folder: *out, Crews: *crews, Seed: seed, Load: *load, BudgetBytes: *budget, District: *district}
+		c := Config{Binary: *binary, Folder: *out, Crews: *crews, Seed: parseSeed(t, text), Load: *load, BudgetBytes: *budget, District: *district}
 		if len(list) > 1 {
 			c.Folder = below(*out, text)
 		}
@@ -86,6 +86,31 @@ func TestLargePlans(t *testing.T) {
 		c := Config{Binary: *binary, Folder: below(*out, "overload"), Crews: 40, Seed: 7, Load: 6 * time.Minute, BudgetBytes: 50_000_000}
 		judge(knownbug.Expect(t, 42, "^broken: (slow-repair, .*|still-serving|phantom-version|displaced-lost|latest-not-on-top|wrong-age)$"), record(t, c), nil)
 	})
+}
+
+func TestLinkedSites(t *testing.T) {
+	if !*sites {
+		t.Skip("takes 4 minutes; add -args -sites")
+	}
+	required := append([]string{"still-serving", "still-undeleted", "slow-repair", "queued-lost"}, sited...)
+	if *replay != "" {
+		judge(t, replayed(t), required)
+		return
+	}
+	for text := range strings.SplitSeq(*seeds, ",") {
+		t.Run("seed-"+text, func(t *testing.T) {
+			t.Parallel()
+			judge(t, record(t, Sites(*binary, below(*out, text), parseSeed(t, text))), required)
+		})
+	}
+}
+
+func parseSeed(t *testing.T, text string) uint64 {
+	seed, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		t.Fatalf("-seed: %v", err)
+	}
+	return seed
 }
 
 func TestDrill(t *testing.T) {

@@ -12,6 +12,9 @@ const (
 	// The lab plays a fault at its time or later, never earlier. This much later is allowed for.
 	faultLag = 2 * second
 
+	// A link is surely up again this long after an outage, or a start at either end.
+	redialTime = 20 * second
+
 	goodLinkShare = 0.7 // of the radio's range
 )
 
@@ -24,13 +27,15 @@ func overlaps(spans []span, s span) bool {
 
 // life is what the faults did to one device.
 type life struct {
-	off    []span // from a kill to the first answer after the start
-	paused []span
-	muted  []span // as scheduled
-	starts []Millis
-	skews  []Fault
-	losses []span   // from the kill to the start with a wiped or older disk
-	wipes  []Millis // the kills after which the disk was empty
+	off      []span // from a kill to the first answer after the start
+	paused   []span
+	muted    []span // as scheduled
+	unlinked []span // likewise
+	low      []span // from a warning of its battery to the next kill
+	starts   []Millis
+	skews    []Fault
+	losses   []span   // from the kill to the start with a wiped or older disk
+	wipes    []Millis // the kills after which the disk was empty
 }
 
 // world knows who ran and who could reach whom, from the scenario and from the first answers after each start.
@@ -85,6 +90,15 @@ func (l *life) play(f Fault) {
 	switch f.Kind {
 	case "kill":
 		l.off = append(l.off, begun)
+		if last := len(l.low) - 1; last >= 0 {
+			l.low[last].to = min(l.low[last].to, f.At)
+		}
+	case "low-battery":
+		l.low = append(l.low, begun)
+	case "unlink":
+		l.unlinked = append(l.unlinked, begun)
+	case "relink":
+		l.unlinked[len(l.unlinked)-1].to = f.At
 	case "wipe", "rollback":
 		l.losses = append(l.losses, span{l.off[len(l.off)-1].from, never})
 		if f.Kind == "wipe" {
@@ -205,6 +219,11 @@ func (w *world) findIslands(r *Record, at Millis) []int16 {
 				join(other, label)
 			}
 		}
+		for _, link := range r.Links {
+			if end := slices.Index(link[:], device); end >= 0 && island[link[1-end]] == unseen && w.linked(link, span{at - redialTime, at + second}) {
+				join(link[1-end], label)
+			}
+		}
 	}
 	for device := range island {
 		if island[device] == unseen {
@@ -212,6 +231,10 @@ func (w *world) findIslands(r *Record, at Millis) []int16 {
 		}
 	}
 	return island
+}
+
+func (w *world) linked(link [2]int, s span) bool {
+	return !slices.ContainsFunc(link[:], func(end int) bool { return !w.running(end, s) || overlaps(w.lives[end].unlinked, s) })
 }
 
 // together reports whether two devices shared an island for 60 s without a break, within s.

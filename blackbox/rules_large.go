@@ -1,0 +1,25 @@
+package blackbox
+
+import (
+	"net/http"
+	"slices"
+)
+
+// checkRanges: a part has the bytes, the offset and the whole size of the version that it names.
+func (c *checker) checkRanges(s *story) {
+	for _, x := range s.reads {
+		if w := s.versions[x.Version].write; x.Status == http.StatusPartialContent {
+			c.hold("blend", len(x.Fits) > 0 && (w == nil || slices.Contains(x.Fits, w.tries[0].Content.Digest)), x, "fits", x.Fits, "and is of", w)
+		}
+	}
+}
+
+// checkChunks: after the calm, no disk has bytes of a deleted large body. An owner that has lost a disk may have displaced one.
+func (c *checker) checkChunks(s *story) {
+	if s.Bytes <= maxBodyBytes || s.top == nil || !s.top.deleted || c.lostDisk(s.Owner, 0, never) {
+		return
+	}
+	for device := range c.Devices {
+		c.hold("chunks-left", !slices.Contains(c.LargeOn, [2]int{device, s.number}), "device", device, "has bytes from before", s.top)
+	}
+}
