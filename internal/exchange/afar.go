@@ -27,7 +27,11 @@ func (x *Exchange) Lacks(now time.Duration, yield func(Lack) bool) {
 			}
 		}
 		wanted := e.pursued || x.Host.Wished(e.index)
-		if !wanted && lack.Reads == 0 && now >= lack.Deadline || x.upToDate(e.index) || e.onAir > 0 || x.source(now, e.index).usable() {
+		if !wanted && lack.Reads == 0 && now >= lack.Deadline || x.upToDate(e.index) || e.onAir > 0 {
+			continue
+		}
+		// A read does not wait on hearsay: members that want an item can keep telling each other that the group has it.
+		if x.InReach(e.index) || now >= lack.Deadline && x.source(now, e.index).usable() {
 			continue
 		}
 		if wanted {
