@@ -115,7 +115,7 @@ func TestThePromisesHoldAtTheSlowestRate(t *testing.T) {
 
 func TestNoCrewStarvesBehindASlowWrite(t *testing.T) {
 	t.Parallel()
-	playAtTheSlowestRate(knownbug.Expect(t, 592, `^violations: \d+, converged \d+\n(  converged/starved .*\n)+`), 8)
+	playAtTheSlowestRate(knownbug.Expect(t, 592, `^converged/starved `), 8)
 }
 
 func playAtTheSlowestRate(t testing.TB, seed uint64) {
@@ -128,7 +128,11 @@ func playAtTheSlowestRate(t testing.TB, seed uint64) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if t.Logf("news took %.0f s, and %.0f%% of writes were saved in 5 s", r.ConvergeS, 100*r.SavedWithin5S); r.Failed() {
+	t.Logf("news took %.0f s, and %.0f%% of writes were saved in 5 s", r.ConvergeS, 100*r.SavedWithin5S)
+	for _, finding := range r.Details {
+		t.Error(finding)
+	}
+	if r.Void {
 		t.Error(r.Verdict(10))
 	}
 }
