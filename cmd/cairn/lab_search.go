@@ -38,6 +38,7 @@ func init() {
 	flags.Uint64Var(&c.First, "first", 1, "the first seed")
 	flags.IntVar(&c.Seeds, "seeds", 200, "how many seeds to play")
 	flags.IntVar(&c.Workers, "jobs", runtime.GOMAXPROCS(0), "how many to play at once")
+	flags.BoolVar(&c.Wide, "wide", false, "also draw linked sites, large bodies, low batteries and devices that fail together")
 	flags.StringVar(&c.Dir, "out", "", "folder for the records and report of a single seed")
 	flags.BoolVar(&c.json, "json", false, "print the totals and failures as JSON")
 	labCommand.AddCommand(cmd)
@@ -72,7 +73,7 @@ func (c *searchCommand) run(cmd *cobra.Command, _ []string) error {
 			t.Seeds, t.Reads, t.Writes, t.Excused, len(t.Failures))
 	}
 	if len(t.Failures) > 0 {
-		return fmt.Errorf("replay the first failure with: cairn lab search --first %d --seeds 1 --out DIR", t.Failures[0].Seed)
+		return fmt.Errorf("replay the first failure with: %s --out DIR", c.Replay(t.Failures[0].Seed))
 	}
 	return cmd.Context().Err()
 }

@@ -53,6 +53,15 @@ type Result struct {
 	ExcusedDetails []Finding       `json:"excused_details"`
 }
 
+// Add counts violations that were found by other means than the records.
+func (r *Result) Add(findings ...Finding) {
+	for _, f := range findings {
+		r.Violations++
+		r.ByPromise[f.Promise]++
+		r.Details = append(r.Details, f)
+	}
+}
+
 // Verdict returns the result as text, with up to `limit` violations and as many excuses.
 func (r *Result) Verdict(limit int) string {
 	var b strings.Builder

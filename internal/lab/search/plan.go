@@ -33,6 +33,11 @@ type Plan struct {
 	Plain              bool
 	Writes             []Write       // in time order
 	Storm              time.Duration // when the faults and the load end
+
+	Wide   bool // it may have links, a large body, low batteries and devices that fail together, and has an aftermath
+	East   int  // the first device of the second site, or 0
+	Ranges []Range
+	Fading []int // the devices whose batteries run low in the aftermath
 }
 
 // Write is a write or a deletion, which its client may send again with the same key.
@@ -42,6 +47,8 @@ type Write struct {
 	Dated        bool      // its repeats say how late they are. Every first sending says that it is one
 	Guessed      bool      // it admits that it reads that off a wall clock
 	NamesVersion bool      // it says which version the item had before the first sending
+	LargeBytes   int       // if not 0, it has a large body, of that size unless it is an edit
+	PowerCut     bool      // all devices restart the moment that this large body is saved
 }
 
 // Sending is one request for a write.
@@ -60,10 +67,15 @@ type planner struct {
 }
 
 // NewPlan returns the plan of a seed.
-func NewPlan(seed uint64) *Plan {
+func NewPlan(seed uint64) *Plan { return newPlan(seed, false) }
+
+func newPlan(seed uint64, wide bool) *Plan {
 	p := &planner{Rand: rand.New(rand.NewPCG(seed, 0)), spare: -1}
 	p.Scenario = &scenario.Scenario{Settings: scenario.DefaultSettings(fmt.Sprint("seed-", seed), 0)}
 	p.Seed, p.devices = seed, 3+p.IntN(5)
+	if p.Wide = wide; wide {
+		p.devices++
+	}
 	p.Storm = p.between(40*time.Second, 180*time.Second).Truncate(time.Second)
 	p.Seconds = int((p.Storm + calm) / time.Second)
 	p.Policy = policy.Default
@@ -80,6 +92,13 @@ func NewPlan(seed uint64) *Plan {
 		p.SyncMs = int(p.logUniform(10, 300))
 	}
 	p.drawRepeats()
+	if wide {
+		p.drawLinks()
+		p.drawLarge()
+		p.drawCrewFailures()
+		p.drawFading()
+		p.spareForgottenLarge()
+	}
 	slices.SortStableFunc(p.Writes, func(a, b Write) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(p.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 	return &p.Plan

@@ -3,12 +3,15 @@ package search
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/cairn/internal/lab/check"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/scenario"
@@ -23,43 +26,110 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 		return nil, err
 	}
 	defer s.Close()
-	p.playWrites(s)
-	s.RunFor(p.Storm + lastQueued - s.Now())
+	g := &game{Sim: s, plan: p, large: map[record.Digest][]byte{}, settled: map[int]bool{}}
+	g.playRequests()
+	g.runTo(p.Storm + lastQueued)
 	s.QueuesHeld = true // a write that waits for room may be saved at any time, and would end the calm
-	s.RunFor(p.Duration() - s.Now())
-	for n := 0; n < len(p.Items); n += 1 + len(p.Items)/maxAudited {
-		p.readEverywhere(s, n)
+	if g.runTo(p.Duration()); p.Wide {
+		g.aftermath()
 	}
-	return s.Finish(true)
+	for n := range g.audited {
+		g.readEverywhere(n)
+	}
+	r, err := s.Finish(true)
+	if err == nil {
+		r.Add(g.findings...)
+	}
+	return r, err
 }
 
-func (p *Plan) playWrites(s *sim.Sim) {
+// game is a plan that is being played. It checks what the records cannot show.
+type game struct {
+	*sim.Sim
+	plan      *Plan
+	awaited   []awaited
+	large     map[record.Digest][]byte // the bodies, by their lists
+	lastLarge []byte
+	settled   map[int]bool // by item in conflict: its owner has saved a new write
+	findings  []check.Finding
+}
+
+type awaited struct {
+	call *sim.Call
+	then func()
+}
+
+func (g *game) flag(promise check.Promise, rule string, device, item int, format string, args ...any) {
+	g.findings = append(g.findings, check.Finding{
+		Promise: promise, Rule: rule, At: record.MsOf(g.Now()), Device: int32(device), Item: int32(item), Detail: fmt.Sprintf(format, args...),
+	})
+}
+
+// when has runTo do something in the step in which a call ends.
+func (g *game) when(call *sim.Call, then func()) { g.awaited = append(g.awaited, awaited{call, then}) }
+
+func (g *game) runTo(at time.Duration) {
+	g.RunUntil(at-g.Now(), func() bool {
+		g.awaited = slices.DeleteFunc(g.awaited, func(a awaited) bool {
+			if a.call.Done {
+				a.then()
+			}
+			return a.call.Done
+		})
+		return false
+	})
+}
+
+func (g *game) running(yield func(device int) bool) {
+	for device := range g.Devices() {
+		if g.Node(device) != nil && !yield(device) {
+			return
+		}
+	}
+}
+
+func (g *game) audited(yield func(item int) bool) {
+	for n := 0; n < len(g.Items) && yield(n); n += 1 + len(g.Items)/maxAudited {
+	}
+}
+
+func (g *game) playRequests() {
 	type request struct {
-		Sending
-		at    time.Duration
-		write int
+		at   time.Duration
+		send func()
 	}
 	var requests []request
-	for n, w := range p.Writes {
+	for _, w := range g.plan.Writes {
+		var first *sim.Call
 		for _, sending := range w.Sendings {
-			requests = append(requests, request{sending, w.At + sending.After, n})
+			requests = append(requests, request{w.At + sending.After, func() { first = cmp.Or(first, g.send(w, sending, first)) }})
 		}
+	}
+	for _, r := range g.plan.Ranges {
+		requests = append(requests, request{r.At, func() { g.readRange(r) }})
 	}
 	slices.SortStableFunc(requests, func(a, b request) int { return cmp.Compare(a.at, b.at) })
-	firsts := make([]*sim.Call, len(p.Writes))
 	for _, next := range requests {
-		s.RunFor(next.at - s.Now())
-		w, call := p.Writes[next.write], firsts[next.write]
-		if call == nil {
-			call = w.begin(s)
-			firsts[next.write] = call
-		} else if call = s.Repeat(call); w.Dated {
-			call.WriteRequest.Guessed = w.Guessed
-		} else {
-			call.WriteRequest.RepeatAfter = 0
-		}
-		call.Queue, call.HangUpAfter, call.SocketTimed = next.Queue, next.HangUpAfter, true
+		g.runTo(next.at)
+		next.send()
 	}
+}
+
+// send makes one request for a write. first is nil for the first.
+func (g *game) send(w Write, sending Sending, first *sim.Call) (call *sim.Call) {
+	if w.LargeBytes > 0 && w.Kind != scenario.Delete {
+		g.writeLarge(w)
+		return nil
+	}
+	if first == nil {
+		call = w.begin(g.Sim)
+	} else if call = g.Repeat(first); w.Dated {
+		call.WriteRequest.Guessed = w.Guessed
+	} else {
+		call.WriteRequest.RepeatAfter = 0
+	}
+	call.Queue, call.HangUpAfter, call.SocketTimed = sending.Queue, sending.HangUpAfter, true
+	return call
 }
 
 // begin sends a write for the first time.
@@ -76,12 +146,15 @@ func (w Write) begin(s *sim.Sim) (call *sim.Call) {
 }
 
 // readEverywhere reads an item on one running device after another.
-func (p *Plan) readEverywhere(s *sim.Sim, item int) {
-	for device := range p.Devices() {
-		if s.Node(device) != nil {
-			call := s.Read(0, device, item)
-			call.Kind, call.ReadRequest.Wait = record.Audit, auditWait
-			s.Await(call)
+func (g *game) readEverywhere(item int) {
+	for device := range g.running {
+		call := g.Read(0, device, item)
+		if call.Kind, call.ReadRequest.Wait = record.Audit, auditWait; g.plan.isLarge(item) {
+			call.ReadRequest.Wait = largeWait
+		}
+		g.checkLarge(g.Await(call), sim.Span{0, math.MaxInt32})
+		if g.settled[item] && call.ReadResult.Conflict {
+			g.flag(check.Survives, "conflict-unsettled", device, item, "flags version %d, which its owner wrote to settle the conflict", call.Version)
 		}
 	}
 }
@@ -133,9 +206,19 @@ type Search struct {
 	First   uint64
 	Seeds   int
 	Workers int
+	Wide    bool   // as in Plan
 	Dir     string // for the records of a single seed, or empty
 	// Progress, if set, is called after each seed, one call at a time. The failure may be nil.
 	Progress func(played int, failure *Failure)
+}
+
+// Replay returns the command that plays one of the seeds again.
+func (s Search) Replay(seed uint64) string {
+	command := fmt.Sprintf("cairn lab search --first %d --seeds 1", seed)
+	if s.Wide {
+		command += " --wide"
+	}
+	return command
 }
 
 // Run plays the seeds, until ctx ends.
@@ -147,7 +230,7 @@ func (s Search) Run(ctx context.Context) Totals {
 	for n := 0; n < s.Seeds && ctx.Err() == nil; n++ {
 		group.Go(func() error {
 			seed := s.First + uint64(n)
-			r, err := NewPlan(seed).Play(s.Dir)
+			r, err := newPlan(seed, s.Wide).Play(s.Dir)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if failure := totals.add(seed, r, err); s.Progress != nil {

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"testing"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/longtest"
 )
 
@@ -22,6 +23,32 @@ func TestSeedsBreakNoPromise(t *testing.T) {
 	}
 	if totals.Seeds != seeds || totals.Reads == 0 || totals.Writes == 0 {
 		t.Errorf("too little was played: %+v", totals)
+	}
+}
+
+func TestWideSeedsBreakNoPromise(t *testing.T) {
+	longtest.Slow(t)
+	searches := []Search{{First: 1, Seeds: 10}, {First: 1167, Seeds: 1}}
+	if longtest.Wanted() {
+		searches[0].Seeds = 100
+	}
+	searchWidely(knownbug.Expect(t, 802, `survives/not-handed-over .* only \[\d\] keep`), searches...)
+}
+
+// These once showed bugs 800 and 801, and may be redrawn.
+func TestWideSeedsOfFixedBugs(t *testing.T) {
+	longtest.Slow(t)
+	searchWidely(t, Search{First: 330, Seeds: 1}, Search{First: 338, Seeds: 1}, Search{First: 352, Seeds: 1})
+}
+
+func searchWidely(t testing.TB, searches ...Search) {
+	for _, s := range searches {
+		s.Wide, s.Workers = true, runtime.GOMAXPROCS(0)
+		for _, f := range s.Run(t.Context()).Failures {
+			for _, finding := range f.Findings {
+				t.Errorf("%s\n%s", s.Replay(f.Seed), finding)
+			}
+		}
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/cut"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -42,24 +41,12 @@ func airtimeOf(bytes int) time.Duration {
 	return time.Duration(transfer.Pieces(bytes)) * (wire.Airtime(wire.MaxFrameBytes, core.DefaultBitsPerSecond) + meanBackoff)
 }
 
-// putLarge writes a body as the API does: its chunks first, and then its list.
 func (s story) putLarge(body []byte, wait time.Duration) *sim.Call {
 	s.T.Helper()
-	node := s.Node(owner)
-	claim := node.Claim(core.WriteRequest{})
-	list, err := cut.Body(bytes.NewReader(body), func(c item.Chunk, part []byte) error {
-		defer s.Step()
-		return node.AddChunk(s.Clock(owner), claim, s.Identities[owner].Seal(c.Commit(item.KeyOf(s.Owner(largeItem), s.Items[largeItem].Name)), part))
-	})
+	c, err := s.WriteLarge(owner, owner, largeItem, body, wait)
 	if err != nil {
 		s.T.Fatal(err)
 	}
-	s.Flush(owner)
-	c := s.Write(owner, owner, largeItem, 1)
-	c.WriteRequest.Body, c.WriteRequest.LargeBytes, c.WriteRequest.Wait = list.Encode(), len(body), wait
-	c.Digest = record.DigestOf(c.WriteRequest.Body)
-	s.Step()
-	node.Release(claim)
 	return c
 }
 
@@ -74,14 +61,11 @@ func (s story) readLarge(device int, wait time.Duration) *sim.Call {
 	return c
 }
 
-func (s story) bytesOf(device int, list *item.Sealed) (body []byte) {
+func (s story) bytesOf(device int, list *item.Sealed) []byte {
 	s.T.Helper()
-	for _, c := range list.List().Chunks {
-		chunk, err := s.Node(device).Chunk(s.Clock(device), list.Owner, list.Name, c)
-		if err != nil {
-			s.T.Fatalf("at %v, device %d: %v", s.Now(), device, err)
-		}
-		body = append(body, chunk.Body()...)
+	body, err := s.LargeBytes(device, list, sim.Span{0, list.Size})
+	if err != nil {
+		s.T.Fatalf("at %v, device %d: %v", s.Now(), device, err)
 	}
 	return body
 }
@@ -122,10 +106,6 @@ func (s story) pinners(bytes int) (devices []int) {
 }
 
 func (s story) sentByAll() int { return int(s.Counters()["sent_whole_bytes"]) }
-
-type span [2]int
-
-func (s span) Of(*item.Commit) (from, to int) { return s[0], s[1] }
 
 // edited has some bytes put in, so that all after them move.
 func edited(body []byte) []byte {
@@ -387,7 +367,7 @@ func TestARangeOfALargeBodyFetchesOnlyItsChunks(t *testing.T) {
 	s.saveLarge(noise.Bytes(largeBytes))
 	s.walk(camp, colleague)
 	c := s.readLarge(colleague, 20*time.Second)
-	c.ReadRequest.Span = span{700_000, 700_100}
+	c.ReadRequest.Span = sim.Span{700_000, 700_100}
 	s.Expect(c, record.OK)
 	if files, _ := s.chunkFiles(colleague); len(files) != 1 {
 		t.Errorf("it has fetched %d chunks", len(files))
