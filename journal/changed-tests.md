@@ -457,3 +457,14 @@ The README's known issues, the marks and the bugs' files agree. Bugs 41 and 155 
 
 The new tests that run devices on the wall clock were played 4 to 25 times each, on a machine with one to four times as much work as cores, and none failed.
 The property tests draw new seeds on every run. Most were given 20,000 draws, and the slowest 1,500 or as many as fit in 40 s. None failed.
+
+## The tenth review
+
+Of 84b4d78b to 4799939e, by a model that wrote none of it. No scenario, checker or radio model changed.
+
+| Change | Verdict |
+| --- | --- |
+| `TestThePromisesHoldAtTheSlowestRate` shares its body with a new test | As strict: the same seed, load and assertion. It had failed, and passes only because other fixes redrew the run, as [bug 592](bugs/592-crew-starves-at-the-slowest-rate.md) says |
+| The mark of bug 592, on that new test | **Too wide, and narrowed.** It matched the start of a whole verdict, so an outdated answer after a starved read would have passed. Each finding is now matched by itself |
+| New tests of bugs 593, 624 and 626 | All three fail on the code of 84b4d78b |
+| The new test of bug 625 | Read only: it uses a constant of the fix |

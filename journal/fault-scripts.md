@@ -22,3 +22,6 @@ It took an owner that remembers making the edit, since any other asks back, and 
 No test of hashes fails if only an overheard sketch is trusted too far.
 
 Since [bug 411](bugs/411-data-folder-in-memory.md), `full_list_stalls_writes` needs `CAIRN_TRUST_MEMORY=1`, as all its folders are in memory. With that it holds.
+
+**At 4799939e,** 113 hold as they stand. The other 13 are the 12 above but for `outbox_ignores_evictable_copies`, and `ready_counts_torn_copy` and `check_reads_memory`. Those two damage a block of a body that now packs into less than one.
+Nine were played again and held: those two with random bodies, `full_list_stalls_writes`, `outbox_read_error_overwrites_edit`, and the first five of the table. The other four were not.

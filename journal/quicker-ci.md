@@ -18,3 +18,6 @@
 **Cost.** The long stories now peak at about 50 GB on 32 cores, where one at a time was seen to take 15.
 
 **The demo** sizes itself to the cores that were idle for half a second. With 192 devices on one core it was 34 s behind after 34 s; it now says so, and Ctrl-C ends it in 3 s. Cutting the records at the air's time would have left answers with no writes, so such a run has no report. On time, Ctrl-C takes the 5 s that open reads may wait.
+
+**Later,** packaging's lane had grown to 420 s, against the black box's 290. The races in real time, 100 s, now follow the black box and not packaging, which by then should have only its handheld left, on two cores.
+That should save the 100 s. It is a sum, not a measurement. The quick tests cannot move there too: they take every core.

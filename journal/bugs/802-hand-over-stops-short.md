@@ -1,6 +1,6 @@
 # 802. A low battery's hand-over can stop at one device with charge
 
-**Open. Found** by `cairn lab search --wide`, on seeds 520, 1167 and 1172 of the first 1,500.
+**Open. Found** by `cairn lab search --wide`, on seeds 520, 1167, 1172, 2199 and 2694 of the first 2,900.
 
 After 90 s of low battery a version is pinned on one device with charge, not two. Nothing is lost if the low ones then die, unless that disk goes too.
 

@@ -93,3 +93,12 @@ func TestSeedsOfFixedBugs(t *testing.T) {
 		}
 	}
 }
+
+func TestATwinsEarlierWriteIsFlagged(t *testing.T) {
+	known := knownbug.Expect(t, 803, "^survives/conflict-untold ")
+	for _, f := range (Search{First: 80815152, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
+		for _, finding := range f.Findings {
+			known.Error(finding)
+		}
+	}
+}
