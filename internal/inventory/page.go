@@ -21,7 +21,7 @@ const (
 // its items can name one by its place in the order of keys, in well under a byte.
 type page struct {
 	items  []store.Index
-	sorted bool
+	sorted int // how many of the first are in order
 	set    bitset
 	check  uint16
 }
@@ -31,16 +31,31 @@ func pageOf(key item.Key) int { return int(key >> (64 - pageBits)) }
 func (p *page) add(i store.Index, key item.Key) {
 	if !p.set.has(i) {
 		p.set.set(i, true)
-		p.items, p.sorted, p.check = append(p.items, i), false, p.check^uint16(key)
+		p.items, p.check = append(p.items, i), p.check^uint16(key)
 	}
 }
 
 func (t *Table) ordered(number int) []store.Index {
 	p := &t.pages[number]
-	if !p.sorted {
-		slices.SortFunc(p.items, func(a, b store.Index) int { return cmp.Compare(t.Store.Entry(a).Key, t.Store.Entry(b).Key) })
-		p.sorted = true
+	if p.sorted == len(p.items) {
+		return p.items
 	}
+	// Each look at an entry misses the processor's caches, so only the new items are sorted, and then merged in.
+	type keyed struct {
+		key   item.Key
+		index store.Index
+	}
+	added := make([]keyed, 0, len(p.items)-p.sorted)
+	for _, i := range p.items[p.sorted:] {
+		added = append(added, keyed{t.Store.Entry(i).Key, i})
+	}
+	slices.SortFunc(added, func(a, b keyed) int { return cmp.Compare(a.key, b.key) })
+	for before, k := range slices.Backward(added) {
+		at, _ := slices.BinarySearchFunc(p.items[:p.sorted], k.key, func(i store.Index, key item.Key) int { return cmp.Compare(t.Store.Entry(i).Key, key) })
+		copy(p.items[at+before+1:], p.items[at:p.sorted])
+		p.items[at+before], p.sorted = k.index, at
+	}
+	p.sorted = len(p.items)
 	return p.items
 }
 
