@@ -10,16 +10,23 @@ import (
 )
 
 // gcPercent suits a heap that is large and mostly free of pointers, where frequent collections are cheap.
-const gcPercent = 60
+// A very large one gets a smaller share for its garbage, or it would not fit.
+func gcPercent(bytes int64) int64 {
+	const garbageBytes = 8e9
+	return min(max(100*garbageBytes/max(bytes, 1), 15), 60)
+}
 
 // MemoryNeeded estimates a run's peak memory in bytes, after PrepareHeap.
 func MemoryNeeded(sc *scenario.Scenario) int64 {
 	const perDevice, perCatalogEntry, perDeviceSecond = 2_000_000, 30, 500
-	live := int64(sc.Devices()) * int64(perDevice+perCatalogEntry*len(sc.Items)+perDeviceSecond*sc.Seconds)
+	// Devices gather small copies at about this pace, until they have a fifth of the items.
+	const perCopy, copiesPerSecond = 500, 20
+	copies := min(copiesPerSecond*sc.Seconds, len(sc.Items)/5)
+	live := int64(sc.Devices()) * int64(perDevice+perCopy*copies+perCatalogEntry*len(sc.Items)+perDeviceSecond*sc.Seconds)
 	for _, it := range sc.Items {
 		live += int64(it.Bytes) * 5 / 4
 	}
-	return live * (100 + gcPercent) / 100
+	return live * (100 + gcPercent(live)) / 100
 }
 
 // MemoryAllowed is how many bytes of this machine's memory runs may plan to use.
@@ -38,7 +45,7 @@ func PrepareHeap(bytes int64) error {
 		return fmt.Errorf("this needs about %.1f GB of memory, and the machine has %.1f GB; try fewer devices, items or runs at once",
 			float64(bytes)/1e9, float64(total)/1e9)
 	}
-	debug.SetGCPercent(gcPercent)
+	debug.SetGCPercent(int(gcPercent(bytes)))
 	preferHugePages(make([]byte, min(bytes, MemoryAllowed())))
 	runtime.GC()
 	return nil
