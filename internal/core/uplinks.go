@@ -146,11 +146,13 @@ func (n uplinkHost) Wants(yield func(uplink.Want) bool) {
 func (n uplinkHost) Fetch(i store.Index, deadline time.Duration) {
 	if n.noteNewItems(); n.now < deadline && n.store.IsChunk(i) {
 		n.exchange.AwaitChunk(n.now, i, 1.0/aheadAtOnce, deadline)
-	} else if n.now < deadline {
-		n.exchange.Await(n.now, i, deadline)
+		n.exchange.Pursue(n.now, i)
+	} else {
+		n.exchange.Seek(n.now, i, deadline)
 	}
-	n.exchange.Pursue(n.now, i)
 }
+
+func (n uplinkHost) BesideLink() bool { return n.exchange.BesideLink() }
 
 func (n uplinkHost) Withholds(i store.Index) bool { return n.doubts(i) }
 

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/store"
@@ -42,6 +43,27 @@ func (x *Exchange) Lacks(now time.Duration, yield func(Lack) bool) {
 			return
 		}
 	}
+}
+
+// Seek fetches an item for a far end, whose read waits until the deadline if that has not passed. The reads of whole sites
+// come this way, so they are not held to one device's share. What nobody waits for leaves the prompt frames to them.
+func (x *Exchange) Seek(now time.Duration, i store.Index, deadline time.Duration) {
+	e := x.table.entry(i)
+	if !e.pursued {
+		e.pursued, e.pursuedAt, e.inVain = true, now, 0
+	}
+	if now < deadline {
+		x.await(now, e, waitReads/2, deadline)
+	} else if x.Host.Urgent(i) {
+		x.Pursue(now, i)
+	}
+}
+
+// BesideLink reports whether a neighbour has a working link, and so asks other sites for what this device wants.
+func (x *Exchange) BesideLink() bool {
+	return slices.ContainsFunc(x.audience.listeners, func(l listener) bool {
+		return l.quality >= sureLink && l.inventory != nil && l.inventory.Linked
+	})
 }
 
 func (x *Exchange) comesFromAfar(i store.Index) bool { return x.Afar != nil && x.Afar(i) }

@@ -19,9 +19,11 @@ type Told map[item.DeviceID]word
 type word struct {
 	session, disk   uint32
 	heardAt, lostAt time.Duration
+	sent, came      bool // whether any word of the device has gone to the far end, and come from it
 }
 
-func (d *device) word() word { return word{d.session, d.disk, d.heardAt, d.lostAt} }
+// LeadsTo reports whether the far end has told of a device. It does so for all that are near it, even if this end knew of them.
+func (t Told) LeadsTo(id item.DeviceID) bool { return t[id].came }
 
 // AppendDisk writes this device's disk.
 func (t *Table) AppendDisk(w *wire.Writer) { t.disk.write(w) }
@@ -39,12 +41,13 @@ func (t *Table) AppendAfar(now time.Duration, w *wire.Writer, told Told, bytes i
 		if d.lostLately(now) || now < t.farWord(d.id).soughtUntil {
 			fresher = worthAiring
 		}
-		if d.disk == 0 || was.session == d.session && was.disk == d.disk && d.heardAt < was.heardAt+fresher && d.lostAt <= was.lostAt+sameLoss {
+		known := was.session == d.session && was.disk == d.disk && d.heardAt < was.heardAt+fresher && d.lostAt <= was.lostAt+sameLoss
+		if d.disk == 0 || known && (was.sent || !t.Near(d.id)) {
 			continue
 		} else if len(*w) >= bytes {
 			return false
 		}
-		told[d.id] = d.word()
+		told[d.id] = word{d.session, d.disk, d.heardAt, d.lostAt, true, was.came}
 		w.Fixed(uint64(d.id), 4)
 		w.Fixed(uint64(d.session), 4)
 		Disk{d.disk, d.startsNow()}.write(w)
@@ -73,7 +76,7 @@ func (t *Table) ReadAfar(sentAt time.Duration, from item.DeviceID, r *wire.Reade
 		}
 		d, lostAt := t.device(id), heardAt
 		d.sighting.Merge(sighting, heardAt > d.heardAt)
-		theirs := word{session, disk.ID, heardAt, wire.LongAgo}
+		theirs := word{session, disk.ID, heardAt, wire.LongAgo, told[id].sent, true}
 		if lostAgo > 0 {
 			lostAt = sentAt - lostAgo
 			d.lostAt, theirs.lostAt = max(d.lostAt, lostAt), lostAt

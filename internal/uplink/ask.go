@@ -83,23 +83,31 @@ type ask struct {
 	tries     int // that have come to nothing
 	restUntil time.Duration
 	unsent    bool
+	open      bool // it is in that list of its link
 }
 
 // asks are those on one link.
 type asks struct {
 	of       map[item.Key]*ask
 	unsent   []*ask
+	open     []*ask // those that stood at the last look, and those made since
+	sweptAt  time.Duration
 	fedAt    time.Duration    // when a piece last came
-	standing [Written + 1]int // as of the last look, and those made since
+	standing [Written + 1]int // of those, by rank
 }
 
 // asking is the choice of what to ask for, and where.
 type asking struct {
 	lookedAt time.Duration
 	stirred  bool
-	wants    []Want
+	wants    []weighed
 	via      []item.DeviceID // by item: the far end that brought the news of its version, or 0
 	base     base
+}
+
+type weighed struct {
+	Want
+	perByte float32
 }
 
 func (a *asking) learned(i store.Index) {
@@ -136,12 +144,17 @@ func (u *Uplinks) stepAsking() time.Duration {
 		u.reviewAsks(l)
 		u.reviewRequests(l)
 	}
-	a.wants = slices.AppendSeq(a.wants[:0], u.Host.Wants)
-	slices.SortStableFunc(a.wants, func(p, q Want) int {
-		return cmp.Or(cmp.Compare(q.Class, p.Class), cmp.Compare(u.perByte(q.Index, q.Reads), u.perByte(p.Index, p.Reads)))
+	a.wants = a.wants[:0]
+	for w := range u.Host.Wants {
+		if w.Reads >= leastReads || u.now < w.Deadline {
+			a.wants = append(a.wants, weighed{w, u.perByte(w.Index, w.Reads)})
+		}
+	}
+	slices.SortFunc(a.wants, func(p, q weighed) int {
+		return cmp.Or(cmp.Compare(q.Class, p.Class), cmp.Compare(q.perByte, p.perByte), cmp.Compare(p.Index, q.Index))
 	})
 	for _, w := range a.wants {
-		u.place(w)
+		u.place(w.Want)
 	}
 	u.fillBase()
 	return a.dueAt()
@@ -160,19 +173,19 @@ func (u *Uplinks) refOf(i store.Index) transfer.Ref {
 // reviewAsks takes back the wants that have been met, and forgets those that are over.
 func (u *Uplinks) reviewAsks(l *link) {
 	as := &l.asks
-	var met []transfer.Ref
 	clear(as.standing[:])
-	maps.DeleteFunc(as.of, func(_ item.Key, a *ask) bool {
-		if a.stands(u.now) && a.class != Written && u.needless(a.Ref) {
-			met = append(met, a.Ref)
-		} else if a.stands(u.now) {
-			as.standing[a.class]++
+	as.open = slices.DeleteFunc(as.open, func(a *ask) bool {
+		if a.open = a.stands(u.now) && as.of[a.Key] == a; a.open && a.class != Written && u.needless(a.Ref) {
+			a.open = false
+			u.cancel(l, a.Ref)
+		} else if a.open {
+			as.standing[a.rank(u.now)]++ // so reads that have missed keep no others out
 		}
-		return u.now > max(a.until+echoFor, a.restUntil+askLife)
+		return !a.open
 	})
-	slices.SortFunc(met, func(p, q transfer.Ref) int { return cmp.Compare(p.Key, q.Key) })
-	for _, ref := range met {
-		u.cancel(l, ref)
+	if u.now >= as.sweptAt+lookEvery {
+		as.sweptAt = u.now
+		maps.DeleteFunc(as.of, func(_ item.Key, a *ask) bool { return u.now > max(a.until+echoFor, a.restUntil+askLife) })
 	}
 }
 
@@ -203,31 +216,42 @@ func (u *Uplinks) place(w Want) (placed bool) {
 	if !c.stands(u.now) || u.Transfers.Has(c.Ref) || u.bytesOf(w.Index) > u.BudgetBytes/4 {
 		return true
 	}
-	only := u.source(w, &c)
+	likely := u.sources(w, &c)
 	placed = true
 	for l := range u.working {
 		// A far end that wants it as much is seeking it already, and this may be only the echo of its want.
 		theirs := l.requests.of[c.Key]
-		if (only == nil || l == only) && (theirs == nil || !theirs.covers(u.now, &c) || theirs.reads < w.Reads) {
+		if (len(likely) == 0 || slices.Contains(likely, l)) && (theirs == nil || !theirs.covers(u.now, &c) || theirs.reads < w.Reads) {
 			placed = u.askOn(l, c) && placed
 		}
 	}
 	return placed
 }
 
-// source returns the one link on which to ask, or nil for all.
-func (u *Uplinks) source(w Want, c *claim) *link {
+// sources returns the links on which to ask, or none for all. Each far end that is asked searches its site by radio,
+// so the others are left alone until one that leads to the owner has failed.
+func (u *Uplinks) sources(w Want, c *claim) (likely []*link) {
 	if p := u.partialOf(c.Ref); p != nil && u.find(p.from) != nil {
-		return u.find(p.from)
+		return []*link{u.find(p.from)}
 	}
-	if int(w.Index) >= len(u.asking.via) {
+	untried := func(l *link) bool { return l != nil && l.requests.of[c.Key] == nil && !l.asks.inVain(u.now, c.Ref) }
+	if via := u.asking.via; int(w.Index) < len(via) && untried(u.to(via[w.Index])) {
+		return []*link{u.to(via[w.Index])}
+	}
+	owner := u.Store.Entry(w.Index).OwnerID
+	for l := range u.working {
+		switch {
+		case l.id != owner && !l.told.LeadsTo(owner):
+		case l.asks.inVain(u.now, c.Ref):
+			return nil
+		default:
+			likely = append(likely, l)
+		}
+	}
+	if !slices.ContainsFunc(likely, untried) {
 		return nil
 	}
-	l := u.to(u.asking.via[w.Index])
-	if l == nil || l.requests.of[c.Key] != nil || l.asks.inVain(u.now, c.Ref) {
-		return nil
-	}
-	return l
+	return likely
 }
 
 // inVain reports whether a version has been asked for as long as it was wanted, and has not come.
@@ -267,6 +291,9 @@ func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
 	if a.claim, a.restUntil = c, c.until; a.tries >= patientTries {
 		a.restUntil += min(askLife<<min(a.tries-patientTries, 8), longestRest)
 	}
+	if !a.open {
+		a.open, as.open = true, append(as.open, a)
+	}
 	if as.standing[c.class]++; !a.unsent {
 		a.unsent, as.unsent = true, append(as.unsent, a)
 	}
@@ -298,15 +325,15 @@ func (u *Uplinks) Abandon(key item.Key) {
 	}
 }
 
-// Expects reports whether an item is likelier to come by a link than by radio: it is arriving, or its owner is not known to be near.
+// Expects reports whether an item is likelier to come by a link, this device's or a neighbour's, than by radio: it is arriving, or its owner is not known to be near.
 func (u *Uplinks) Expects(i store.Index) bool {
-	return u.Working() && (u.Arriving(i) || !u.Presence.Near(u.Store.Entry(i).OwnerID))
+	return u.Arriving(i) || !u.Presence.Near(u.Store.Entry(i).OwnerID) && (u.Working() || u.Host.BesideLink())
 }
 
 // Promises is Expects for the neighbours, who then stop seeking the item by radio. So it holds only until a link has let them down.
 func (u *Uplinks) Promises(i store.Index) bool {
 	ref := u.refOf(i)
-	return u.Expects(i) && (u.Arriving(i) || !slices.ContainsFunc(u.open, func(l *link) bool {
+	return u.Working() && u.Expects(i) && (u.Arriving(i) || !slices.ContainsFunc(u.open, func(l *link) bool {
 		return l.requests.of[ref.Key] != nil || l.asks.inVain(u.now, ref)
 	}))
 }

@@ -32,6 +32,7 @@ type request struct {
 	base    transfer.Base
 	perByte float32
 	seeking bool
+	absent  bool // it could not be sent, and nobody waits, so it is passed over until the next look
 	isChunk bool
 
 	// A request that has begun goes on to its end, since the read that waited for it is likely to be tried again.
@@ -96,7 +97,7 @@ func (u *Uplinks) reviewRequests(l *link) {
 	rs.sent = slices.DeleteFunc(rs.sent, func(s sending) bool { return u.now > s.at+pulledFor })
 	for _, q := range rs.list {
 		i, known := u.Store.Find(q.Key)
-		switch {
+		switch q.absent = false; {
 		case q.data == nil && !q.stands(u.now), known && u.Store.Entry(i).Version > q.Version:
 			rs.remove(q.Ref)
 		case q.data != nil || !known || u.refOf(i) != q.Ref || !u.lacks(i) || u.Transfers.Has(q.Ref):
@@ -139,8 +140,12 @@ func (u *Uplinks) serve(l *link, d *draft, least Class) {
 	for d.room() >= leastPiece {
 		var best *request
 		for _, q := range l.requests.list {
-			if q.order(u.now) >= least && (best == nil || q.before(u.now, best)) && u.canSend(q) {
+			switch {
+			case q.absent || q.order(u.now) < least || best != nil && !q.before(u.now, best):
+			case u.canSend(q):
 				best = q
+			default:
+				q.absent = q.rank(u.now) < Awaited
 			}
 		}
 		if best == nil {

@@ -65,6 +65,8 @@ type Host interface {
 	Wants(yield func(Want) bool)
 	// Fetch seeks an item by radio for a far end: for a read that waits until the deadline, or if that has passed, for its Worth.
 	Fetch(i store.Index, deadline time.Duration)
+	// BesideLink reports whether a neighbour has a working link.
+	BesideLink() bool
 	// Withholds reports whether a copy may be outdated, and so must not be sent.
 	Withholds(i store.Index) bool
 	// HearCustody takes a far end's message about backups.
