@@ -88,7 +88,7 @@ func (x *Exchange) takeOverheard(now time.Duration) {
 func (x *Exchange) stepPull(now time.Duration, p *pull, batch *wire.Batch) {
 	pause := min(max(2*x.Air.Period(), x.Air.Patience(now)), slowestPull)
 	progress, _ := x.Transfers.Progress(p.Ref)
-	if progress.Missing > 0 && now < progress.At+x.Air.Period()/2 && p.began < now {
+	if progress.Missing > 0 && now < progress.At+x.Air.Period()/2 && p.began <= progress.At {
 		p.due, p.began = progress.At+pause, progress.At
 		return
 	}
