@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -56,21 +55,27 @@ func TestNoOutdatedCopyOutlastsAMinuteThoughNothingCrossesAtFirst(t *testing.T) 
 	}
 }
 
-// The new versions are 20 MB, which is more than a minute of the channel.
-func TestEveryOutdatedCopyIsUpdatedWithinAMinuteOfAMerge(t *testing.T) {
+// A minute of the channel carries 13 MB. What does not fit in it must follow at the same pace.
+func TestOutdatedCopiesAreUpdatedAsFastAsTheAirAllowsAfterAMerge(t *testing.T) {
 	t.Parallel()
-	const maps = 100
-	sc := crew(3)
-	addItems(sc, owner, "maps/", maps, 200_000)
-	s := begin(t, sc)
-	lacks := s.keep(colleague, "maps/")
-	s.Within(5*time.Minute, "all are held", func() bool { return lacks() == 0 })
-	s.walk(hill, colleague)
-	for n := range maps {
-		s.Await(s.Write(owner, owner, n, 200_000))
-	}
-	s.Place(colleague, beside(camp, colleague))
-	if s.RunFor(time.Minute); lacks() > 0 {
-		knownbug.Expect(t, 61, "are not up to date").Errorf("after a minute, %d of %d copies are not up to date", lacks(), maps)
+	for _, merge := range []struct {
+		maps   int
+		within time.Duration
+	}{{40, time.Minute}, {100, 135 * time.Second}} {
+		sc := crew(3)
+		addItems(sc, owner, "maps/", merge.maps, 200_000)
+		s := begin(t, sc)
+		lacks := s.keep(colleague, "maps/")
+		s.Within(5*time.Minute, "all are held", func() bool { return lacks() == 0 })
+		s.walk(hill, colleague)
+		for n := range merge.maps {
+			s.Expect(s.Write(owner, owner, n, 200_000), record.Saved)
+		}
+		s.Place(colleague, beside(camp, colleague))
+		met := s.Now()
+		s.Within(time.Minute, "the news has come", func() bool { return lacks() > merge.maps/2 })
+		s.Within(met+merge.within-s.Now(), "all are up to date", func() bool { return lacks() == 0 })
+		t.Logf("%d maps took %v", merge.maps, s.Now()-met)
+		s.End()
 	}
 }
