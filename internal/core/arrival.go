@@ -125,7 +125,9 @@ func (n *Node) learned(now time.Duration, i store.Index) {
 	wanted := n.takeDuty(i)
 	n.transfers.Learned(now, transfer.Ref{Key: e.Key, Version: e.Version}, e.Deleted)
 	n.exchange.Arrived(now, i)
-	n.pursue(i, wanted)
+	if n.pursue(i, wanted); n.provident {
+		n.exchange.Fresh(now, i)
+	}
 	n.holdings.touch(i)
 	n.stir(e.Key)
 }

@@ -109,6 +109,14 @@ func (d *Decoder) Pieces() iter.Seq2[int, []byte] {
 	}
 }
 
+// Nth returns the nth of those pieces, counted from 0, or nil data if there are not so many.
+func (d *Decoder) Nth(n int) (index int, data []byte) {
+	if n >= len(d.pieces) {
+		return 0, nil
+	}
+	return d.pieces[n].index, d.pieces[n].data
+}
+
 // Blob returns the blob in a new slice, or nil while pieces are missing. One time in 255 it finds that a piece
 // adds nothing to the others, and then one more is missing. Wrong pieces give a wrong blob, so the caller must check it.
 func (d *Decoder) Blob() []byte {

@@ -27,9 +27,16 @@ type airing struct {
 
 // Aired takes note of a piece that a neighbour has sent.
 func (x *Exchange) Aired(now time.Duration, heard transfer.Airing) {
-	if x.sending.airedAt = now; !heard.Rider {
+	partner, onward := x.followRoute(now, heard)
+	if x.sending.airedAt = now; partner {
+		x.Air.Heard(now, heard.From, heard.Label, 0)
+		x.Air.InConvoy(now)
+	} else if !heard.Rider {
 		x.Air.Heard(now, heard.From, heard.Label, x.Overlap(heard.From))
 		x.noteChunk(now, heard)
+	}
+	if onward {
+		return
 	}
 	at := slices.IndexFunc(x.airings, func(a airing) bool { return a.Ref == heard.Ref && a.From == heard.From })
 	if at < 0 {
@@ -152,10 +159,10 @@ func (x *Exchange) served(now time.Duration, e *entry, a transfer.Airing, pieces
 		if a.Ending && (begun || !a.Rider) && (a.For(x.Self) || x.enough(e, &e.told, a, pieces)) {
 			e.told.spent = true
 			if x.Holder(e.index) == 0 {
-				e.hunger.doublings = 0 // it has had the air, and more would not mend a bad link
+				e.hunger.starved = false // it has had the air, and more would not mend a bad link
 			}
 		}
-		if now < e.deadline || e.told.waits(now) || x.pressing(e) {
+		if now < e.deadline || e.told.waits(now) || x.pressing(now, e) {
 			x.prompt(e, now)
 		}
 	}

@@ -45,7 +45,9 @@ func (x *Exchange) Lacking(now time.Duration, key item.Key) (bytes int, pulled b
 }
 
 // isFor reports whether an errand brings what is being placed under a key.
-func (e *errand) isFor(key item.Key) bool { return e.Key == key || e.of.Key == key }
+func (e *errand) isFor(key item.Key) bool {
+	return e.relayed == nil && (e.Key == key || e.of.Key == key)
+}
 
 func writeWhole(w *wire.Writer, e errand) {
 	if e.of.Key == 0 {

@@ -49,7 +49,7 @@ func (x *Exchange) HearWants(now, toldAt time.Duration, from item.DeviceID, r *w
 			x.reweigh(now, e)
 			continue
 		}
-		if w.waits(now) || w.empty() && e.told.waits(now) || x.Host.Urgent(i) {
+		if w.waits(now) || w.empty() && e.told.waits(now) || x.Host.Urgent(i) || w.met() && now < x.fresh[i] {
 			x.prompt(e, now+x.turnToSpeak())
 		}
 	}
@@ -76,7 +76,7 @@ func (x *Exchange) groupHas(now time.Duration, e *entry, member item.DeviceID) {
 		return
 	}
 	for at := range e.wants {
-		if w, l := &e.wants[at], x.audience.byID[e.wants[at].from]; l != nil && l.group == group.group && w.is(forGroup) {
+		if w, l := &e.wants[at], x.audience.byID[e.wants[at].from]; l != nil && l.group == group.group && w.is(forGroup) && !x.routed(now, w) {
 			w.once, w.flags = 0, sourced
 		}
 	}
@@ -137,7 +137,7 @@ func (x *Exchange) Arrived(now time.Duration, i store.Index) {
 		}
 		e.pursued, e.deadline, e.hunger = false, wire.LongAgo, hunger{}
 	}
-	if x.offer(e); x.owesWord(now, e) {
+	if x.offer(e); x.owesWord(now, e) || now < x.fresh[i] {
 		x.prompt(e, now+x.turnToSpeak())
 	} else if e.told.stands(now) {
 		x.prompt(e, now+x.Air.Period())

@@ -1,30 +1,46 @@
 package exchange
 
-import "time"
+import (
+	"time"
 
-// A price can stay above a want for ever, however many reads that has already cost. So once an item has been missed beside
-// a holder for hungryAfter, and once for every bytesPerMiss, each further read counts twice as much as the last.
-const hungryAfter, bytesPerMiss, hungerDoublings = time.Minute, 2000, 12
+	"example.com/cairn/internal/air"
+)
+
+// A price, a higher class or the senders all around can keep the air from a want for ever, however many reads that has
+// already cost. So an item that has been missed beside a holder for hungryAfter, and once for every bytesPerMiss, is
+// no longer a copy among others: it goes at air.Starved, and its sender states a need.
+const hungryAfter, bytesPerMiss = time.Minute, 2000
+
+// starvedReads is the worth by which a want says so. No other want but a write's has as much.
+const starvedReads = 40_960
 
 // hunger is a run of such misses, with no pause as long as a want stands.
 type hunger struct {
-	misses, doublings int
-	since, until      time.Duration
-	reads             float32 // what the latest counted for
+	misses       int
+	starved      bool
+	since, until time.Duration
 }
 
-// miss counts another read, and returns what it counts for in place of its usual worth.
-func (h *hunger) miss(now time.Duration, bytes int, usual float32) float32 {
+// miss counts another read.
+func (h *hunger) miss(now time.Duration, bytes int) {
 	if h.misses == 0 || now > h.until {
 		*h = hunger{since: now}
 	}
-	if h.misses, h.until = h.misses+1, now+wantLife; now >= h.since+hungryAfter && h.misses >= bytes/bytesPerMiss {
-		h.doublings = min(h.doublings+1, hungerDoublings)
-	}
-	h.reads = usual * float32(int(1)<<h.doublings)
-	return h.reads
+	h.misses, h.until = h.misses+1, now+wantLife
+	h.starved = now >= h.since+hungryAfter && h.misses >= bytes/bytesPerMiss
 }
 
-// starving reports whether the reads have begun to count double. The item is then wanted for the next read too,
+// starving reports whether the run is that long. The item is then wanted for the next read too,
 // since on slow or crowded air no sender could meet the deadline of any one.
-func (h *hunger) starving(now time.Duration) bool { return h.doublings > 0 && now < h.until }
+func (h *hunger) starving(now time.Duration) bool { return h.starved && now < h.until }
+
+func (w *want) starves() bool { return w.once == air.Scale(starvedReads) && !w.is(passed) }
+
+// starvedNeed is that of the job, if it feeds a starving reader. It is behind from the start.
+func (x *Exchange) starvedNeed(now time.Duration) (air.Need, bool) {
+	j := x.sending.job
+	if j == nil || j.grade != air.Starved {
+		return air.Need{}, false
+	}
+	return air.Need{Grade: air.Starved, Frames: j.stream.Left, Since: now, By: now}, true
+}

@@ -41,6 +41,9 @@ func (x *Exchange) noteRecall(now time.Duration, e *entry) {
 // backlog is the bytes of the repairs that have yet to begin.
 func (x *Exchange) Needs(now time.Duration, placings []Placing, backlog int, needs []air.Need) []air.Need {
 	for _, e := range x.errands.list {
+		if e.relayed != nil {
+			continue
+		}
 		e.grade = air.Copy                                                              // its placement has ended
 		if i, known := x.Store.Find(e.Key); known && x.Store.Entry(i).OwnerID == e.to { // an owner's lost item goes ahead of mere moves
 			e.grade = air.Precaution
@@ -88,6 +91,8 @@ func (x *Exchange) Needs(now time.Duration, placings []Placing, backlog int, nee
 	}
 	if repair.Grade > 0 {
 		needs = append(needs, repair)
+	} else if need, feeds := x.starvedNeed(now); feeds {
+		needs = append(needs, need)
 	}
 	return needs
 }

@@ -25,14 +25,14 @@ func (x *Exchange) Pursue(now time.Duration, i store.Index) {
 	if !e.pursued {
 		e.pursued, e.pursuedAt, e.inVain = true, now, 0 // tries at a lower worth say nothing of this one
 	}
-	if x.pressing(e) {
+	if x.pressing(now, e) {
 		x.prompt(e, now+x.turnToSpeak())
 	}
 }
 
-// pressing reports whether an item is asked for at once though no read waits: a hazard, a lost own item, or a body that costs no more than its notice.
-func (x *Exchange) pressing(e *entry) bool {
-	return x.Host.Urgent(e.index) || x.lost(e) || e.pursued && x.wholeBytes(e.index) <= transfer.PieceBytes
+// pressing reports whether an item is asked for at once though no read waits: a hazard, a lost own item, a fresh one, or a body that costs no more than its notice.
+func (x *Exchange) pressing(now time.Duration, e *entry) bool {
+	return x.Host.Urgent(e.index) || x.lost(e) || x.isFresh(now, e) || e.pursued && x.wholeBytes(e.index) <= transfer.PieceBytes
 }
 
 // Wanted reports whether this device has a use for an item beyond its cache.
@@ -56,8 +56,8 @@ func (x *Exchange) ownWant(now time.Duration, e *entry, from source) want {
 	if !from.inGroup && worth.Group > once {
 		once, w.flags = once+worth.Group, forGroup
 	}
-	if e.hunger.starving(now) && from.usable() && e.hunger.reads > once {
-		once, w.flags = e.hunger.reads, 0 // a copy on another member would not do
+	if e.hunger.starving(now) && from.usable() {
+		once, w.flags = starvedReads, 0 // a copy on another member would not do
 	}
 	w.each, w.once, w.base = air.Scale(worth.Each), air.Scale(once), x.base(e.index, ref.Version)
 	if now < e.deadline {
@@ -90,7 +90,8 @@ func (x *Exchange) passOn(now time.Duration, e *entry, w *want, from source) {
 		return
 	}
 	share := remains(theirs.way, way)
-	if theirs.alone(now)*share > w.alone(now) {
+	// With a worth of its own, a relay would pass for the reader, and draw a route to itself.
+	if theirs.alone(now)*share > w.alone(now) || x.farReaching(now, theirs) && !w.waits(now) {
 		if (w.empty() || w.base == 0) && theirs.base != 0 && !x.Transfers.NeedsWhole(x.ref(e.index)) { // otherwise deltas to its own base let it send the whole
 			w.base = theirs.base
 		}
@@ -125,13 +126,18 @@ func (x *Exchange) neediest(now time.Duration, e *entry) (best *want, bestWay ui
 			continue
 		}
 		hop := float32(memberHop)
-		if l.group != x.audience.group {
-			hop = goodHop / min(l.quality*l.quality/(sureLink*sureLink), 1)
+		if l.group != x.audience.group || x.farReaching(now, w) {
+			hop = hopAir(l)
 		} else if w.is(forGroup) && !w.is(passed) && !w.waits(now) && w.base == 0 && !x.Host.Urgent(e.index) {
 			continue // this device has its own opinion of what its group needs
 		}
 		way := uint8(min(float32(w.way)+hop, math.MaxUint8))
-		if reads := w.alone(now) * remains(w.way, way); reads > most && way < math.MaxUint8 {
+		reads := w.alone(now) * remains(w.way, way)
+		better := reads > most || x.farReaching(now, w)
+		if best != nil && x.farReaching(now, best) {
+			better = w.waits(now) && way < bestWay // worths are too coarse to tell ways apart
+		}
+		if better && way < math.MaxUint8 {
 			best, bestWay, most = w, way, reads
 		}
 	}
@@ -155,6 +161,8 @@ func (x *Exchange) grade(now time.Duration, e *entry, w *want, from source) air.
 	reads, bytes, lacking := w.alone(now), x.wholeBytes(e.index), 1
 	if reads > leastVital {
 		return air.Write
+	} else if w.starves() {
+		return air.Starved
 	} else if x.Host.Urgent(e.index) {
 		return hazardGrade(x.mayHurry(now), air.CopyGrade(reads-w.once.Amount(), bytes))
 	}

@@ -28,5 +28,10 @@ func (x *Exchange) heedPatient(now time.Duration, w *want) {
 
 // heldBack reports whether sending an item at this grade must wait for such a read.
 func (x *Exchange) heldBack(now time.Duration, e *entry, grade air.Grade) bool {
-	return grade < unhurried && now < x.patientUntil && !slices.ContainsFunc(e.wants, func(w want) bool { return w.waits(now) })
+	if grade >= unhurried || now >= x.patientUntil {
+		return false
+	} else if now < x.legs[e.index].until {
+		return x.nextHop(now, e) == nil
+	}
+	return !slices.ContainsFunc(e.wants, func(w want) bool { return w.waits(now) })
 }

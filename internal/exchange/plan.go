@@ -34,6 +34,7 @@ type plan struct {
 	to     item.DeviceID // who gains most
 	begun  bool          // some listener has pieces already
 	waited bool
+	feeds  bool // a reader that starves
 	pooled bool // it sends the pieces that have been heard here
 }
 
@@ -109,6 +110,9 @@ func (x *Exchange) weigh(now time.Duration, e *entry, base transfer.Base, bytes 
 		}
 		p.grade = hazardGrade(x.Air.UrgentRoom(now), p.grade)
 	}
+	if p.feeds && p.grade < air.Urgent {
+		p.grade = air.Starved
+	}
 	return p
 }
 
@@ -135,7 +139,7 @@ func (x *Exchange) listGains(now time.Duration, e *entry, base transfer.Base, pi
 	for at := range e.wants {
 		w := &e.wants[at]
 		l := x.audience.byID[w.from]
-		if l == nil || !w.stands(now) || l.holds(e.index) || !x.suits(e, w, base) {
+		if l == nil || !w.stands(now) || l.holds(e.index) || !x.suits(e, w, base) || x.offRoute(now, e, w) {
 			continue
 		}
 		needs := pieces
@@ -150,6 +154,7 @@ func (x *Exchange) listGains(now time.Duration, e *entry, base transfer.Base, pi
 		g := &groups[at]
 		g.each, g.needs = max(g.each, w.each.Amount()), max(g.needs, needs)
 
+		p.feeds = p.feeds || w.starves() && l.quality >= usableLink
 		own := gain{piecesFor(needs, l.quality), 0, l}
 		if w.waits(now) && now+time.Duration(own.pieces)*x.Air.Pace(now)*3/4 < w.deadline {
 			own.reads, p.waited = w.waiting.Amount(), true
@@ -159,6 +164,8 @@ func (x *Exchange) listGains(now time.Duration, e *entry, base transfer.Base, pi
 		}
 		once := x.firstCopy(e, w, g.crew, own, pieces)
 		switch {
+		case x.routed(now, w):
+			own.pieces, own.reads = routePieces(needs, l.quality), own.reads+w.once.Amount()
 		case w.is(passed):
 			// Several may pass on one want, and a weaker one than has been heard already leads away from its origin.
 			if once.reads += own.reads; w.alone(now) >= strongest*nearlyAsGood && once.better(relayed) {

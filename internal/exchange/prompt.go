@@ -61,7 +61,7 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 	w := x.ownWant(now, e, from)
 	spare := x.Air.Spare(now) || w.patient(now)
 	starving := e.hunger.starving(now) && from.usable()
-	if w.empty() || !w.waits(now) && !x.pressing(e) && !starving {
+	if w.empty() || !w.waits(now) && !x.pressing(now, e) && !starving {
 		stillAsked := e.told.stands(now) && (e.told.waits(now) || e.told.is(forGroup) && x.audience.frontier >= worstLink)
 		if (w.met() && x.owesWord(now, e) || w.empty() && stillAsked && (spare || x.Air.Allowance(now) > 0)) && x.mayBorrow(now) {
 			x.tell(now, e, w)

@@ -122,6 +122,9 @@ func (x *Exchange) Send(now time.Duration) time.Duration {
 		} else if grade == 0 || errand == nil && s.job != nil && x.heldBack(now, s.job.entry, grade) {
 			return now + x.Air.Period()
 		}
+		if at := x.pacedAt(now); errand == nil && now < at {
+			return at
+		}
 		room, again := x.Air.Room(now, grade, rivals, ending, x.Out)
 		switch {
 		case room == 0:
@@ -191,6 +194,7 @@ func (x *Exchange) sendPiece(now time.Duration, next air.Grade) {
 	j.last = x.Transfers.Send(j.stream, j.current(), next, j.to, riders)
 	x.Air.Sent(now, j.last.Label)
 	x.noteChunk(now, j.last)
+	x.noteLeg(now, j.entry, j.to)
 	j.entry.pool.added(j.last.Index)
 	j.sent, j.sentAt, x.sending.airedAt = j.sent+1, now, now
 	if x.endRides(now, j.entry.index); j.stream.Left <= 0 {

@@ -16,6 +16,7 @@ const (
 
 	encodingMask = 3
 	lastFlag     = 4 // the sender has finished with this version
+	relayedFlag  = 8 // it passes on what another is sending it
 )
 
 const (
@@ -61,13 +62,14 @@ func addressOf(id item.DeviceID) address { return address(id) }
 type pieceHeader struct {
 	shape
 	air.Label
-	from  item.DeviceID // not sent: the frame says it
-	to    address       // who gains most
-	index int
+	from    item.DeviceID // not sent: the frame says it
+	to      address       // who gains most
+	index   int
+	relayed bool
 }
 
 func (h pieceHeader) airing() Airing {
-	return Airing{Ref: h.Ref, Label: h.Label, From: h.from, Delta: h.encoding == deltaChain, Index: h.index, to: h.to}
+	return Airing{Ref: h.Ref, Label: h.Label, From: h.from, Delta: h.encoding == deltaChain, Relayed: h.relayed, Index: h.index, to: h.to}
 }
 
 func (h pieceHeader) write(w *wire.Writer) {
@@ -79,6 +81,9 @@ func (h pieceHeader) write(w *wire.Writer) {
 	if h.Ending {
 		flags |= lastFlag
 	}
+	if h.relayed {
+		flags |= relayedFlag
+	}
 	w.Raw([]byte{flags, byte(h.Grade), byte(h.Next)})
 	w.Fixed(uint64(h.index), 2)
 	w.Fixed(uint64(h.to), 2)
@@ -88,7 +93,7 @@ func readPieceHeader(r *wire.Reader) (h pieceHeader) {
 	h.Key, h.Version = item.Key(r.Fixed(8)), item.Version(r.Version())
 	h.tag, h.bytes = uint32(r.Fixed(3)), int(r.Fixed(3))
 	flags := r.Byte()
-	h.encoding, h.Ending = flags&encodingMask, flags&lastFlag != 0
+	h.encoding, h.Ending, h.relayed = flags&encodingMask, flags&lastFlag != 0, flags&relayedFlag != 0
 	h.Grade, h.Next = air.Grade(r.Byte()), air.Grade(r.Byte())
 	h.index, h.to = int(r.Fixed(2)), address(r.Fixed(2))
 	if h.bytes == 0 || h.bytes > maxBlobBytes || h.encoding > deltaChain {

@@ -89,7 +89,9 @@ type heardPiece struct {
 
 // appendPiece appends the piece that advance has just named.
 func (s *Stream) appendPiece(to []byte, index int) []byte {
-	if s.data == nil {
+	if s.data == nil && s.relayed != nil {
+		return append(to, s.relayed.sent[len(s.relayed.sent)-1].data...)
+	} else if s.data == nil {
 		return append(to, s.heard[s.Left].data...)
 	}
 	return erasure.Piece(to, s.data, PieceBytes, index)

@@ -15,9 +15,10 @@ type Stream struct {
 	Left int
 
 	blob
-	own   int          // the blob's own pieces still to be sent, which are cheaper to decode
-	heard []heardPiece // in place of a blob, if the version is not here whole
-	next  int          // the next of the sums of them
+	own     int          // the blob's own pieces still to be sent, which are cheaper to decode
+	heard   []heardPiece // in place of a blob, if the version is not here whole
+	next    int          // the next of the sums of them
+	relayed *relayed     // or nil
 }
 
 // Open begins to send a version, as deltas from base unless that is 0. It returns nil if the version has gone.
@@ -50,7 +51,10 @@ func (s *Stream) Touched() { s.own = 0 }
 
 func (s *Stream) advance() pieceHeader {
 	h := pieceHeader{shape: s.shape, index: s.next, Label: air.Label{Ending: s.Ending()}}
-	if s.Left--; s.data == nil {
+	h.relayed = s.relayed != nil
+	if s.Left--; s.data == nil && h.relayed {
+		h.index = s.relayed.take()
+	} else if s.data == nil {
 		h.index = s.heard[s.Left].index
 	} else if s.own > 0 {
 		h.index = s.count() - s.own

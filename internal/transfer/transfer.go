@@ -56,6 +56,7 @@ type Airing struct {
 	air.Label
 	From         item.DeviceID
 	Delta, Rider bool
+	Relayed      bool // its sender passes on what another is sending it
 	Index        int
 	to           address
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -115,7 +114,7 @@ func TestThePromisesHoldAtTheSlowestRate(t *testing.T) {
 
 func TestNoCrewStarvesBehindASlowWrite(t *testing.T) {
 	t.Parallel()
-	playAtTheSlowestRate(knownbug.Expect(t, 592, `^converged/starved `), 8)
+	playAtTheSlowestRate(t, 8)
 }
 
 func playAtTheSlowestRate(t testing.TB, seed uint64) {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -111,12 +110,11 @@ func TestThreeIslandsRejoinOverOneThinBridge(t *testing.T) {
 	}
 	t.Logf("%d travellers wrote %d items", len(travellers), len(last))
 	s.RunFor(joinedAt + time.Minute - s.Now())
-	slow := knownbug.Expect(t, 335, "read ended only-older$")
 	for n, v := range travellers {
 		read, want := s.Read(v.client, v.abroad, v.item), last[v.item]
 		read.ReadRequest.Wait = 30 * time.Second
 		if s.Await(read); read.Outcome != record.OK {
-			slow.Errorf("traveller %d's read ended %v", n, read.Outcome)
+			t.Errorf("traveller %d's read ended %v", n, read.Outcome)
 		} else if read.Version != want.Version || read.Digest != want.Digest {
 			t.Errorf("traveller %d read version %d, and not the bytes saved as %d", n, read.Version, want.Version)
 		}
