@@ -21,7 +21,7 @@ func (n *Node) doubts(i store.Index) bool {
 	// The answer stands until the next tick, so that a device serves just what it has reported.
 	doubted, asked := n.doubted[i]
 	if !asked {
-		doubted = n.lacksNewsOf(i)
+		doubted = n.lacksNewsOf(i) && !n.news.Confirmed(n.now, i)
 		n.doubted[i] = doubted
 	}
 	return doubted

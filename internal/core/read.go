@@ -111,7 +111,7 @@ func (n *Node) serveWaiting(s *item.Sealed) {
 
 // mayAnswer reports whether the catalog can be trusted for this read.
 func (n *Node) mayAnswer(w *waiter, i store.Index, known bool) bool {
-	return (w.OlderOK || !known || !n.doubts(i)) && (n.news.LevelIn(n.now, w.key) || w.HasFloor && n.news.Unvouched(n.now))
+	return (n.news.LevelIn(n.now, w.key) || w.HasFloor && n.news.Unvouched(n.now)) && (w.OlderOK || !known || !n.doubts(i))
 }
 
 // try answers a read, refuses it, or sets when to try again.

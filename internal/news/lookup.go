@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
 // A large catalog takes half a minute to bring level. Meanwhile a device gets level in each item that is read, by the
-// rules of the whole levelling: the neighbours that have echoed its greeting say which version they have, under the same token.
+// rules of the whole levelling: the neighbours that have echoed its greeting say which version they have. A question's token is
+// the greeting's plus the time since the start, so an answer shows how old it is.
 const (
 	// maxLookups is how many items are asked about at a time, or answered for. They fit one message.
 	maxLookups = 64
@@ -17,6 +19,9 @@ const (
 	keptLookups = 512
 	// lookupLife is how long after its last read an item stays looked up.
 	lookupLife = 5 * time.Second
+	// confirmedFor is how long after the question a neighbour's word outweighs this device's doubt. It is about what an alarm takes over a hop.
+	confirmedFor = 2 * time.Second
+	tokenStep    = 100 * time.Millisecond
 )
 
 // What an answer says besides the version.
@@ -35,6 +40,8 @@ type lookup struct {
 	highest     item.Version
 	displaced   bool
 	level       bool
+	confirmer   item.DeviceID
+	confirmedAt time.Duration
 }
 
 // lookups are this device's, and those of its neighbours that it has yet to answer.
@@ -58,13 +65,21 @@ func (n *News) LevelIn(now time.Duration, key item.Key) bool {
 	}
 	l := n.lookups.find(key)
 	if l == nil {
-		l = &lookup{key: key, due: now, sureAt: wire.Never}
+		l = &lookup{key: key, due: now, sureAt: wire.Never, confirmedAt: wire.LongAgo}
 		if len(n.lookups.own) < keptLookups {
 			n.lookups.own = append(n.lookups.own, l)
 		}
 	}
 	l.usedAt = now
 	return l.level
+}
+
+// Confirmed reports whether a device that is still levelling may serve an item in spite of its doubt: a neighbour
+// that has been in its island for as long, and so is under the same promise, has just said that it would serve the same.
+func (n *News) Confirmed(now time.Duration, i store.Index) bool {
+	e := n.Store.Entry(i)
+	l := n.lookups.find(e.Key)
+	return l != nil && l.level && now < l.confirmedAt+confirmedFor && e.Version >= l.highest && !slices.Contains(n.deafAhead, e.OwnerID)
 }
 
 func (ls *lookups) find(key item.Key) *lookup {
@@ -83,7 +98,9 @@ func (n *News) stepLookups(now time.Duration) time.Duration {
 	}
 	var open []*lookup
 	for _, l := range ls.own {
-		if l.level = l.level || n.isSettled(now, l); !l.level && len(open) < maxLookups {
+		l.level = l.level || n.isSettled(now, l)
+		lapsing := n.InDoubt() && now < l.usedAt+confirmedFor/2 && now > l.confirmedAt+confirmedFor/2
+		if (!l.level || lapsing) && len(open) < maxLookups {
 			if due = min(due, now+n.hop()); now >= l.due {
 				open = append(open, l)
 			}
@@ -107,12 +124,28 @@ func (n *News) awaitsAnswer(now time.Duration, l *lookup, echoer item.DeviceID) 
 	return g != nil && (l.sureAt == wire.Never || !slices.Contains(l.answered, echoer) && now < l.sureAt+n.awaitedFor(now, g))
 }
 
+func (n *News) asks(now time.Duration, l *lookup, echoer item.DeviceID) bool {
+	switch {
+	case !l.level:
+		return n.awaitsAnswer(now, l, echoer)
+	case now < l.confirmedAt+confirmedFor:
+		return echoer == l.confirmer
+	}
+	return n.gaps.byPeer[echoer] != nil && n.mayConfirm(now, echoer)
+}
+
+// mayConfirm reports whether a neighbour has been in this device's island since the greetings, or for the promised minute.
+func (n *News) mayConfirm(now time.Duration, id item.DeviceID) bool {
+	l := n.Links.Link(id)
+	return l != nil && !l.OneWay() && n.sound(l) && n.start.joinedAt != wire.Never && n.metAt(now, id) <= max(n.start.joinedAt+gatherFor, now-time.Minute)
+}
+
 func (n *News) sendLookups(now time.Duration, open []*lookup) {
 	asked := slices.DeleteFunc(slices.Clone(n.start.echoers), func(id item.DeviceID) bool {
-		return !slices.ContainsFunc(open, func(l *lookup) bool { return n.awaitsAnswer(now, l, id) })
+		return !slices.ContainsFunc(open, func(l *lookup) bool { return n.asks(now, l, id) })
 	})
 	w := n.writer()
-	w.Fixed(uint64(n.start.token), 4)
+	w.Fixed(uint64(n.start.token+uint32((now-n.start.at)/tokenStep)), 4)
 	w.Uint(uint64(len(asked)))
 	for _, id := range asked {
 		w.Fixed(uint64(id), 4)
@@ -175,13 +208,15 @@ func (n *News) answerLookups(now time.Duration) time.Duration {
 func (n *News) hearFound(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	for r.More() {
 		token, key, found := uint32(r.Fixed(4)), item.Key(r.Fixed(8)), r.Uint(uint64(item.MaxVersion+1)<<foundBits-1)
-		l := n.lookups.find(key)
-		if !r.OK() || token != n.start.token || l == nil {
+		l, askedAt := n.lookups.find(key), n.start.at+time.Duration(token-n.start.token)*tokenStep
+		if !r.OK() || askedAt > now || l == nil {
 			continue
 		}
 		l.highest, l.displaced = max(l.highest, item.Version(found>>foundBits)), l.displaced || found&isDisplaced != 0
 		if found&isSure != 0 {
-			l.sureAt = min(l.sureAt, now)
+			if l.sureAt = min(l.sureAt, now); askedAt > l.confirmedAt && n.mayConfirm(now, from) {
+				l.confirmer, l.confirmedAt = from, askedAt
+			}
 		}
 		if !slices.Contains(l.answered, from) {
 			l.answered = append(l.answered, from)
