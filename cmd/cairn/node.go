@@ -97,6 +97,7 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 	}
 	// The lab cuts no power, so its folders stand for disks wherever they lie. Other tests say so of theirs.
 	o.config.HeedsMemory = o.labRadio == "" && os.Getenv("CAIRN_TRUST_MEMORY") != "1"
+	o.config.Unwatched = o.labRadio == ""
 	var air radio.Radio
 	if o.labRadio != "" {
 		// The lab sets the clock that the store opens with, and that one runs while the device is off.

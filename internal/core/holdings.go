@@ -31,7 +31,7 @@ func (n *Node) watchHoldings() {
 		n.stir(n.store.ItemKey(i))
 	}
 	for i := range store.Index(n.store.Len()) {
-		if _, holds := n.store.Held(i); holds || n.store.Entry(i).Deleted {
+		if _, holds := n.store.Held(i); holds || n.store.Entry(i).Deleted && !n.config.Unwatched {
 			h.touch(i)
 		}
 		n.pursue(i, false)
@@ -60,7 +60,9 @@ func (n *Node) holding(i store.Index) Holding {
 func (n *Node) reportHoldings() {
 	h := &n.holdings
 	for _, i := range h.touched {
-		n.inventory.Update(i)
+		if n.inventory.Update(i); n.config.Unwatched {
+			continue
+		}
 		was, is := h.reported[i], n.asOnDisk(i, h.reported[i], n.holding(i))
 		switch {
 		case is == was:

@@ -58,6 +58,7 @@ type Config struct {
 	NoRadio       bool   // it has only links over IP
 	ClockStops    bool   // the wall clock may not run while the device is off
 	InMemory      bool   // the disk goes with the power, so the device takes no backups
+	Unwatched     bool   // nobody takes Output.Holdings, which would cost memory for every deleted name
 	Boot          string // names the machine's present boot, or is empty
 	// Stamp returns the times of a file, which tell it from a copy. It is nil if the disk has none.
 	Stamp func(name string) disk.Stamp

@@ -22,12 +22,13 @@ type question struct {
 	from, to item.DeviceID
 	items    int  // in the asker's catalog
 	copied   bool // it lacks the name of whatever it lacks
+	starting bool
 	drowning bool // the answer is to be given again in the next hush
 }
 
 func readQuestion(from item.DeviceID, r *wire.Reader) question {
-	to, size := item.DeviceID(r.Fixed(4)), int(r.Uint(4*store.MaxEntries+3))
-	return question{from, to, size >> 2, size&1 != 0, size&2 != 0}
+	to, size := item.DeviceID(r.Fixed(4)), int(r.Uint(8*store.MaxEntries+7))
+	return question{from, to, size >> 3, size&1 != 0, size&4 != 0, size&2 != 0}
 }
 
 // takeQuestion reports whether this device is to answer. Either way, it puts off asking those who are at it already.

@@ -142,7 +142,7 @@ func (n *News) askForNames(now time.Duration) {
 func (n *News) beginQuestion(to item.DeviceID) *wire.Writer {
 	w := n.writer()
 	w.Fixed(uint64(to), 4)
-	w.Uint(uint64(n.order.items()<<2 | b2i(n.drowning())<<1 | b2i(n.order.copied)))
+	w.Uint(uint64(n.order.items()<<3 | b2i(!n.start.level)<<2 | b2i(n.drowning())<<1 | b2i(n.order.copied)))
 	return w
 }
 

@@ -65,6 +65,7 @@ func (n *News) sendFilter(now time.Duration, to item.DeviceID, high bound, probe
 	w.Uint(uint64(len(items)<<1 | b2i(probe)))
 	w.Fixed(uint64(f.salt), 4)
 	w.Raw(f.bits)
+	n.noteFilter(now, !n.start.level)
 	n.ask(now, wire.Filter, w, 0)
 }
 
@@ -76,7 +77,10 @@ func (n *News) hearFilter(now time.Duration, from item.DeviceID, r *wire.Reader)
 	listed := int(r.Uint(2*maxFiltered + 1))
 	unmatched, probe := listed>>1, listed&1 != 0
 	f := filter{uint32(r.Fixed(4)), r.Rest()}
-	if !r.OK() || len(f.bits) == 0 || !n.takeQuestion(now, q) {
+	if !r.OK() || len(f.bits) == 0 {
+		return
+	}
+	if n.noteFilter(now, q.starting); !n.takeQuestion(now, q) {
 		return
 	}
 	if probe && n.order.copied {

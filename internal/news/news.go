@@ -92,6 +92,7 @@ type News struct {
 	insisting []insistence
 	compare   comparison
 	start     start
+	filling   filling
 	lookups   lookups
 	scratch   wire.Writer
 
@@ -120,6 +121,7 @@ func New(c Config, now time.Duration) *News {
 	n.tallies = tallies{askedAt: wire.LongAgo, sentAt: wire.LongAgo}
 	n.ages.awaited = map[store.Guess]time.Duration{}
 	n.lifelines, n.tellings = map[item.DeviceID]*lifeline{}, 1
+	n.filling = filling{askedAt: wire.LongAgo, mergingAt: wire.LongAgo}
 	n.noteGuesses()
 	return n
 }

@@ -42,6 +42,7 @@ type Config struct {
 	Plain         bool
 	NoRadio       bool          // it has only links
 	ClockStops    bool          // see core.Config
+	Unwatched     bool          // no lab checks what it holds
 	HeedsMemory   bool          // it takes no backups if its folder is only in memory
 	Skew          time.Duration // of the wall clock, until the radio says otherwise
 
@@ -104,7 +105,7 @@ func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, erro
 	start := core.Config{
 		Identity: config.Identity, Disk: &d.hasty, BudgetBytes: config.BudgetBytes,
 		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops, Boot: boot,
-		Stamp: dir.Stamp, NoRadio: config.NoRadio, InMemory: d.inMemory, WithholdPosition: config.WithholdPosition,
+		Stamp: dir.Stamp, Unwatched: config.Unwatched, NoRadio: config.NoRadio, InMemory: d.inMemory, WithholdPosition: config.WithholdPosition,
 	}
 	rand.Read(start.Seed[:])
 	if d.core, err = core.Start(start, d.clock()); err != nil {
