@@ -178,8 +178,7 @@ func (n *Node) assemble() error {
 	n.startChunks()
 	n.news = news.New(news.Config{
 		Store: n.store, Identity: c.Identity, Links: n.links, Air: n.air, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
-		BitsPerSecond: c.BitsPerSecond, NoRadio: c.NoRadio, Proven: n.presence.Proven, Telling: n.telling,
-		Displaced: func(key item.Key) bool { return n.keeper.Displaced(key) != 0 },
+		BitsPerSecond: c.BitsPerSecond, NoRadio: c.NoRadio, Proven: n.presence.Proven, Telling: n.telling, Items: lookedUp{n},
 	}, n.now)
 	n.assembleExchange(int(scratch))
 	n.keeper = custody.New(holding.Config{

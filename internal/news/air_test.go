@@ -62,11 +62,11 @@ func catalogOf(items int) (listings []store.Listing) {
 // device is the news with only what it needs around it: a catalog, links and beacons.
 type device struct {
 	*News
-	counter   uint64
-	queue     [][]byte
-	learned   int
-	displaced item.Key
-	beaconAt  time.Duration
+	counter  uint64
+	queue    [][]byte
+	learned  int
+	items    items
+	beaconAt time.Duration
 }
 
 // air carries frames between devices a tick later, with loss but no contention.
@@ -102,8 +102,8 @@ func (a *air) start(listings []store.Listing) *device {
 		Store: catalog, Identity: id, Links: link.New(id.DeviceID, a.rand), Air: a, Rand: a.rand,
 		Out:           &wire.Outbox{Emit: func(packed []byte, _ wire.Kind) { d.queue = append(d.queue, slices.Clone(packed)) }},
 		BitsPerSecond: 2_000_000, Proven: func(item.DeviceID) bool { return true },
-		Learned:   func(time.Duration, store.Index) { d.learned++ },
-		Displaced: func(key item.Key) bool { return key == d.displaced },
+		Learned: func(time.Duration, store.Index) { d.learned++ },
+		Items:   &d.items,
 	}, a.now)
 	a.devices = append(a.devices, d)
 	return d

@@ -14,7 +14,7 @@ import (
 // the greeting's plus the time since the start, so an answer shows how old it is.
 const (
 	// maxLookups is how many items are asked about at a time, or answered for. They fit one message.
-	maxLookups = 64
+	maxLookups = 48
 	// Reads of more items than keptLookups wait their turn.
 	keptLookups = 512
 	// lookupLife is how long after its last read an item stays looked up.
@@ -28,8 +28,20 @@ const (
 const (
 	isSure      = 1 << iota // its sender is level, and would itself serve that version
 	isDisplaced             // readers must be told of a displaced version
-	foundBits   = iota
+	isHeld
+	foundBits = iota
 )
+
+// Items is what the rest of a device knows of an item that is looked up.
+type Items interface {
+	// Displaced reports whether its readers are told of a displaced version, and FollowUps returns the other items that they are told of.
+	Displaced(store.Index) bool
+	FollowUps(store.Index) []store.Index
+	// Holds reports whether this device would send its current version, and HeldBy notes that a neighbour would.
+	// Inventories cannot say so, since only an equal catalog can read them.
+	Holds(store.Index) bool
+	HeldBy(item.DeviceID, store.Index)
+}
 
 // lookup is the levelling of one item.
 type lookup struct {
@@ -39,6 +51,8 @@ type lookup struct {
 	answered    []item.DeviceID
 	highest     item.Version
 	displaced   bool
+	followUps   int             // the most that a neighbour lists
+	holders     []item.DeviceID // of the highest version
 	level       bool
 	confirmer   item.DeviceID
 	confirmedAt time.Duration
@@ -55,6 +69,7 @@ type lookups struct {
 type owedLookup struct {
 	token uint32
 	key   item.Key
+	asked bool
 }
 
 // LevelIn reports whether this catalog has, since the start, been brought level with the neighbours' in one item. If not, it sees to that.
@@ -99,6 +114,7 @@ func (n *News) stepLookups(now time.Duration) time.Duration {
 	var open []*lookup
 	for _, l := range ls.own {
 		l.level = l.level || n.isSettled(now, l)
+		n.passOnHolders(l)
 		lapsing := n.InDoubt() && now < l.usedAt+confirmedFor/2 && now > l.confirmedAt+confirmedFor/2
 		if (!l.level || lapsing) && len(open) < maxLookups {
 			if due = min(due, now+n.hop()); now >= l.due {
@@ -114,9 +130,30 @@ func (n *News) stepLookups(now time.Duration) time.Duration {
 
 // isSettled also leaves time for a notice from a neighbour that was not asked, but has a higher version.
 func (n *News) isSettled(now time.Duration, l *lookup) bool {
-	_, mine := n.find(l.key)
-	return now-n.round()/4 >= l.sureAt && mine >= max(l.highest, 1) && (!l.displaced || n.Displaced(l.key)) &&
+	i, mine := n.find(l.key)
+	return now-n.round()/4 >= l.sureAt && mine >= max(l.highest, 1) &&
+		(!l.displaced || n.Items.Displaced(i)) && len(n.followUps(l.key)) >= l.followUps &&
 		!slices.ContainsFunc(n.start.echoers, func(id item.DeviceID) bool { return n.awaitsAnswer(now, l, id) })
+}
+
+func (n *News) followUps(key item.Key) []store.Index {
+	if i, mine := n.find(key); mine > 0 {
+		return n.Items.FollowUps(i)
+	}
+	return nil
+}
+
+// passOnHolders waits for the version's notice, which may come after an answer.
+func (n *News) passOnHolders(l *lookup) {
+	if len(l.holders) == 0 {
+		return
+	}
+	if i, mine := n.find(l.key); mine == l.highest && mine > 0 {
+		for _, id := range l.holders {
+			n.Items.HeldBy(id, i)
+		}
+		l.holders = nil
+	}
 }
 
 func (n *News) awaitsAnswer(now time.Duration, l *lookup, echoer item.DeviceID) bool {
@@ -154,6 +191,7 @@ func (n *News) sendLookups(now time.Duration, open []*lookup) {
 		_, mine := n.find(l.key)
 		w.Fixed(uint64(l.key), 8)
 		w.Uint(uint64(mine))
+		w.Uint(uint64(len(n.followUps(l.key))))
 		l.due = now + n.round()/4
 	}
 	n.lookups.sentAt = now
@@ -161,21 +199,28 @@ func (n *News) sendLookups(now time.Duration, open []*lookup) {
 	n.Air.Said(now, wire.OfStates, 1, len(*w))
 }
 
-// hearLookup has every neighbour tell its higher versions, unless another does so first. Only those that are asked answer besides.
+// hearLookup has every neighbour tell its higher versions, unless another does so first. Those that are asked answer besides, and so does one holder.
 func (n *News) hearLookup(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	ls, token, asked, due := &n.lookups, uint32(r.Fixed(4)), false, now+n.turn(0, 0.125)
 	for range r.Uint(maxEchoes) {
 		asked = item.DeviceID(r.Fixed(4)) == n.self || asked
 	}
 	for r.More() {
-		owed, theirs := owedLookup{token, item.Key(r.Fixed(8))}, item.Version(r.Uint(uint64(item.MaxVersion)))
+		owed := owedLookup{token, item.Key(r.Fixed(8)), asked}
+		theirs, theirFollowUps := item.Version(r.Uint(uint64(item.MaxVersion))), int(r.Uint(store.MaxEntries))
 		if !r.OK() {
 			return
 		}
-		if i, mine := n.find(owed.key); mine > theirs {
+		i, mine := n.find(owed.key)
+		if mine > theirs {
 			n.flood.addAsked(i, due, from, false, true)
 		}
-		if asked && len(ls.owed) < maxLookups && !slices.Contains(ls.owed, owed) {
+		if all := n.followUps(owed.key); len(all) > theirFollowUps {
+			for _, followUp := range all {
+				n.flood.addAsked(followUp, due, from, false, true)
+			}
+		}
+		if (asked || mine >= max(theirs, 1) && n.Items.Holds(i)) && len(ls.owed) < maxLookups && !slices.Contains(ls.owed, owed) {
 			if ls.owed = append(ls.owed, owed); len(ls.owed) == 1 {
 				ls.answerDue = due
 			}
@@ -194,10 +239,15 @@ func (n *News) answerLookups(now time.Duration) time.Duration {
 	w, level := n.writer(), n.start.level && !n.catchingUp(now)
 	for _, owed := range ls.owed {
 		i, mine := n.find(owed.key)
-		sure := level && mine > 0 && !n.Doubts(n.Store.Entry(i).OwnerID)
+		flags := 0
+		if mine > 0 {
+			sure := level && !n.Doubts(n.Store.Entry(i).OwnerID)
+			flags = isSure*b2i(sure) | isDisplaced*b2i(n.Items.Displaced(i)) | isHeld*b2i(n.Items.Holds(i))
+		}
 		w.Fixed(uint64(owed.token), 4)
 		w.Fixed(uint64(owed.key), 8)
-		w.Uint(uint64(mine)<<foundBits | uint64(isSure*b2i(sure)|isDisplaced*b2i(n.Displaced(owed.key))))
+		w.Uint(uint64(mine)<<foundBits | uint64(flags))
+		w.Uint(uint64(len(n.followUps(owed.key))))
 	}
 	ls.owed = nil
 	n.Out.Add(wire.Found, *w)
@@ -208,11 +258,21 @@ func (n *News) answerLookups(now time.Duration) time.Duration {
 func (n *News) hearFound(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	for r.More() {
 		token, key, found := uint32(r.Fixed(4)), item.Key(r.Fixed(8)), r.Uint(uint64(item.MaxVersion+1)<<foundBits-1)
+		version, followUps := item.Version(found>>foundBits), int(r.Uint(store.MaxEntries))
+		if found&isHeld != 0 {
+			n.lookups.owed = slices.DeleteFunc(n.lookups.owed, func(owed owedLookup) bool { return owed == owedLookup{token, key, false} })
+		}
 		l, askedAt := n.lookups.find(key), n.start.at+time.Duration(token-n.start.token)*tokenStep
 		if !r.OK() || askedAt > now || l == nil {
 			continue
 		}
-		l.highest, l.displaced = max(l.highest, item.Version(found>>foundBits)), l.displaced || found&isDisplaced != 0
+		if version > l.highest {
+			l.highest, l.holders = version, nil
+		}
+		if found&isHeld != 0 && version == l.highest && !slices.Contains(l.holders, from) {
+			l.holders = append(l.holders, from)
+		}
+		l.followUps, l.displaced = max(l.followUps, followUps), l.displaced || found&isDisplaced != 0
 		if found&isSure != 0 {
 			if l.sureAt = min(l.sureAt, now); askedAt > l.confirmedAt && n.mayConfirm(now, from) {
 				l.confirmer, l.confirmedAt = from, askedAt

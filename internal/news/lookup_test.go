@@ -1,14 +1,28 @@
 package news
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
 var thirdNote = item.KeyOf(owner.Device, listing(3, 0).Name)
+
+// items says the same of every item.
+type items struct {
+	displaced, held bool
+	followUps       []store.Index
+	holders         []item.DeviceID
+}
+
+func (s *items) Displaced(store.Index) bool             { return s.displaced }
+func (s *items) FollowUps(store.Index) []store.Index    { return s.followUps }
+func (s *items) Holds(store.Index) bool                 { return s.held }
+func (s *items) HeldBy(id item.DeviceID, _ store.Index) { s.holders = append(s.holders, id) }
 
 // neverLevel starts a device with a part of the catalog beside the others, and keeps it from asking for the rest.
 func (a *air) neverLevel(alsoBlocked func(from, to int, kind wire.Kind) bool) *device {
@@ -39,7 +53,11 @@ func TestSomeItemsWaitForTheWholeCatalog(t *testing.T) {
 	for name, prepare := range map[string]func(a *air) item.Key{
 		"nobody has it": func(*air) item.Key { return 7 },
 		"readers must be told of a displaced version": func(a *air) item.Key {
-			a.devices[0].displaced, a.devices[1].displaced = thirdNote, thirdNote
+			a.devices[0].items.displaced, a.devices[1].items.displaced = true, true
+			return thirdNote
+		},
+		"readers must be told of a follow-up": func(a *air) item.Key {
+			a.devices[0].items.followUps, a.devices[1].items.followUps = []store.Index{9}, []store.Index{9}
 			return thirdNote
 		},
 		"no neighbour is level": func(a *air) item.Key {
@@ -58,6 +76,19 @@ func TestSomeItemsWaitForTheWholeCatalog(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestALookupBringsFollowUpsAndFindsAHolder(t *testing.T) {
+	a := newAir(t, 1, catalogOf(1300), catalogOf(1300), catalogOf(1300))
+	a.runFor(5 * time.Second)
+	holder := a.devices[2]
+	holder.items = items{held: true, followUps: []store.Index{900}}
+	d := a.neverLevel(func(from, _ int, kind wire.Kind) bool { return from == 2 && kind == wire.Level })
+	a.within(5*time.Second, "both have come", func() bool {
+		d.LevelIn(a.now, thirdNote)
+		_, followUp := d.find(holder.Store.Entry(900).Key)
+		return followUp > 0 && slices.Contains(d.items.holders, holder.self)
+	})
 }
 
 func TestARecordedAnswerLevelsNothing(t *testing.T) {

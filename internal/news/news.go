@@ -38,6 +38,7 @@ type Config struct {
 	Identity *identity.Identity
 	Links    *link.Table
 	Air      Air
+	Items    Items
 	Rand     *rand.Rand
 	Out      *wire.Outbox
 	// BitsPerSecond is the channel's rate.
@@ -50,8 +51,6 @@ type Config struct {
 	Learned func(now time.Duration, i store.Index)
 	// Telling is called for each notice that this device is about to send first, or in answer, unless it is part of a backlog.
 	Telling func(i store.Index)
-	// Displaced reports whether this device tells an item's readers of a displaced version.
-	Displaced func(item.Key) bool
 }
 
 // change is one rise of the catalog.

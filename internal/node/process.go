@@ -9,9 +9,10 @@ import (
 // Every read allocates its body, so with a small heap Go would collect after
 // every few dozen. The heap may always grow to heapFloorBytes, which with the
 // runtime's own needs stays within a handheld's 30 MB; a larger one grows little.
+// That is cheap, since the catalog has no pointers to follow.
 const (
-	heapFloorBytes = 17_000_000
-	minGCPercent   = 30
+	heapFloorBytes               = 17_000_000
+	minGrowthBytes, minGCPercent = 4_000_000, 10
 	// goHeapMinimum is the live heap that Go assumes when there is less.
 	goHeapMinimum = 4 << 20
 )
@@ -27,7 +28,8 @@ func TuneProcess() {
 func paceCollector(struct{}) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	percent := int(100*heapFloorBytes/max(live[0].Value.Uint64(), goHeapMinimum)) - 100
+	bytes := max(live[0].Value.Uint64(), goHeapMinimum)
+	percent := int(100*max(heapFloorBytes, bytes+minGrowthBytes)/bytes) - 100
 	debug.SetGCPercent(max(percent, minGCPercent))
 	runtime.AddCleanup(new(*byte), paceCollector, struct{}{})
 }

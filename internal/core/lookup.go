@@ -1,0 +1,21 @@
+package core
+
+import (
+	"slices"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// lookedUp is the news.Items of a node.
+type lookedUp struct{ *Node }
+
+func (n lookedUp) Displaced(i store.Index) bool { return n.keeper.Displaced(n.store.Entry(i).Key) != 0 }
+
+func (n lookedUp) FollowUps(i store.Index) []store.Index {
+	return slices.DeleteFunc(slices.Clone(n.followUpsTo(n.store.Name(i))), func(followUp store.Index) bool { return n.store.Entry(followUp).Version == 0 })
+}
+
+func (n lookedUp) Holds(i store.Index) bool { return n.inventory.Holds(i) && !n.withholds(i) }
+
+func (n lookedUp) HeldBy(id item.DeviceID, i store.Index) { n.inventory.NoteHolder(id, i) }
