@@ -42,7 +42,9 @@ func (s *Server) threads() threads {
 // itemJSON gives an entry of the catalog with its thread.
 func (t threads) itemJSON(l core.Listed) schema.Item {
 	listed := itemJSON(l)
-	listed.Thread = t.of(listedEntry(l))
+	if !l.Threadless || len(t.following) > 0 {
+		listed.Thread = t.of(listedEntry(l))
+	}
 	return listed
 }
 

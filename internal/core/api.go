@@ -114,6 +114,7 @@ type Listed struct {
 	InGroup           bool    // another member holds Version
 	Arrived           bool    // among changes: its body has come, after the news of it
 	Deleted, Backup   bool
+	Threadless        bool // it is no follow-up, and the catalog has none to it
 	OneHolder         bool // it is this device's own, and no second holder of Version is known
 	Revoked           bool // its key has been revoked since, or it is not here and its owner has had one revoked
 	Age, Checked      time.Duration

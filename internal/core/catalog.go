@@ -25,6 +25,7 @@ func (n *Node) listed(i store.Index) Listed {
 		l.Held, l.Backup = held.Version, held.Role == store.Pinned && e.OwnerID != n.self
 	}
 	l.OneHolder = e.OwnerID == n.self && (!holds || held.Version != e.Version || !n.isOnTwoDisks(held))
+	l.Threadless = n.isThreadless(i)
 	l.InGroup = !e.Deleted && n.inGroup(i)
 	return l
 }

@@ -33,6 +33,12 @@ func (n *Node) followUpsTo(name string) []store.Index {
 	return n.followUpIndex(nil).byRecord[item.Look(name)]
 }
 
+func (n *Node) isThreadless(i store.Index) bool {
+	f := n.followUpIndex(nil)
+	_, follows := f.recordOf[i]
+	return len(f.recordOf) == 0 || !follows && len(n.followUpsTo(n.store.Name(i))) == 0
+}
+
 // find returns the item that a read of this name would.
 func (n *Node) find(owner, name string) (store.Index, bool) {
 	i, known := n.store.Find(item.KeyOf(n.StoredName(owner, name)))
