@@ -97,7 +97,8 @@ func (n *News) stepStart(now time.Duration) {
 		return
 	}
 	s.helloDue = now + max(helloInterval, n.turn(0, 0.15))
-	if now > s.gatherUntil && (s.matched > s.target || now < s.echoAt+ListenFor) {
+	// It greets again before a lull between beacons could pass for being alone.
+	if now > s.gatherUntil && (s.matched > s.target || now < min(s.echoAt+ListenFor, s.heardAt+ListenFor/2)) {
 		return
 	}
 	if n.Unvouched(now) {
