@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -20,6 +21,9 @@ const behindWarning = "This device's catalog is behind, so there may be items an
 
 // The name goes last, so that rows line up without waiting for the last page.
 const listRow = "%16v  %6v  %16s  %16s  %-5s  %s\n"
+
+// Only a few pages are in memory at a time, so at Go's usual pace collecting would take a fifth of the time.
+const listGCPercent = 300
 
 func init() {
 	var query client.Query
@@ -42,6 +46,7 @@ It exits 3 if no item at all has that PREFIX, --owner and --near.`,
 		}
 		query.NotHeld = command.Flags().Changed("held") && !query.HeldOnly
 		query.NotUrgent = command.Flags().Changed("urgent") && !query.UrgentOnly
+		debug.SetGCPercent(listGCPercent)
 		return s.list(query, emptyOK)
 	})
 	flags := command.Flags()
