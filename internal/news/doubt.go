@@ -114,6 +114,7 @@ func (n *News) judge(now time.Duration) {
 	if n.doubted = n.doubtedNow(now); n.doubted != 0 {
 		v.behindFor = max(v.behindFor, doubtAfter)
 	}
+	n.keepTelling()
 	n.planTelling(now)
 }
 

@@ -215,7 +215,9 @@ func (n *News) lacks(x witness) bool {
 func (n *News) begun(g *gap) time.Duration {
 	from := g.from
 	if line := n.lifelines[g.peer]; line != nil {
-		from = min(from, line.copyingAt)
+		if from = min(from, line.copyingAt); n.mayDateFromStart(g, line) {
+			from = min(from, line.from)
+		}
 	}
 	for _, v := range g.late {
 		if n.lacks(v.witness) {

@@ -58,6 +58,20 @@ func (n *News) measureLinks(now time.Duration) {
 	n.alarm.least = n.tellings
 }
 
+// keepTelling has a device that knows of late news say its state every second, as often as its worst link needs.
+// Each step towards doubt waits for a state to cross, and such a link can lose every beacon for a quarter of the promised minute.
+func (n *News) keepTelling() {
+	if n.tellings > 1 && n.late() {
+		n.alarm.tellings = max(n.alarm.tellings, n.tellings)
+	}
+}
+
+// mayDateFromStart reports whether a gap's news may have been on its way ever since this relay was switched on. Relays that start
+// together get level with each other's half-filled catalogs, so in their first minute a neighbour's own clock proves nothing.
+func (n *News) mayDateFromStart(g *gap, line *lifeline) bool {
+	return n.tellings > 1 && line.from < n.start.at+overdueAfter && g.since < n.start.at+maxClaim && line.to > g.since+behindAfter
+}
+
 // rivals is how many others could pass on what a neighbour has told: all but that one, and one to hear it.
 func (n *News) rivals() int { return max(len(n.Links.Neighbours())-2, 0) }
 

@@ -67,3 +67,36 @@ func TestNewsWaitsForNobodyInARow(t *testing.T) {
 	a.announce(0, listing(3, 100))
 	a.within(9*tick, "it has crossed eight hops", a.level)
 }
+
+// lossyRowWithStuckNews starts three devices in a row. The first gets old news after a time, and no notice of it crosses.
+func lossyRowWithStuckNews(t *testing.T, seed uint64, after time.Duration) *air {
+	a := newAir(t, seed, slices.Repeat([][]store.Listing{catalogOf(10)}, 3)...)
+	a.loss = 0.5
+	a.blocked = func(from, to int, kind wire.Kind) bool { return inChain(from, to, kind) || kind == wire.Notices }
+	a.runFor(after)
+	a.announce(0, listing(3, 600))
+	return a
+}
+
+func TestAGapInALossyRelaysFirstMinuteCountsFromItsStart(t *testing.T) {
+	for seed := range uint64(20) {
+		a := lossyRowWithStuckNews(t, seed, 25*time.Second)
+		a.within(30*time.Second, "the last is in doubt", a.devices[2].InDoubt)
+	}
+}
+
+func TestALossyRelayThatIsLateDoesNotWaitForItsBeacons(t *testing.T) {
+	a, told := lossyRowWithStuckNews(t, 1, 2*time.Minute), 0
+	a.within(30*time.Second, "it is late", a.devices[1].late)
+	for range 9 * time.Second / tick {
+		a.step()
+		for _, packed := range a.devices[1].queue {
+			for kind := range wire.Messages(packed) {
+				told += b2i(kind == wire.Level)
+			}
+		}
+	}
+	if told < 15 {
+		t.Errorf("it told its state %d times in 9 s", told)
+	}
+}
