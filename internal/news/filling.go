@@ -23,6 +23,9 @@ func (n *News) LongFill(now time.Duration) bool {
 	return now < n.filling.askedAt+fillPause && now > n.filling.since+fillAlone && now > n.filling.mergingAt+fillPause
 }
 
+// HoldBacklog sends no more of a backlog until a time. Fresh news still goes.
+func (n *News) HoldBacklog(until time.Duration) { n.flood.backlogDue = max(n.flood.backlogDue, until) }
+
 // noteFilter follows each filter that is sent or heard.
 func (n *News) noteFilter(now time.Duration, starting bool) {
 	if starting {

@@ -12,7 +12,7 @@ import (
 // That is cheap, since the catalog has no pointers to follow.
 const (
 	heapFloorBytes               = 17_000_000
-	minGrowthBytes, minGCPercent = 4_000_000, 10
+	minGrowthBytes, minGCPercent = 3_000_000, 10
 	// goHeapMinimum is the live heap that Go assumes when there is less.
 	goHeapMinimum = 4 << 20
 )
