@@ -27,6 +27,13 @@ type Collect struct {
 	Eager bool // without it, a request that brings no piece is repeated only by another Collect
 }
 
+// Push says that a write is being offered to a device, so that a short one need not wait for its Collect.
+type Push struct {
+	VersionID
+	To      item.DeviceID
+	HasBase bool // it is thought to hold the version before
+}
+
 // Abandon ends an item's Collect.
 type Abandon struct{ Key item.Key }
 
@@ -43,6 +50,7 @@ func (Broadcast) effect() {}
 func (Stage) effect()     {}
 func (Unstage) effect()   {}
 func (Collect) effect()   {}
+func (Push) effect()      {}
 func (Abandon) effect()   {}
 func (Recover) effect()   {}
 func (Hurry) effect()     {}

@@ -203,7 +203,10 @@ func (pl *Placer) Advance(p *Placement) bool {
 	if !p.engaged && !pl.engageNext(p) {
 		return false
 	}
-	pl.broadcast(pl.request(p))
+	firstOffer := p.Ticket != 0 && !slices.Contains(p.Offered, p.peer)
+	if pl.broadcast(pl.request(p)); firstOffer && p.Motive == ForWrite {
+		pl.Emit(Push{VersionID{p.Key, p.body.Version}, p.peer, slices.Contains(p.Preferred, p.peer)})
+	}
 	p.retries--
 	p.sendAt = pl.repeatAt(p)
 	pl.WakeBy(p.sendAt)

@@ -6,9 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
 )
 
 func TestAFolderOfSmallFilesSharesItsHandshakes(t *testing.T) {
@@ -36,6 +40,28 @@ func TestAFolderOfSmallFilesSharesItsHandshakes(t *testing.T) {
 	s.walk(harbour, newcomer) // who has had them all unasked
 	for file := range files {
 		s.Get(newcomer, file)
+	}
+	s.End()
+}
+
+func TestAShortWriteGoesWithItsOffer(t *testing.T) {
+	t.Parallel()
+	sc := crew(2, 300, 3000, 200_000)
+	sc.Radio.Loss, sc.Radio.Fade = 0, 0
+	s := begin(t, sc)
+	for it, changed := range []int{300, 3000, 100} {
+		pieces := 0
+		s.OnSend = func(_ int, frame core.Frame) {
+			if s.hasMessage(medium.Delivery{Bytes: frame.Bytes}, wire.Piece, func([]byte) bool { return true }) {
+				pieces++
+			}
+		}
+		s.Drop = func(frame medium.Delivery, _ int) bool {
+			return s.hasMessage(frame, wire.Pull, func([]byte) bool { return true })
+		}
+		if s.Expect(s.Write(owner, owner, it, changed), record.Saved); pieces > transfer.Pieces(changed)+1 {
+			t.Errorf("a change of %d bytes took %d pieces", changed, pieces)
+		}
 	}
 	s.End()
 }
