@@ -63,7 +63,7 @@ func (wr *Writer) awaitsKeeper(w *write) bool {
 
 // mayPlace leaves half of the places to small writes.
 func (wr *Writer) mayPlace(w *write) bool {
-	return wr.placing() < maxPlacedAtOnce && (w.LargeBytes == 0 || len(wr.Uploads()) < maxPlacedAtOnce/2)
+	return wr.placing() < maxPlacedAtOnce && (w.LargeBytes == 0 || len(wr.Uploads()) < maxPlacedAtOnce/2) && !wr.awaitsCompany(w)
 }
 
 // Upload is a large write that is on its way to a second device.

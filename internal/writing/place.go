@@ -3,6 +3,7 @@ package writing
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/holding"
@@ -27,6 +28,20 @@ func (wr *Writer) placing() int {
 		}
 	}
 	return others + small/smallAsOne
+}
+
+// awaitsCompany has the small writes of a burst begin together, so that they share their frames and syncs.
+func (wr *Writer) awaitsCompany(w *write) bool {
+	const burstPlaces, burstEvery = 5, 40 * time.Millisecond // so many keep the air full meanwhile
+	if !holding.IsSmall(item.MaxHeadBytes+len(w.Body)+w.LargeBytes) || item.IsUrgent(w.Type) {
+		return false
+	}
+	if next := wr.begunAt + burstEvery; wr.Now > wr.begunAt && wr.Now < next && wr.placing() >= burstPlaces {
+		wr.WakeBy(next)
+		return true
+	}
+	wr.begunAt = wr.Now
+	return false
 }
 
 // startPlacing refuses a new write that the air could not carry in time, unless it is urgent.

@@ -41,6 +41,7 @@ type Writer struct {
 	unread     []store.Body               // pending at the start, and unreadable so far
 	readAt     time.Duration
 	firstBegan time.Duration // see noteStart
+	begunAt    time.Duration // when small writes last began to be placed
 	aloneAt    time.Duration // when it last was
 }
 
