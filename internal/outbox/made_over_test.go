@@ -138,10 +138,10 @@ func TestAWriteThatWasSignedMayBeSavedAndDoesNotBlockItsCorrection(t *testing.T)
 			c.correction.IfMatch = version
 		}
 		d.queues(edit("wrong"), edit("unsent"))
-		for d.linked = true; !d.node.Waiting("wrong").MayBeSaved; {
+		d.partsOnce = func() bool { return d.node.Waiting("wrong").MayBeSaved }
+		for d.linked = true; d.linked; {
 			d.run(time.Millisecond)
 		}
-		d.linked = false
 		d.run(time.Second)
 		if d.restart(); !d.discards("wrong").MayBeSaved || d.discards("unsent").MayBeSaved {
 			t.Errorf("the correction %s: the discards do not say which write may be saved", name)

@@ -37,6 +37,7 @@ type owner struct {
 	now, skew       time.Duration
 	starts          byte
 	linked          bool
+	partsOnce       func() bool // unless nil, it loses the link as soon as this holds, with that step's frames
 	entered         sync.Mutex
 
 	direct    *writing.Result
@@ -96,6 +97,9 @@ func (d *owner) run(span time.Duration) {
 
 func (d *owner) step(n, other *core.Node) []writing.Result {
 	out := n.Step(d.clock())
+	if d.partsOnce != nil && d.partsOnce() {
+		d.linked, d.partsOnce = false, nil
+	}
 	for _, frame := range out.Frames {
 		if d.linked {
 			other.Hear(d.clock(), slices.Clone(frame.Bytes))
