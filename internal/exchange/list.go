@@ -28,8 +28,9 @@ const (
 	usualWantBytes, maxWantBytes = 7, 19
 )
 
-// listPeriods is the least time between two lists.
-const listPeriods = 3
+// listPeriods is the least time between two lists. A frame costs as much as 35 wants, and in company a device sends one every
+// second or two anyway. So while the air has a price, a list waits for one: a period for every few listeners, up to ownFramePeriods.
+const listPeriods, listenersPerPeriod, ownFramePeriods = 3, 3, 9
 
 // telling is the state of this device's own lists.
 type telling struct {
@@ -89,7 +90,8 @@ func (x *Exchange) mayList(now time.Duration, allowance int) bool {
 	case since < listPeriods*x.Air.Period():
 		return false
 	case !x.Out.Open():
-		return allowance >= worthAFrame
+		periods := min(len(x.audience.listeners)/listenersPerPeriod, ownFramePeriods)
+		return allowance >= worthAFrame && (x.Air.Spare(now) || since >= time.Duration(periods)*x.Air.Period())
 	case since > wantLife/2:
 		return allowance > -overdueDebt
 	}

@@ -39,7 +39,7 @@ func (x *Exchange) prospect(now time.Duration, e *entry, w *want, from source) f
 	for at := range e.wants {
 		other := &e.wants[at]
 		// A teller that has the item by now asks for nothing, though the frame that said so may be lost.
-		if l := a.byID[other.from]; l != nil && l.holds(e.index) || !x.speaksFor(now, other, w) {
+		if l := a.byID[other.from]; l != nil && l.holds(e.index) || !x.speaksFor(now, e, other, w) {
 			continue
 		}
 		unreached = unreached.Without(x.Links.Covered(other.from))
@@ -68,9 +68,10 @@ func (x *Exchange) prospect(now time.Duration, e *entry, w *want, from source) f
 }
 
 // speaksFor reports whether a neighbour's want would bring this device what its own asks for.
-func (x *Exchange) speaksFor(now time.Duration, other, w *want) bool {
+// None does for a read on this device. One that only waits elsewhere needs a single teller.
+func (x *Exchange) speaksFor(now time.Duration, e *entry, other, w *want) bool {
 	switch {
-	case !w.is(passed) && (w.waits(now) || x.Plain || !x.audience.member(other.from)):
+	case !w.is(passed) && (now < e.deadline || x.Plain || !x.audience.member(other.from)):
 		return false
 	case !other.stands(now) || other.until < min(now+wantLife/6, w.until) || w.waits(now) && !other.waits(now):
 		return false
