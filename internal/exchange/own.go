@@ -15,6 +15,9 @@ const (
 	guessedDeltaBytes = 2 * transfer.PieceBytes
 	// A want's way is counted in these: a good hop between groups, and one within a group, which the members gain by too.
 	goodHop, memberHop = 4, 2
+	// An outdated copy is due to be current within refreshWithin. Most are by refreshLateAfter, at their usual worth.
+	// The rest count for lateRefreshReads until it is too late (journal/talk.md).
+	refreshLateAfter, refreshWithin, lateRefreshReads = 10 * time.Second, time.Minute, 8
 	// vitalReads is the worth of a version that a write waits for. Passed on a dozen times, it still outranks any reads.
 	vitalReads, leastVital = 1e10, 1e6
 )
@@ -53,6 +56,9 @@ func (x *Exchange) ownWant(now time.Duration, e *entry, from source) want {
 	}
 	worth := x.Host.Worth(e.index)
 	once := worth.Own
+	if once > 0 && x.refreshIsLate(now, e) {
+		once = max(once, lateRefreshReads)
+	}
 	if !from.inGroup && worth.Group > once {
 		once, w.flags = once+worth.Group, forGroup
 	}
@@ -81,6 +87,11 @@ func (x *Exchange) ownWant(now time.Duration, e *entry, from source) want {
 		}
 	}
 	return w
+}
+
+func (x *Exchange) refreshIsLate(now time.Duration, e *entry) bool {
+	_, outdated := x.Store.Held(e.index)
+	return outdated && e.pursued && now > e.pursuedAt+refreshLateAfter && now < e.pursuedAt+refreshWithin
 }
 
 // passOn raises this device's want to what it could do for a neighbour.
