@@ -47,7 +47,7 @@ func (n *Node) assembleUplinks() {
 		Host: uplinkHost{n}, Rand: n.rand, Session: n.radio.cipher.Session(), StartedAt: n.now,
 		BudgetBytes: n.view.BudgetBytes, Provident: n.provident, Count: n.count,
 	})
-	n.exchange.Afar, n.inventory.Linked, n.keeper.Placer.Far = n.uplinks.Promises, n.uplinks.Working, n.isFar
+	n.exchange.Afar, n.inventory.Linked, n.keeper.Placer.Far = n.comesFromAfar, n.uplinks.Working, n.isFar
 }
 
 // Connect takes a new connection to another device. The driver sends its Output.Packets, and hands over what comes in order.
@@ -74,6 +74,14 @@ func (n *Node) stepUplinks() time.Duration {
 	packets, wake := n.uplinks.Step(n.now)
 	n.output.Packets = append(n.output.Packets, packets...)
 	return wake
+}
+
+// comesFromAfar also holds beside a link on busy air, where a want with no known source would be told too late for its read.
+func (n *Node) comesFromAfar(i store.Index) bool {
+	if n.uplinks.Working() {
+		return n.uplinks.Promises(i)
+	}
+	return n.uplinks.Expects(i) && !n.air.Spare(n.now)
 }
 
 // isFar reports whether a device is reached by a link, and not by radio.
@@ -130,9 +138,9 @@ func (n *Node) towardFar(id item.DeviceID, passed []item.DeviceID) (item.DeviceI
 // uplinkHost lends the rest of the node to its links.
 type uplinkHost struct{ *Node }
 
-func (n uplinkHost) Wants(yield func(uplink.Want) bool) {
+func (n uplinkHost) Wants(pressing bool, yield func(uplink.Want) bool) {
 	n.noteNewItems()
-	n.exchange.Lacks(n.now, func(lack exchange.Lack) bool {
+	n.exchange.Lacks(n.now, pressing, n.uplinks.Expects, func(lack exchange.Lack) bool {
 		w := uplink.Want{Index: lack.Index, Class: uplink.Wanted, Reads: lack.Reads, Deadline: lack.Deadline}
 		if n.cache.Duty(lack.Index) == cache.Urgent {
 			w.Class = uplink.Urgent

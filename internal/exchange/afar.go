@@ -14,18 +14,22 @@ type Lack struct {
 	Deadline time.Duration // of the last read that waits for it, if that has not passed
 }
 
-// Lacks yields them, for a device that can look elsewhere.
-func (x *Exchange) Lacks(now time.Duration, yield func(Lack) bool) {
+// Lacks yields them, for a device that can look elsewhere. With pressing, it yields only hazards and what reads wait for.
+// far reports whether an item is another site's.
+func (x *Exchange) Lacks(now time.Duration, pressing bool, far func(store.Index) bool, yield func(Lack) bool) {
 	for _, e := range x.table.entries {
 		lack := Lack{Index: e.index, Deadline: e.deadline}
 		for at := range e.wants {
-			// A reader that has found a way may have found it through this device.
-			if w := &e.wants[at]; w.stands(now) && w.waits(now) && (!w.is(sourced) || x.comesFromAfar(e.index)) {
+			// A reader that has found a way may have found it through this device, or count on it.
+			if w := &e.wants[at]; w.stands(now) && w.waits(now) && (!w.is(sourced) || far(e.index)) {
 				lack.Deadline = max(lack.Deadline, w.deadline)
 			}
 			if w := &e.wants[at]; w.stands(now) && !w.is(sourced) {
 				lack.Reads = max(lack.Reads, w.once.Amount())
 			}
+		}
+		if pressing && now >= lack.Deadline && !x.Host.Urgent(e.index) {
+			continue
 		}
 		wanted := e.pursued || x.Host.Wished(e.index)
 		if !wanted && lack.Reads == 0 && now >= lack.Deadline || x.upToDate(e.index) || e.onAir > 0 {

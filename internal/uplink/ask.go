@@ -43,6 +43,8 @@ const (
 	missedReads = 1
 	// Wants are looked over every lookEvery, and within lookWithin of a change.
 	lookEvery, lookWithin = time.Second, 50 * time.Millisecond
+	// Those that nobody waits for are passed over for so long for each that there is, up to lookEvery. A base has thousands.
+	restPerWant = time.Millisecond / 2
 )
 
 // Want is an item whose current version is lacking.
@@ -100,6 +102,7 @@ type asks struct {
 type asking struct {
 	lookedAt time.Duration
 	stirred  bool
+	allAt    time.Duration // when a look takes in all wants again
 	wants    []weighed
 	via      []item.DeviceID // by item: the far end that brought the news of its version, or 0
 	base     base
@@ -145,10 +148,15 @@ func (u *Uplinks) stepAsking() time.Duration {
 		u.reviewRequests(l)
 	}
 	a.wants = a.wants[:0]
-	for w := range u.Host.Wants {
-		if w.Reads >= leastReads || u.now < w.Deadline {
+	var rest time.Duration
+	u.Host.Wants(u.now < a.allAt, func(w Want) bool {
+		if rest += restPerWant; w.Reads >= leastReads || u.now < w.Deadline {
 			a.wants = append(a.wants, weighed{w, u.perByte(w.Index, w.Reads)})
 		}
+		return true
+	})
+	if u.now >= a.allAt {
+		a.allAt = u.now + min(rest, lookEvery)
 	}
 	slices.SortFunc(a.wants, func(p, q weighed) int {
 		return cmp.Or(cmp.Compare(q.Class, p.Class), cmp.Compare(q.perByte, p.perByte), cmp.Compare(p.Index, q.Index))
@@ -333,7 +341,7 @@ func (u *Uplinks) Expects(i store.Index) bool {
 // Promises is Expects for the neighbours, who then stop seeking the item by radio. So it holds only until a link has let them down.
 func (u *Uplinks) Promises(i store.Index) bool {
 	ref := u.refOf(i)
-	return u.Working() && u.Expects(i) && (u.Arriving(i) || !slices.ContainsFunc(u.open, func(l *link) bool {
+	return u.Expects(i) && (u.Arriving(i) || !slices.ContainsFunc(u.open, func(l *link) bool {
 		return l.requests.of[ref.Key] != nil || l.asks.inVain(u.now, ref)
 	}))
 }
