@@ -356,6 +356,9 @@ func TestATAKShapeIsDrawnUntilAnotherDeviceDeletesIt(t *testing.T) {
 	b.seeColour(80, 0, "#ff00ff")
 	b.see("Keep out")
 	b.look("tak-shape")
+	ada.save("tak/help", `<event type="b-a-o-tbl"><point lat="53.54" lon="9.98"/></event>`, client.WriteOptions{Type: schema.EventTypeAt(time.Unix(1, 0)), Urgent: true})
+	b.await(`Boolean(document.querySelector(".marker"))`)
+	bo.save("tak/help", `<event type="b-a-o-can"/>`, client.WriteOptions{Type: schema.EventTypeAt(time.Unix(2, 0)), Urgent: true})
 	bo.save("tak/ring", `<event type="t-x-d-d"/>`, client.WriteOptions{Type: schema.EventTypeAt(time.Unix(2, 0))})
 	b.seeGone("#features .card, .marker")
 }

@@ -139,9 +139,11 @@ func (e event) isPing() bool      { return e.kind() == "t-x-c-t" }
 func (e event) isDeletion() bool  { return e.kind() == "t-x-d-d" }
 func (e event) isEmergency() bool { return strings.HasPrefix(e.kind(), "b-a-o") }
 
-// isMessage holds for chat, deletions, and the offers and receipts of packages. They are about no place.
+func (e event) isCancellation() bool { return e.kind() == "b-a-o-can" }
+
+// isMessage holds for chat, deletions, the end of an emergency, and the offers and receipts of packages. They are about no place.
 func (e event) isMessage() bool {
-	return strings.HasPrefix(e.kind(), "b-t-f") || strings.HasPrefix(e.kind(), "b-f-t") || e.isDeletion()
+	return strings.HasPrefix(e.kind(), "b-t-f") || strings.HasPrefix(e.kind(), "b-f-t") || e.isDeletion() || e.isCancellation()
 }
 
 // isForServer reports whether it is talk between a client and its server, such as an offer of protobuf.
@@ -163,7 +165,7 @@ func (e event) subject() string {
 		return receiptSubject(request, cmp.Or(e.find("detail/ackresponse", "senderUid"), e.attr("uid")))
 	}
 	for _, link := range e.FindElements("detail/link[@uid]") {
-		if e.isDeletion() || e.kind() == "b-a-o-can" && strings.HasPrefix(link.SelectAttrValue("type", ""), "b-a-o") {
+		if e.isDeletion() || e.isCancellation() && strings.HasPrefix(link.SelectAttrValue("type", ""), "b-a-o") {
 			return link.SelectAttrValue("uid", "")
 		}
 	}

@@ -3,6 +3,7 @@ package tak
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 )
@@ -46,14 +47,21 @@ func (s *Server) hasReceived(c *session, offer *entry) bool {
 
 // offer returns once the client has been sent the offer, or needs it no more.
 func (s *Server) offer(ctx context.Context, c *session, e *entry) {
+	told := false
 	for pause := retryAfter; s.shared.standing(e) == e && !s.hasReceived(c, e); pause = min(2*pause, longestPause) {
-		if s.fetchPackage(ctx, e.offered()) == nil {
+		err := s.fetchPackage(ctx, e.offered())
+		if err == nil {
 			here := *e
 			here.event = e.clone()
 			here.dropDetails(offerTag)
 			here.detail("fileshare").CreateAttr("senderUrl", s.packageURL(c.conn.LocalAddr(), e.offered()))
 			c.send(here.served(time.Now()))
 			return
+		}
+		if !told && time.Since(e.made) >= s.patience { // its id is the same in every session
+			told = true
+			c.send(notice("late-"+e.attr("uid"), fmt.Sprintf("The package %.80q from %.40q has not come yet. You get it when it has. Cause: %.300v",
+				e.find("detail/fileshare", "filename"), e.find("detail/fileshare", "senderCallsign"), err)).text())
 		}
 		if !sleep(ctx, pause) {
 			return

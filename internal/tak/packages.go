@@ -33,7 +33,7 @@ const (
 var (
 	packageName = regexp.MustCompile(`^` + packagePrefix + `([0-9a-f]{64})(?:/(.+))?$`)
 
-	errUnknownPackage = errors.New("this device has not heard of such a package")
+	errUnknownPackage = errors.New("this device knows of no such package; it may be deleted, or still in the outbox of its sender's device")
 )
 
 func hashOf(body []byte) string { return fmt.Sprintf("%x", sha256.Sum256(body)) }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -121,6 +122,63 @@ func TestABrokenOrHugePackageIsRefusedWithItsCause(t *testing.T) {
 	if all := must(ada.server.storedAs(t.Context(), "")); len(all) > 0 {
 		t.Errorf("it has stored %v", all)
 	}
+}
+
+func TestPhonesThatWalkOffLoseTheirTurnsAndCanResume(t *testing.T) {
+	ada := newStations(t, "ada")[0]
+	photo := packageOf(12 << 20) // more than the sockets hold
+	content := "sync/content?hash=" + hashOf([]byte(photo))
+	ask("POST", ada.url("sync/missionupload"), form(photo))
+	ada.stop()
+	ada.hasty = true
+	ada.serve(nil)
+	for range packagesAtOnce + 1 {
+		for _, request := range []string{"GET /Marti/" + content, "POST /Marti/sync/missionupload"} {
+			conn := must(net.Dial("tcp", ada.server.Packages.Addr().String()))
+			defer conn.Close()
+			if request += " HTTP/1.1\r\nHost: localhost\r\n"; request[0] == 'P' {
+				request += "Expect: 100-continue\r\nContent-Length: 999\r\nContent-Type: " + formType + "\r\n"
+			}
+			conn.SetDeadline(time.Now().Add(patience))
+			must(io.WriteString(conn, request+"\r\n"))
+			if _, err := conn.Read(make([]byte, 1)); err != nil {
+				t.Fatalf("%.30s never had its turn: %v", request, err)
+			}
+		}
+	}
+	eventually(t, "it gives only the rest", func() bool {
+		answer, err := http.Get(ada.url(fmt.Sprint(content, "&offset=", len(photo)-50)))
+		if err != nil { // on a busy machine a hasty server may give up on this one too
+			return false
+		}
+		defer answer.Body.Close()
+		rest, _ := io.ReadAll(answer.Body)
+		return answer.StatusCode == http.StatusOK && string(rest) == photo[len(photo)-50:]
+	})
+	for _, offset := range []any{-1, "x", len(photo) + 1} {
+		if got := ask("GET", ada.url(fmt.Sprint(content, "&offset=", offset)), ""); !strings.HasPrefix(got, "400") {
+			t.Errorf("the offset %v got %.80q", offset, got)
+		}
+	}
+}
+
+func TestAPackageThatFindsNoRoomIsToldOfAndHoldsUpNoPosition(t *testing.T) {
+	stations := newStations(t, "ada", "bo")
+	ada, bo := stations[0], stations[1]
+	bo.BudgetBytes, bo.hasty = 1_000_000, true
+	bo.restart()
+	scout, medic := ada.connect(), bo.connect()
+	medic.send(report("medic", "Medic"))
+	photo := packageOf(2_000_000)
+	ask("POST", ada.url("sync/missionupload"), form(photo))
+	scout.send(offerOf("photo", hashOf([]byte(photo)), "http://ada"), cot("help", "b-a-o-tbl", time.Now(), ""), cot("help", "b-a-o-tbl", time.Now(), "<moved/>"),
+		strings.Replace(cot("drone", "a-f-A", time.Now(), ""), "h-e", "m-g", 1))
+	eventually(t, "the emergency's new place and the track have crossed", func() bool {
+		must(0, ada.server.writeNextPaced(t.Context()))
+		return len(medic.about("drone")) > 0
+	})
+	medic.see("help", "moved")
+	medic.see("GeoChat.Cairn", "has not come yet")
 }
 
 func FuzzUploads(f *testing.F) {

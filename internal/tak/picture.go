@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"example.com/cairn/internal/api/schema"
 )
 
 // standsFor is how long a client is told to keep what a person has made. Its own stale time may have passed during a split.
@@ -25,7 +27,7 @@ type entry struct {
 
 func newEntry(e event, owner string, age time.Duration) *entry {
 	entry := &entry{event: e, owner: owner, subject: e.subject(), addressees: e.addressees(), at: e.moment("time"), made: time.Now().Add(-age)}
-	entry.name, entry.isCard = itemName(entry.key()), e.FindElement("detail/"+cardTag) != nil
+	entry.name, entry.isCard = prefix+schema.EventName(entry.subject, entry.addressees), e.FindElement("detail/"+cardTag) != nil
 	return entry
 }
 

@@ -34,6 +34,7 @@ type station struct {
 	server  *Server
 	address string
 	stop    func()
+	hasty   bool // from its next start, its server soon gives up on a package
 }
 
 // newStations starts devices in one island.
@@ -58,6 +59,9 @@ func (s *station) serve(authority *Authority) {
 func (s *station) serveOn(listener net.Listener) {
 	server := NewServer(s.api, s.name, s.t.Output())
 	s.server, server.Packages = server, must(Listen("127.0.0.1:0", nil))
+	if s.hasty {
+		server.patience = 200 * time.Millisecond
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- server.Serve(ctx, listener) }()

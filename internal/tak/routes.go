@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -23,8 +24,6 @@ import (
 
 const (
 	contentPath = "/Marti/sync/content"
-	// transferTimeout lets the largest package cross a phone's link at half a megabit a second.
-	transferTimeout = 5 * time.Minute
 	// formBytes is the room for what an upload has beside its package.
 	formBytes = 64 << 10
 )
@@ -46,7 +45,7 @@ func (s *Server) servePackages(ctx context.Context) {
 	routes.Handle("GET /Marti/sync/search", route(s.search))
 	routes.Handle("PUT /Marti/api/sync/metadata/{hash}/tool", route(s.setTool))
 	server := http.Server{
-		Handler: routes, ReadHeaderTimeout: stallTimeout, ReadTimeout: transferTimeout, IdleTimeout: stallTimeout,
+		Handler: routes, ReadTimeout: stallTimeout,
 		BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: log.New(s.log, "TAK: ", 0),
 	}
 	context.AfterFunc(ctx, func() { server.Close() })
@@ -85,6 +84,20 @@ func (answer route) limited() route {
 	}
 }
 
+// moving puts a deadline off at each read. So a slow phone has all the time that it needs, and one that has walked off soon loses its turn.
+type moving struct {
+	io.Reader
+	setDeadline func(time.Time) error
+	patience    time.Duration
+}
+
+func (m moving) Read(p []byte) (int, error) {
+	if err := m.setDeadline(time.Now().Add(m.patience)); err != nil {
+		return 0, err
+	}
+	return m.Reader.Read(p)
+}
+
 func localAddress(r *http.Request) *net.TCPAddr {
 	return r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
 }
@@ -114,6 +127,8 @@ func (s *Server) query(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
+	r = r.Clone(r.Context()) // the server looks at its own request's body, to see how much is unread
+	r.Body = io.NopCloser(moving{r.Body, http.NewResponseController(w).SetReadDeadline, s.patience})
 	file, body, err := readUpload(w, r)
 	if err == nil {
 		err = s.writePackage(r.Context(), file, body)
@@ -169,9 +184,17 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
+	// ATAK resumes by this, and appends whatever it gets to what it has.
+	offset, err := strconv.Atoi(cmp.Or(r.URL.Query().Get("offset"), "0"))
+	if err != nil || offset < 0 || offset > len(body) {
+		return refusal{http.StatusBadRequest, fmt.Errorf("its offset must be from 0 to %d", len(body))}
+	}
+	rest := bytes.NewReader(body[offset:])
 	w.Header().Set("Content-Type", packageType)
-	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
+	http.ServeContent(w, r, "", time.Time{}, struct {
+		io.Reader
+		io.Seeker
+	}{moving{rest, http.NewResponseController(w).SetWriteDeadline, s.patience}, rest})
 	return nil
 }
 

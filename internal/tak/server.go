@@ -41,6 +41,7 @@ type Server struct {
 	markLoaded func()
 
 	fetching *semaphore.Weighted // packages for offers
+	patience time.Duration       // with a package that does not come, or that a client has stopped sending or taking
 
 	sharing sync.Mutex // held while an event is ordered and written
 	paced   []*entry   // wait for their turn on the air
@@ -49,7 +50,7 @@ type Server struct {
 // NewServer returns a server for the device of that name. It reports what no client can be told to log.
 func NewServer(device *client.Client, name string, log io.Writer) *Server {
 	s := &Server{device: device, self: name, log: log, shared: newPicture(), positions: newPicture(), joined: make(chan struct{}, 1), loaded: make(chan struct{})}
-	s.fetching = semaphore.NewWeighted(packagesAtOnce)
+	s.fetching, s.patience = semaphore.NewWeighted(packagesAtOnce), stallTimeout
 	s.markLoaded = sync.OnceFunc(func() { close(s.loaded) })
 	return s
 }

@@ -242,3 +242,15 @@ func TestTheMapHasARouteUntilAnotherDeviceDeletesIt(t *testing.T) {
 	medic.send(cot("gone", "t-x-d-d", time.Now(), `<link uid="way"/>`))
 	eventually(t, "it is gone", func() bool { feature, layer := isShown(); return !feature && !layer })
 }
+
+func TestTheMapLosesACancelledEmergencyAndADeletedMarkerThatWasSentToOne(t *testing.T) {
+	stations := newStations(t, "ada", "bo")
+	scout := stations[0].connect()
+	points := func() int { return strings.Count(ask("GET", stations[0].URL+"/v1/features", ""), `"Point"`) }
+	long := strings.Repeat("x", 300)
+	scout.send(cot("help", "b-a-o-tbl", time.Now(), ""), cot("gas", "b-m-p-s-m", time.Now(), `<marti><dest callsign="Medic"/></marti>`),
+		cot(long, "b-m-p-s-m", time.Now(), `<marti><dest callsign="`+long+`"/></marti>`))
+	eventually(t, "they are shown", func() bool { return points() == 3 })
+	scout.send(cot("help", "b-a-o-can", time.Now(), ""), cot("gone", "t-x-d-d", time.Now(), `<link uid="gas"/>`), cot("gone", "t-x-d-d", time.Now(), `<link uid="`+long+`"/>`))
+	eventually(t, "they are gone", func() bool { return points() == 0 })
+}

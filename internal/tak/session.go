@@ -175,14 +175,17 @@ func (c *session) introduce(contact event) bool {
 	return true
 }
 
-// complaint is a chat message, since the stream has no other way to tell a person that something has failed.
 func complaint(what string, problem error) event {
+	return notice(rand.Text(), fmt.Sprintf("%s was not shared: %.300v.", what, problem))
+}
+
+// notice is a chat message, since the stream has no other way to tell a person that something has failed.
+func notice(id, text string) event {
 	const room, sender = "All Chat Rooms", "Cairn"
-	id := rand.Text()
 	e := newEvent("GeoChat."+sender+"."+room+"."+id, "b-t-f", time.Now())
 	chat := setAttrs(e.detail("__chat"), "id", room, "chatroom", room, "senderCallsign", sender, "messageId", id)
 	setAttrs(chat.CreateElement("chatgrp"), "id", room, "uid0", sender, "uid1", room)
-	setAttrs(e.detail("remarks"), "to", room, "time", e.attr("time")).SetText(fmt.Sprintf("%s was not shared: %.300v.", what, problem))
+	setAttrs(e.detail("remarks"), "to", room, "time", e.attr("time")).SetText(text)
 	e.markAsSent()
 	return e
 }

@@ -2,10 +2,8 @@ package tak
 
 import (
 	"context"
-	"crypto/sha256"
-	"fmt"
-	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/cairn/client"
@@ -17,18 +15,9 @@ const (
 	// pace is the time between two writes of what clients send by themselves again and again. One feed of aircraft would otherwise fill the air.
 	pace     = 10 * time.Second
 	maxPaced = 256 // beyond it a new track is shown only on this device
-	// A longer name is hashed, to fit an item's.
-	maxNameBytes = 200
 	// A larger emergency goes as any other item, since the API would refuse it as an urgent one.
 	maxUrgentBytes = 10_000
 )
-
-func itemName(key string) string {
-	if name := url.PathEscape(key); len(name) <= maxNameBytes {
-		return prefix + name
-	}
-	return fmt.Sprintf("%s%x", prefix, sha256.Sum256([]byte(key)))
-}
 
 // take does what a client's event asks for.
 func (s *Server) take(ctx context.Context, c *session, e event) error {
@@ -116,11 +105,18 @@ func (s *Server) writeNextPaced(ctx context.Context) error {
 	if len(s.paced) == 0 {
 		return nil
 	}
-	// Positions that pile up in the outbox would be stale when they left it, and take the room of what people make.
-	if queued, err := s.device.Outbox(ctx); err != nil || slices.ContainsFunc(queued, func(w client.QueuedWrite) bool { return w.State == schema.StateWaiting }) {
+	queued, err := s.device.Outbox(ctx)
+	at := slices.IndexFunc(s.paced, func(e *entry) bool { return !slices.ContainsFunc(queued, e.waitsFor) })
+	if err != nil || at < 0 {
 		return err
 	}
-	next := s.paced[0]
-	s.paced = s.paced[1:]
+	next := s.paced[at]
+	s.paced = slices.Delete(s.paced, at, at+1)
 	return s.write(ctx, next)
+}
+
+// waitsFor keeps positions from piling up in the outbox, where they would go stale and take the room of what people make.
+// Only an event that waits shows that they would: a photo can wait for minutes, or for room, while small writes pass it.
+func (e *entry) waitsFor(w client.QueuedWrite) bool {
+	return w.State == schema.StateWaiting && (w.Name == e.name || !e.isEmergency() && strings.HasPrefix(w.Name, prefix))
 }

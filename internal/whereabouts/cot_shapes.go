@@ -51,8 +51,8 @@ func (m *markup) closeInEvent(name string) error {
 	if name == "remarks" {
 		e.note(name, string(m.text))
 	}
-	// The point of a message, a file's offer or a deletion is only where its sender stood.
-	if name != "event" || strings.HasPrefix(e.kind, "b-t-f") || strings.HasPrefix(e.kind, "b-f-t") || strings.HasPrefix(e.kind, "t-x") {
+	// The point of a message, a file's offer, a deletion or the end of an emergency is only where its sender stood.
+	if name != "event" || strings.HasPrefix(e.kind, "b-t-f") || strings.HasPrefix(e.kind, "b-f-t") || strings.HasPrefix(e.kind, "t-x") || e.kind == "b-a-o-can" {
 		return nil
 	}
 	if m.ringPositions += len(e.rings) * ringCorners; m.ringPositions > maxPositions {

@@ -1,6 +1,9 @@
 package schema
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -10,6 +13,30 @@ import (
 const EventType = "application/cot+xml"
 
 const eventTimeMark = EventType + ";t="
+
+// addresseesMark is an escaped line end.
+const addresseesMark = "%0A"
+
+// EventName ends the name of a device's word on a subject, to some or else to all. A long part is hashed, to fit an item's name.
+func EventName(subject string, addressees []string) string {
+	part := func(text string, maxBytes int) string {
+		if escaped := url.PathEscape(text); len(escaped) <= maxBytes {
+			return escaped
+		}
+		return fmt.Sprintf("%x", sha256.Sum256([]byte(text)))
+	}
+	name := part(subject, 130)
+	if len(addressees) > 0 {
+		name += addresseesMark + part(strings.Join(addressees, "\n"), 64)
+	}
+	return name
+}
+
+// EventForAll returns the name of the items that speak to all about the same subject as this one.
+func EventForAll(name string) string {
+	forAll, _, _ := strings.Cut(name, addresseesMark)
+	return forAll
+}
 
 // EventTypeAt adds the event's time, so that the catalog shows which of several devices' items of one name stands.
 func EventTypeAt(at time.Time) string { return eventTimeMark + strconv.FormatInt(at.UnixMilli(), 36) }

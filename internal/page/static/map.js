@@ -107,7 +107,7 @@ export function mapView(view) {
     grid.style.backgroundPosition = `calc(50% + ${x + squarePx / 2}px) calc(50% + ${y + squarePx / 2}px)`;
     grid.style.backgroundSize = `${squarePx}px ${squarePx}px`;
     const [all, areLayers] = [entries(), layers.shown()];
-    const marked = all.filter((item) => item.urgent || "state" in item || !(areLayers.has(keyOf(item)) || layers.isOverruled(item)));
+    const marked = all.filter((item) => "state" in item || (!layers.isOverruled(item) && (item.urgent || !areLayers.has(keyOf(item)))));
     show(marks,
       el("div", {}, ...layers.zones(project, [map.clientWidth / 2, map.clientHeight / 2])),
       el("div", {}, drawn && shadeBeyond(project(drawn.centre), (drawn.radiusM * squarePx) / squareM)),
