@@ -54,7 +54,7 @@ func New(c Config, now time.Duration, newOwner func(*Holder) Owner) *Holder {
 	h.Auditor = &auditor{Device: d, shelf: h.Shelf, partners: h.Partners, spread: h.spread}
 	h.Intake.onKept, h.Intake.calledSafe = h.kept, h.spread.handover.calledSafe
 	for i := range store.Index(h.Store.Len()) {
-		if e := h.Store.Entry(i); e.Deleted || e.OwnerID == h.Self || h.Shelf.HasDisplaced(i) {
+		if e := h.Store.Entry(i); h.holdsDeleted(i) || e.Deleted && h.Shelf.keepsAny(i) || e.OwnerID == h.Self || h.Shelf.HasDisplaced(i) {
 			h.learned = append(h.learned, i)
 		}
 	}
