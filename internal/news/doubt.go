@@ -194,7 +194,8 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 	// A neighbour with less may yet have something that this device lacks. But it may also be a recording.
 	// To disprove that takes frames both ways within a second, for which a smothered one cannot wait.
 	case (near || sound) && live || smothered:
-		if !g.credible && !near {
+		// One lost beacon can make a neighbour say that it hears poorly. From before the gap, that is no word against a good link.
+		if !g.credible && !near && !(l.Good() && regard.At < g.since) {
 			g.excuse(now - credibleFor) // it has only just begun to carry frames, and will now carry the news
 		}
 		if g.credible, g.soundAt, g.live = true, now, g.live || live; smothered && !g.smothered {

@@ -100,3 +100,19 @@ func TestALossyRelayThatIsLateDoesNotWaitForItsBeacons(t *testing.T) {
 		t.Errorf("it told its state %d times in 9 s", told)
 	}
 }
+
+func TestLateNewsStaysLateAcrossAGoodLinkThatWasOnceCalledPoor(t *testing.T) {
+	a := settled(t, 5, catalogOf(10), inChain)
+	a.runFor(2 * time.Minute)
+	began, relay := a.now, a.devices[2]
+	a.blocked = func(from, to int, kind wire.Kind) bool {
+		return inChain(from, to, kind) || kind == wire.Notices && (a.now < began+time.Duration(20+7*to)*time.Second || to == 3)
+	}
+	a.announce(0, listing(3, 600))
+	a.within(time.Minute, "the last is in doubt", func() bool {
+		if a.now > began+26*time.Second && relay.learned == 0 {
+			relay.Links.Link(a.devices[1].self).NoteRegard(began+26*time.Second, false)
+		}
+		return a.devices[4].InDoubt()
+	})
+}
