@@ -1,65 +1,98 @@
 # A catalog whose cost is flat
 
-**Neither way is built.** This prices both by a model, from [today's measured costs](large-catalogs.md), and chooses. Rows marked * are arithmetic.
+**The cost is not flat.** Every device still has every name. What was built takes the catalog out of a new device's way, and lowers its cost for each item and edit.
+[large-catalogs.md](large-catalogs.md) has the work before. Real processes ran on UDP at 2 Mbit/s, on a shared machine with a load of 13 to 50 on 32 cores. *Before* is 4799939.
 
 ## The problem
 
-The target is 200,000 items at five sites of 640 devices, with 30 writes a second. A new device should answer its own site's reads within 10 s, a handheld stay under 64 MB, and control air not grow with the items.
+The target is 200,000 items at five sites of 640 devices, with 30 writes a second for two weeks. A new device refused reads for 29 s, a handheld peaked at 83 MB where 64 are allowed, and deleted names counted towards a stop at 500,000.
 
-| Today, for each item | Bytes | At 200,000 |
+## The ways
+
+**Two tiers.** Every device has a key and a version of every item, and descriptions only up to a bound. **Scopes.** A device has whole entries, but only of the owners that it follows.
+Neither was built: their columns are arithmetic.
+
+| At 200,000 items, of which a site has 40,000 | Before | Two tiers | Scopes by site | Scopes by owner | Lookups (built) |
+| --- | --- | --- | --- | --- | --- |
+| Until the first read without a floor | 29 s | 14 s | 5.4 s | 5.4 s | 2.3 s |
+| Live heap | 35 MB | 11 MB | 7 MB a site | 7 MB and up | 26 MB |
+| Writes that a site must flood, a second, if each device holds 1; 10; 100 items of other sites | 30 | 30 | 30; 30; 30 | 11; 28; 30 | 30 |
+| Converged across a relay | holds | holds | only if it follows that scope | the same | holds |
+| A search by name finds | all | what is described nearby | its scopes | its scopes | all |
+
+A copy may be served only while its scope's news crosses every relay, so an island carries the union of what its devices follow. That soon is everything, and news of four other sites takes only about 1.5 points of a site's air.
+Scopes would also need a second notion of doubt, for just the relays of bugs [409](bugs/409-empty-relay.md) and [530](bugs/530-long-lossy-rows.md).
+Two tiers miss the 10 s by themselves, change about 35 loops in seven packages, and make a search ask a base. They remain the way to a catalog several times as large.
+
+## Lookups
+
+A device that is not level gets level in each item that is read (`news/lookup.go`). It waits for the same neighbours, and for as long, as the whole levelling would. One of them must be level and free of doubt about that owner.
+Any other neighbour with a higher version tells it unasked. That is as sound for an old disk as for an empty one, so it serves both. An empty one does not wait 10 s for mates that are catching up too.
+
+In the simulator, one device joins four, with 200,440 items and a write a second. It reads an item a second, one in eleven of 25 KB and the rest of 3 KB.
+
+| Each row adds to the one above; one run each | Reads answered while it joined |
+| --- | --- |
+| Lookups | 10 of 40 |
+| A starting device's backlog ranks below waiting reads, after its first 2 s | 19 of 44 |
+| A holder answers the lookup too | 43 of 43, the first after 2.0 s |
+| The same, with eight that join at once | 453 of 504 in 70 s, when not all were level yet |
+
+On real processes, with items of 5 KB and one neighbour, the first read took 2.2 to 2.4 s and all were answered. The median was 1.17 s, and 0.41 s once the neighbour left half of its radio to pieces that wait. That lengthened the join from 31.5 to 33.7 s.
+
+**Wrong guess.** We took the levelling for the only obstacle. But each frame of a backlog set the price of the air to the top, for the neighbours' reads too. And inventories can be read only with an equal catalog, so the joiner knew of no holder.
+
+**Joins of over 40 s** put the joiner in doubt of everything, and its reads stopped again. Now a neighbour that has been in its island for as long can confirm an item for 2 s, which is about an alarm's time over a hop.
+That neighbour is under the same promise, and hears of news beyond the joiner by its quotes. An answer carries the time of its question, so a late or recorded one confirms nothing.
+
+An item also waits for its follow-ups, which are sent with it, and for word of a displaced version, which is not. A name that nobody has waits for the whole catalog, since another spelling may be meant.
+
+**Joining** an idle neighbour takes 30 to 32 s, or 1.1 to 1.2 times its 27 s of air. That is still 2.5 times the 12.3 s which xz needs for the rows without hallmarks and with places to the metre.
+A hallmark, a version's random bits and an exact place alone are about 10 of a notice's 29 bytes. Flags for repeated fields come to 23 on paper, and were not built. Writes wait for the whole catalog.
+
+## Memory
+
+| Peak resident MB, of which 21 to 25 are the program's file | A start, listings and searches | Joining |
 | --- | --- | --- |
-| On the air, to join | 29 | 27 s, in which no read without a floor is answered |
-| In memory: the entry with its name and table; demand; the order; the index and others | 105; 35; 26; 10 | 35 MB live, and 79 resident |
-| In the log, which is read and rewritten whole | 110 | 22 MB |
+| Before | 78 to 81 | 83 |
+| The log is read and rewritten in parts; the order takes 6 bytes an item, not 26 | 74 | 77 |
+| Demand keeps nothing for items that the device never meets | 64 | 71 |
+| The heap grows by 3 MB or a tenth between collections, not by 30% | 60 to 61 | 61 to 66 |
 
-Steady news follows the writes, and not the items. On 96 devices it took 1.4% of the air's time at 6 writes a second, and 3.0% at 30 (`harbor --crews 6 --seconds 150 --measure-from 50 --seed 821 --write-rate N`).
-Custody took 6.8 and 13.7% in those runs, though there the writes were all made on the spot. So news of four other sites would cost a site **about 1.5 points of its air**.
+A device that also held 8,800 copies of 5 KB, and corrected every age, peaked at 65 to 70. So **64 MB is met only narrowly, and not with a full budget of small copies.** Entries take 14.6 MB, names 3.6 and their table 2. The runtime adds about 12.
 
-200,000 items in two weeks are 0.17 new ones a second. So over 99% of the writes are edits, and to spare new items a deadline saves next to nothing.
+Simulated devices share a template's entries until they change one. Whole pages of entries could not be shared, since edits fall on all of them within minutes.
+With and without sharing, `harbor --crews 3 --seconds 200 --faults-every 4s --write-rate 6 --packs 3 --seed 5` gave the same records, byte for byte.
 
-## The two ways
+## Control air and listings
 
-**Two tiers.** Every device has a key and a version of every item. It has descriptions only up to a bound: its own, held and kept items, then the nearest.
-Sorted by key, the gaps between 64-bit keys take 6 bytes. A version takes 5: a second in two weeks, and its 20 random bits. Its hallmark matters only to its owner, which asks for its own descriptions.
+In `harbor` with 4 crews and 6 writes a second, seed 901, we filled the catalog up with items of a far site. From second 60 to 200, all but data took 23.6 s of air at 20,000 items and 24.1 s at 200,000. Beacons grew by 9%.
 
-**Scopes.** A device has whole entries, but only of the owners that it follows. Digests, gaps and doubt go by scope.
+A listing no longer asks the core for each item's follow-ups, which took the device's CPU for `ls` from 0.8 to 0.6 s. Fewer collections took the command's from 1.7 to 1.3 s.
+In alternate runs, `ls` took 1.33 and 0.93 s against 1.18 and 1.18, and the worst read beside searches 10 and 16 ms against 8 and 12. At a load of 13, the earlier build gave 0.93 s and 5.5 ms.
+So the machine's load hides the change, and **neither 1 s nor 5 ms is shown.**
 
-| At 200,000 items, of which a site has 40,000 | Today | Two tiers* | Scopes by site* | Scopes by owner* |
-| --- | --- | --- | --- | --- |
-| Air before the site's first read without a floor | 27 s | 10.1 s for all keys; the site's names take 3.9 more | 5.4 s | 5.4 s |
-| The same at 500,000 | 67 s | 25 s | 13 s | 13 s |
-| Live heap | 35 MB | 11 MB, at 25 bytes a key | 7 MB, and as much for each further site | 7 MB and up |
-| Log | 22 MB | 7 MB | 4.4 MB | 4.4 MB |
-| Writes that a site must flood, a second, if each device holds 1; 10; 100 items of other sites | 30 | 30 | 30; 30; 30 | 11; 28; 30 |
-| A state in a beacon | one digest | one digest | one for each site | a tree over 3,200 owners |
-| Converged across a relay | as today | as today | only if it follows that scope | the same |
+## Two weeks
 
-The row of writes decides. A copy may be served only while its scope's news flows, and that must cross every relay in the island. So an island has to carry the union of what its devices follow.
-With one foreign item on each of 640 devices, that is every site, or 22% of the foreign owners. With ten it is 92% of them. The model draws those items evenly, and shared interests would lower that.
-But caches hold hundreds of items, idle air fills them with anything, and a courier brings a whole site's.
+`BenchmarkTwoWeeks` in `internal/store` gives one store 200,000 items and 30 changes a second, with a restart every 12 hours. One change in a hundred deletes an item and adds another, which makes nearly three times the target's names.
 
-So scopes save air only where sites share nearly nothing, and then at most those 1.5 points. Their price is a second notion of doubt, for relays that follow neither end.
-[Bugs 409](bugs/409-empty-relay.md) and [530](bugs/530-long-lossy-rows.md) were of just such relays, and each broke Converged.
+| After | Deleted names | The store's heap, MB | Log, MB | Written, MB | A start, s |
+| --- | --- | --- | --- | --- | --- |
+| 0 days | 2 | 22 | 18 | 18 | 0.2 |
+| 1 | 26,235 | 29 | 38 | 223 | 0.5 |
+| 7 | 181,478 | 72 | 127 | 1,418 | 2.2 |
+| 13.5, the worst seen | 349,924 | 122 | 253 | 2,643 | 4.6 |
+| 14 | 362,975 | 125 | 152 | 2,841 | 2.6 |
 
-## The choice: two tiers
+Edits leave nothing behind but up to as much log again, and one now takes a quarter of the bytes there. Its record has a check of the item's type and place, so that it counts for nothing if damage took a change of those.
 
-It leaves the digest, the gaps and doubt as they are, since they use only keys, versions and owners' lots. It meets the bound on memory with room to spare.
-It does not quite meet the 10 s by itself, and its cost is not flat: 11 bytes of air and 25 of memory for each item, deleted ones included.
+**Each deleted name still costs 280 bytes of memory, and slows a start.** Its commit is kept without its owner, name, digest, key and certificate, which on paper halves that part.
 
-The 10 s need one more step, which is safe with either way. An empty disk holds no copy that could be outdated. So it needs no whole catalog to answer a read: a neighbour that is level can vouch for that one key.
+| Other option | Verdict |
+| --- | --- |
+| Signatures in a file of their own | about 115 bytes a name, so still not flat. A bad sector would leave a deletion that cannot be passed on. Not built |
+| Only holders keep the signature | anybody could then make an item read as deleted |
+| Old deletions wholly on the card, as sums in the digest | flat, but filters, sketches, inventories and links all walk the entries. Not built; it is the next step |
 
-## Steps
-
-Each can land alone.
-
-1. **Read and rewrite the log by parts.** That takes 22 MB off both peaks, whatever else is done.
-2. **Let an empty disk read through a level neighbour.** It asks for the key's notice, which says that its sender is level and does not doubt that owner. It still writes nothing until it is level. First reads then take a round trip.
-3. **Split the entry.** Key, version and owner's number go in a dense table, by which the order needs no versions of its own. The rest goes in a second, by the same `Index`. Everything is still described, so nothing changes on the air.
-   Demand, the cache's and the exchange's tables, and inventories move to the second table's numbers. This is the largest step: about 35 loops over the catalog, in seven packages.
-4. **A notice with only key, owner and version**, sent in the order of keys when a catalog is copied. A device is level once it has those. `canList` accepts it, and a read or a want asks for the description by key, as `askForNames` does now.
-   A deletion keeps its signature only where a body or a backup is held: elsewhere it is a version with no description.
-5. **Descriptions follow at leisure**, nearest first, as copies do. A listing says how many keys it has no names for, and a base keeps all.
-6. **Bound them.** Drop the description of the farthest item that is not held, kept or own. An owner needs its own tombstones, but nobody else does, so `MaxItems` can then count described items only.
-
-**Open questions.** A search by name finds only what is described nearby, so it must be able to ask a base. Revocation flags and follow-ups go by names too.
-The simulator could share the second table among its devices, but not the first: 3,200 devices would need 16 GB for it.
+`BenchmarkTwoWeeksOfShifts` in `internal/lab/stories` plays three whole devices. They run for some minutes of each of 28 shifts, and their wall clocks skip the rest. One makes 22,400 writes, of which 1,120 delete.
+Its card never had over 6.5 MB, nor the others' over 2.4. Their three starts together rose from 12 to 179 ms. A new device was then level in 2.8 s, and knew every deletion.

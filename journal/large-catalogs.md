@@ -1,7 +1,7 @@
 # Joining, listing and memory at 200,000 items
 
 Figures are of real processes on UDP at 2 Mbit/s, on a shared machine whose load was 25 to 70 on 32 cores. Each is one run, or a median of three to seven requests.
-*Before* is 5c6f207. [What should follow](flat-catalog.md) has its own entry.
+*Before* is 5c6f207. [What followed](flat-catalog.md) has its own entry.
 
 ## Joining
 

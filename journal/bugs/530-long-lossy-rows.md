@@ -46,7 +46,22 @@ Rows are of the simulator: two pairs, with relays 100 m apart that are switched 
 
 The times are means, cut off at 180 s. In a wider draw of 1 to 8 relays, 2 to 60% loss and up to 6,000 items, 7 rows of 150 failed before, and none once the tellings were held to six. The news took 45 and 23 s.
 
-**A chance remains**, and must: if a link loses six frames in ten, no number of tellings is sure to cross it in a minute. The only answer that is always safe is to refuse every read beside a lossy link.
+**The rest was not all chance**, as we had thought. In three more traces a relay had the evidence in time.
+
+| Cause | Fix |
+| --- | --- |
+| A relay that knew of late news said so only in beacons, and 10 to 13 s of those were lost | While it is late, it tells its state every second, as often as its worst link needs |
+| Relays got level with each other's half-filled catalogs, so a gap's clock began up to 22 s late | On a lossy row, a gap of over 5 s in a device's first minute counts from its start |
+
+| Short rows, of 4 to 8 relays | Rows | Served the old copy at 45 s | 50 s | 55 s | 60 s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2,100 | 25 | 12 | 6 | 1 |
+| The first fix | the same | 12 | 4 | 2 | 1 |
+| Both | the same | 9 | 2 | 0 | 0 |
+| Before, on new seeds | 6,000 | 87 | 39 | 15 | 5 |
+| Both | the same | 20 | 1 | 0 | 0 |
+
+**A chance remains**, and must: if a link loses six frames in ten, no number of tellings is sure to cross it in a minute. A reader behind a link that has lost them all hears just what it would if that link had broken, so it cannot know. The only answer that is always safe is to refuse every read beside a lossy link.
 [The promise](../../docs/promises.md#4-converged) gives the chance.
 
 **Tried.** Taking up every richer neighbour's alarm stopped devices that had the news. Repeating questions over close links too made one that is drowned look good, and hid that it had been there before its first frame.
