@@ -59,13 +59,16 @@ Neither found a fault, so six safeguards were taken out one at a time. The scrip
 
 Found by reasoning instead: a remount can undo a bundle's rename, which would have hidden all its members until a restart. And a bundle that one start cannot read may be readable at the next, with members that are outdated by then, so it marks the folder as haunted.
 
-## Tried or priced, and left
+## How near the limits
 
-**A local read of 200 KB** takes 214 µs of CPU, against 69 for `http.FileServer`, which never sees the bytes. The socket takes 26% of that, reading and allocating 22%, the collector 15% and the checksum 6%.
-Reusing buffers could save about a quarter, which would still be over twice the baseline. A buffer that is reused too early is a wrong answer, and five reads a second take 0.1% of a core, so it was not built.
+**The card** took 59 and 68 MB an hour in two later runs, with 2,500 and 3,500 flushes. Nothing was changed for it between them, and the device's backups were not counted.
+By the slope, a further commit of the journal costs 22 KB. The target leaves 16 MB beyond the notes, or 730 commits. The log takes 360, and an average member's backups would take 480 at one each, where they now take about five.
+So 25 needs syncs that change no metadata: a log that is written into blocks that it has already, with small backups in it. The options above say what speaks against that.
 
-**A folder of 1 KB files** still takes 3.3 times its airtime; 64 writes at once in place of 16 gave 3.5. The air is full, and a commit and a frame alone make 1.3.
-In the simulator, 600 such writes in a crew of 16 took 755 frames of data from the owner, 386 from members for those who had missed one, and 1,770 short ones of custody, news and requests.
-Sharing handshakes could save a part of the last. The larger gain is to XOR the repeats of small bodies, as riders do for large ones.
+**An import** of 8,800 items took 2.4 to 2.7 s in five later runs, while `tar` took 0.14 to 0.79. Into a stopped device it takes 2.0 s, of which 1.7 are CPU. The signatures alone take 0.4, so no ratio to a quick `tar` can be met on one core.
 
-**`notes` on 128 devices at 50 writes a second** misses 53% in a run of 240 s. Backups take 34% of the air, and custody's talk 12%. A tenth of its items have over 200 KB, so shared frames for the small ones could not bring that to 35%.
+**A local read of 200 KB** took 215 and 235 µs of CPU, or 2.9 times what `http.FileServer` did, which never sees the bytes. The API now gives the buffer back once it has sent it: 141 and 157 µs, or 1.9 and 2.3 times. The target is 1.5.
+That had been priced at a quarter and left, since a buffer that is reused too early is a wrong answer. So only a body that was read from the card for that one request is given back, and every other caller leaves its own to the collector.
+Of what is left, the socket takes a quarter, reading the file another, and the checksum a ninth. Sending the file unseen would save the last two, and serve a damaged body.
+
+[Small writes](small-writes.md) has the folder of 1 KB files, and `notes`.

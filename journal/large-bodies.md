@@ -43,6 +43,12 @@ It is no part of a write's identity, so a repeat may leave it out.
 | 682 | Each write's look at the earlier version held that one's chunks for a minute, also on a full card | They give way first |
 | 683 | Chunks of a deleted version lingered for ten minutes once its name was used again | The ledger notes which version last named each |
 
+A keeper that did not wait for its chunks' sync passed every story, since the list's own sync covers chunks that have just come. It does not cover those that a slow card pins from copies a few at a time.
+`TestAKeeperSyncsTheChunksThatItHadAsCopiesBeforeTheWriteIsSaved` fails with that planted fault.
+
+All 55 outside samples were saved by command and by the API on real processes, while the keeper was killed and then walked away for 8 s. With the owner killed and the keeper restarted, a third device that had been away read all 110 back unchanged.
+`TestEverySampleComesOutOfThePageAsItWentIn` does so by the page, with an owner that is stopped, not killed.
+
 ## Open
 
 - Seven hops take 4.4 to 5.6 times the airtime (six seeds). Asking for 6, 8 or 12 chunks at once in place of 4 changed nothing.

@@ -38,6 +38,8 @@ The level, on the first 200 KB of each outside sample:
 | `--packs 4.4` | 2.44% | 94.7% | 13.9% | 5.0% |
 | 4.4 times smaller | 2.20% | 95.0% | 13.5% | 4.0% |
 
+On seed 8101 at fdc02241 they missed 2.10% and 2.21%, and their deltas took 10.4 and 10.2 MB. So packing leaves nothing to gain against smaller bodies.
+
 The lab's bodies pack a little less than they are said to, since zstd needs a few bytes for each blank run. On random bytes nothing changes:
 `harbor --crews 4 --seconds 400` gives the same history, byte for byte, before and after.
 
