@@ -37,6 +37,22 @@ The shift has 106 MB, which is 520 s of a channel. The warned run shows the rate
 and about 60% of the new pins were on devices that died next. So the 300 s can carry about 55 MB, and those displace the relief's own fetching, which had saved two thirds already.
 The built-in `relief` loses 43% on seed 31, for which we have no earlier figure.
 
+### The first deaths are the warning
+
+Beacons now tell how long a device has run. Once two have gone missing beside a relief, all that started with them or earlier count as low (`holding/shift.go`).
+
+| `relief`, seed 51 | Lost, % | Miss, % |
+| --- | --- | --- |
+| as it was | 42.6 | 20.3 |
+| a relief is a third of the group | 45.9 | 25.2 |
+| a third of the devices on good links, since a relief forms groups of its own | 28.0 | 30.4 |
+| and among senders too, the most risk per byte goes first (kept) | 24.5 | 30.3 |
+
+Three of that run's 27 writes were late, against none. One death is not enough, and nor are a few restarted devices, or each accident would copy a crew's whole store.
+
+**The aim of 15% needs a warning.** The run's placements carry 260 KB/s, in about 1.3 channels. We replayed its deaths and holdings against a scheduler with that rate, no overhead and no knowledge of who dies next, which takes the most risk per byte first.
+It loses 14% at best if it begins as the relief arrives, 5 s before any death. From 60 s, when the first crew can know of two, it loses 20 to 22%.
+
 ## A holder in another crew
 
 The old export was a copy that nobody confirmed, worth 5 reads. A third abroad replaces it.
@@ -71,7 +87,18 @@ What failed:
 ## Lossy air
 
 With half of all frames lost, 46% of writes were not saved in 5 s. An answer then takes four tries, but a peer was given up after three, and repeats slowed down as the write aged. Pieces were sent for a quarter's loss, so each write took several rounds.
-Both now follow the loss on the closest links, and 13% are late. **The aim of 5% is missed.** In a shorter run, the late ones were mostly rewrites of over 70 KB, or came in the first minute; we did not trace them.
+Making both follow the loss on the closest links left 13% late.
+
+A trace of those showed that size was not the cause, as we had guessed. A write takes five short messages in turn, a round needs two of them to cross, and on busy air rounds are 0.3 to 0.7 s apart.
+So each message now goes in up to four frames at once (`exchange/echo.go`), and spare pieces allow for chance as well as for the mean loss.
+
+| `jam`, seed 51, with its 204 writes in a third of the time | Late | Mean, ms |
+| --- | --- | --- |
+| faster and more repeats | 23 | 1,815 |
+| with echoes and more spares | 1 | 889 |
+| those alone (kept) | 0 | 879 |
+
+On the new seed 52, 3 of 216 are late. Echoes stop in a jam of talk. They did an overloaded crowd no harm: `crowd --crews 6 --seconds 60 --write-rate 30 --items 3000 --seed 5` saved 44% in time, against 33%.
 
 ## Full budgets
 

@@ -97,8 +97,15 @@ func (x *Exchange) stepPull(now time.Duration, p *pull, batch *wire.Batch) {
 		e.base = x.base(i, p.Version)
 	}
 	if !x.Transfers.TooLarge(now, p.Ref) {
-		writePull(&batch.Writer, p.from, e)
-		batch.End(x.Out)
+		if p.queued || p.regain || p.of.Key != 0 {
+			writePull(&batch.Writer, p.from, e)
+			batch.End(x.Out)
+		} else {
+			var w wire.Writer
+			writePull(&w, p.from, e)
+			x.Out.Add(wire.Pull, w)
+			x.Echo(now, wire.Pull, w)
+		}
 	}
 	if p.queued && now > progress.At+slowestPull {
 		p.due = wire.Never

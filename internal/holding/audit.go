@@ -42,6 +42,7 @@ type audit struct {
 	claims        wire.Writer // of the sent
 	claimBack     bool
 	began, sendAt time.Duration
+	sentAt        time.Duration
 	retries       int
 	answerer      Incarnation
 	skipped       bool // a body that is held, but that the card did not give
@@ -152,13 +153,15 @@ func (au *auditor) step() {
 		case a == nil:
 			continue
 		case au.Now < a.sendAt:
+		case a.retries < auditRetries && au.Now < a.sentAt+au.Host.Patience(): // as it is now: one starved moment can put it at minutes
+			a.sendAt = au.After(calmRetry)
 		case a.retries == 0:
 			p.audit, p.auditAt = nil, au.Now+auditRest
 			continue
 		default:
 			// A poor link may be all that there is, or may be worse than a way round.
 			au.Send(p.id, au.message(p), a.relayed || a.retries <= auditRetries/2)
-			a.retries, a.sendAt = a.retries-1, au.After(max(calmRetry, au.Host.Patience()))
+			a.retries, a.sentAt, a.sendAt = a.retries-1, au.Now, au.After(calmRetry)
 		}
 		au.WakeBy(a.sendAt)
 	}

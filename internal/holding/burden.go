@@ -36,6 +36,8 @@ type burdens struct {
 	heaviestAt   time.Duration
 	endsAt       time.Duration // this device's, see Holder.EndsAt
 	lostNearbyAt time.Duration // when a neighbour or partner was last found to have lost a disk
+	shiftEnds    bool          // see shift.go
+	reliefFrom   time.Duration // those that have started later will outlast it
 }
 
 // burden is what a neighbour's latest beacon said of its disk.
@@ -50,6 +52,7 @@ type burden struct {
 	roomAbroad int64  // for other crews' versions
 	low        bool
 	endsAt     time.Duration // if it is low
+	startedAt  time.Duration // once room has been told
 
 	metAt, heardAt time.Duration // its first and last beacons without a silence between
 	standing       aim.Standing  // Sound until its silence has been judged
@@ -60,7 +63,7 @@ func newBurdens(s *Shelf) *burdens {
 }
 
 // AppendBeacon tells how much would have to be sent if this disk were lost, and how much is pinned on it for good.
-// Now and then, and always if either is near its end, it adds its battery's time and its room for backups, with what would be lost with its crew.
+// Now and then, and always if either is near its end, it adds its battery's time, how long it has run and its room for backups, with what would be lost with its crew.
 func (h *Holder) AppendBeacon(w *wire.Writer) {
 	backups, thirds := h.Shelf.pinnedBytes()
 	pinned := -int(thirds)
@@ -76,6 +79,7 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 		w.Uint(uint64((bs.atHome.Bytes + atHomeUnit - 1) / atHomeUnit))
 		w.Uint(uint64(min(room/roomUnit, maxTold-1) + 1))
 		w.Uint(uint64(min(max(h.Shelf.roomForThirds(true), 0)/roomUnit, maxTold)))
+		w.Uint(uint64(min((h.Now-h.StartedAt)/runningUnit, longestRun)))
 	}
 }
 
@@ -85,11 +89,11 @@ func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Dur
 	bytes, pinned := burdenUnit*int(r.Uint(1<<20)), burdenUnit*int(r.Uint(1<<20))
 	was, known := bs.told[from]
 	b := burden{bytes: bytes, exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now}
-	if b.atHome, b.room, b.roomAbroad = was.atHome, was.room, was.roomAbroad; r.More() {
+	if b.atHome, b.room, b.roomAbroad, b.startedAt = was.atHome, was.room, was.roomAbroad, was.startedAt; r.More() {
 		left := time.Duration(r.Uint(uint64(LowWithin/time.Second)+1)) * time.Second
 		b.low, b.endsAt = left > 0, h.Now+left
 		b.atHome, b.room = Amount{int(r.Uint(maxTold)), atHomeUnit * int64(r.Uint(maxTold))}, roomUnit*int64(r.Uint(maxTold))
-		b.roomAbroad = roomUnit * int64(r.Uint(maxTold))
+		b.roomAbroad, b.startedAt = roomUnit*int64(r.Uint(maxTold)), h.Now-runningUnit*time.Duration(r.Uint(longestRun))
 	}
 	if !r.OK() {
 		return
@@ -110,7 +114,7 @@ func (bs *burdens) watch(id item.DeviceID) {
 	bs.lostNearbyAt = max(bs.lostNearbyAt, lostAt)
 }
 
-func (bs *burdens) wary() bool { return bs.Now < bs.lostNearbyAt+waryFor }
+func (bs *burdens) wary() bool { return bs.Now < bs.lostNearbyAt+waryFor || bs.shiftEnds }
 
 // pinned is what a neighbour last told, with what this device has since given it or taken from it.
 func (bs *burdens) pinned(id item.DeviceID) int {
@@ -144,6 +148,18 @@ func (bs *burdens) standing(id item.DeviceID) aim.Standing {
 		return aim.Fading
 	case id != bs.Self && bs.isUnheard(id):
 		return aim.Unheard
+	}
+	standing := bs.silence(id)
+	if standing == aim.Sound && bs.isOfEndingShift(id) {
+		return aim.Fading
+	}
+	return standing
+}
+
+// silence is Sound for a device that is heard, or may have walked away.
+func (bs *burdens) silence(id item.DeviceID) aim.Standing {
+	b := bs.told[id]
+	switch {
 	case !bs.silent(id):
 		return aim.Sound
 	case bs.Now < b.heardAt+hushedFor:
@@ -174,10 +190,14 @@ func (bs *burdens) outlived(id item.DeviceID, endsAt time.Duration) bool {
 // holder describes a device to package aim.
 func (bs *burdens) holder(id item.DeviceID) aim.Holder {
 	h := aim.Holder{Standing: bs.standing(id)}
-	if h.Standing == aim.Fading && id == bs.Self {
-		h.Left = bs.endsAt - bs.Now
-	} else if h.Standing == aim.Fading {
+	switch {
+	case h.Standing != aim.Fading:
+	case id == bs.Self:
+		h.Left = min(bs.endsAt-bs.Now, LowWithin)
+	case bs.told[id].low:
 		h.Left = bs.told[id].endsAt - bs.Now
+	default: // it is of a shift that ends
+		h.Left = LowWithin
 	}
 	return h
 }

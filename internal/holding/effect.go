@@ -14,6 +14,9 @@ type Effect interface{ effect() }
 // Broadcast sends one wire.Custody message, which may be lost. It is never changed afterwards.
 type Broadcast []byte
 
+// Echo follows the Broadcast of a message that a write waits for. On lossy air it sends that again at once.
+type Echo Broadcast
+
 // Stage lets a device that names this exact version pull it, as a delta from Previous if it can. Previous may be nil.
 type Stage struct{ Sealed, Previous *item.Sealed }
 
@@ -47,6 +50,7 @@ type Hurry struct {
 }
 
 func (Broadcast) effect() {}
+func (Echo) effect()      {}
 func (Stage) effect()     {}
 func (Unstage) effect()   {}
 func (Collect) effect()   {}
@@ -59,6 +63,13 @@ func (Hurry) effect()     {}
 func (d *Device) Emit(e Effect) { d.effects = append(d.effects, e) }
 
 func (d *Device) broadcast(payload []byte) { d.Emit(Broadcast(payload)) }
+
+// say broadcasts a message of a placement.
+func (d *Device) say(payload []byte, awaited bool) {
+	if d.broadcast(payload); awaited {
+		d.Emit(Echo(payload))
+	}
+}
 
 // Effects takes what the calls so far have left to do, oldest first. The node may call custody while it carries one out.
 func (d *Device) Effects() iter.Seq[Effect] {

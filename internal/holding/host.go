@@ -52,8 +52,6 @@ type Host interface {
 	Announce(store.Listing, store.Guess)
 	// BitsPerSecond is the channel's present rate.
 	BitsPerSecond() int
-	// Par is the chance that a frame crosses the closest links.
-	Par() float64
 	// Channel says what has lately had the air.
 	Channel() Channel
 	// Patience is the least time between repeats of a message that the channel can bear at present.

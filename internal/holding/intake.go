@@ -101,7 +101,7 @@ func (in *intake) hearAsk(m *Heard) {
 	w.Fixed(v.ticket, 8)
 	WriteVersion(&w, in.Highest(v.key))
 	w.Uint(uint64(min(max(in.Wall.Unix(), 0), item.LatestClockSecond)))
-	in.broadcast(w)
+	in.say(w, motive == ForWrite && m.To != Anyone)
 }
 
 func (in *intake) openFor(from item.DeviceID) (count int) {
@@ -447,5 +447,5 @@ func (in *intake) confirm(v *reservation) {
 	in.Incarnation().Write(&w)
 	WriteFlag(&w, in.calledSafe() || in.Host.Twin())
 	w.Fixed(uint64(v.key), 8)
-	in.broadcast(w)
+	in.say(w, v.motive == ForWrite)
 }

@@ -22,7 +22,7 @@ const (
 	OpStored                    // version, session, disk, whether it is to be switched off, key: it is synced here
 	OpClaim                     // whether to claim back, then the key, version and line of each body held
 	OpVerdict                   // session, disk, then a verdict for each, a signature if any lets a body go, and the fellows of each own one
-	opMove                      // key: this device holds too many backups, so move this one
+	opMove                      // key, whether it has no room to read: this device holds too many backups, so move this one
 	opSurvey                    // key and version of each body: who has a copy?
 	opCopies                    // a bit for each that is here, and for each that is pinned
 	OpRelay                     // a route, and a message for a device out of direct reach

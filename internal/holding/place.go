@@ -29,8 +29,6 @@ const (
 	AskRetries     = 3
 	offerRetries   = 8
 	patientRetries = 4
-	// On lossy air an awaited write repeats up to mostTries times as often, and as many times more.
-	mostTries = 4
 	// So is one that says that it is collecting, but has had no request here for this long.
 	unpulledFor = 7 * time.Second
 	// callOutAfter silent peers, a write asks anyone who hears: its neighbours may just have left.
@@ -204,7 +202,7 @@ func (pl *Placer) Advance(p *Placement) bool {
 		return false
 	}
 	firstOffer := p.Ticket != 0 && !slices.Contains(p.Offered, p.peer)
-	if pl.broadcast(pl.request(p)); firstOffer && p.Motive == ForWrite {
+	if pl.say(pl.request(p), p.Awaited); firstOffer && p.Motive == ForWrite {
 		pl.Emit(Push{VersionID{p.Key, p.body.Version}, p.peer, slices.Contains(p.Preferred, p.peer)})
 	}
 	p.retries--
@@ -256,14 +254,6 @@ func (m motive) patience() time.Duration {
 	return queuedRetry
 }
 
-// tries is how many messages of an awaited write count as one. Where all links lose frames, it takes that many to get an answer.
-func (pl *Placer) tries(p *Placement) int {
-	if !p.Awaited {
-		return 1
-	}
-	return int(min(1/(pl.Host.Par()*pl.Host.Par())+0.5, mostTries))
-}
-
 // repeatAt returns when a placement sends its request again.
 func (pl *Placer) repeatAt(p *Placement) time.Duration {
 	retry := p.Motive.retry()
@@ -271,7 +261,7 @@ func (pl *Placer) repeatAt(p *Placement) time.Duration {
 	if p.Awaited && pl.Now < p.Began+retriesPerAge*SlowestRetry {
 		slowest /= 2 // its few seconds must hold several tries
 	}
-	retry = max(retry, (pl.Now-p.Began)/retriesPerAge) / time.Duration(pl.tries(p))
+	retry = max(retry, (pl.Now-p.Began)/retriesPerAge)
 	if retry = min(max(retry, pl.Host.Patience()), slowest); retry < calmRetry {
 		return pl.After(retry)
 	}
@@ -329,7 +319,7 @@ func (pl *Placer) engageNext(p *Placement) bool {
 		id, found = Anyone, true
 	}
 	if p.Ticket, p.working = 0, false; found {
-		p.turn, p.tried = turn{peer: id, engaged: true, retries: AskRetries * pl.tries(p)}, append(p.tried, id)
+		p.turn, p.tried = turn{peer: id, engaged: true, retries: AskRetries}, append(p.tried, id)
 		if p.Motive == ForWrite && id != Anyone && slices.Contains(p.Preferred, id) {
 			p.retries *= 2 // any other would need the whole body instead of a delta
 		}
@@ -350,7 +340,7 @@ func (pl *Placer) hear(m *Heard) {
 	switch fromPeer := p.engaged && m.From == p.peer; {
 	case m.Op == opAccept && p.Ticket == 0:
 		if ticket, highest, clock := m.Fixed(8), ReadVersion(&m.Reader), m.Uint(item.LatestClockSecond); m.OK() {
-			p.turn = turn{peer: m.From, engaged: true, Ticket: ticket, Highest: highest, Clock: int64(clock), retries: offerRetries * pl.tries(p)}
+			p.turn = turn{peer: m.From, engaged: true, Ticket: ticket, Highest: highest, Clock: int64(clock), retries: offerRetries}
 			pl.startClock(p)
 		}
 	case m.Op == opRefuse && fromPeer:
@@ -377,7 +367,7 @@ func (pl *Placer) startClock(p *Placement) {
 
 // hearWorking waits patiently for a peer that has just answered. A repeat that it does not answer is soon followed by the next.
 func (pl *Placer) hearWorking(p *Placement) {
-	if p.working, p.retries, p.answeredAt = true, offerRetries*pl.tries(p), pl.Now; p.Awaited || pl.burdens.holder(pl.Self).IsEnding() {
+	if p.working, p.retries, p.answeredAt = true, offerRetries, pl.Now; p.Awaited || pl.burdens.holder(pl.Self).IsEnding() {
 		return
 	}
 	p.retries = patientRetries

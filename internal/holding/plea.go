@@ -1,18 +1,22 @@
 package holding
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/holding/aim"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
 const (
 	// Devices that hear one another take turns to ask for a move, so that moves take 1 / moveSpacing of the air.
+	// One that is too full to read does not.
 	moveSpacing = 3
-	// moveTakes is about how long a backup that has been moved takes to be released.
-	moveTakes = 5 * time.Second
+	// A plea is repeated every pleadEvery until its backup has gone. After pleadFor another is drawn, since nobody may have room for that one.
+	pleadEvery, pleadFor = 3 * time.Second, ShunFull
+	maxPleas             = claimsPerMessage
 )
 
 // pleas ask owners to put backups elsewhere, where those leave a device no room to receive an item for a read,
@@ -20,19 +24,20 @@ const (
 // A backup stays until its owner releases it as surplus, so it is never on one device alone.
 type pleas struct {
 	*Device
-	shelf    *Shelf
-	partners *Partners
-	placer   *Placer
-	moving   []move // that this device has asked for
-	asked    []move // of it
-	askAt    time.Duration
-	afar     map[item.DeviceID]time.Duration // devices out of direct reach that have asked, and until when that counts
+	shelf           *Shelf
+	partners        *Partners
+	placer          *Placer
+	moving          []move // that this device has asked for
+	asked           []move // of it
+	askAt, repeatAt time.Duration
+	afar            map[item.DeviceID]time.Duration // devices out of direct reach that have asked, and until when that counts
 }
 
 // move is a backup that its owner has been asked to put elsewhere.
 type move struct {
 	store.Body
-	askedAt time.Duration
+	askedAt      time.Duration
+	aim.Standing // of the device that has asked
 }
 
 func newPleas(s *Shelf, partners *Partners, placer *Placer) *pleas {
@@ -44,36 +49,57 @@ func (ps *pleas) needsRoom(id item.DeviceID) bool { return ps.placer.isCrowded(i
 func (ps *pleas) needsRoomAfar(id item.DeviceID) bool { return ps.Now < ps.afar[id] }
 
 func (ps *pleas) review(peers []Peer) {
-	over := func(m move) bool {
-		still := ps.shelf.Find(ps.idOf(m.Body))
-		return ps.Now > m.askedAt+moveTakes || still != m.Body
-	}
-	ps.moving, ps.asked = slices.DeleteFunc(ps.moving, over), slices.DeleteFunc(ps.asked, over)
+	ps.moving, ps.asked = ps.open(ps.moving, pleadFor), ps.open(ps.asked, 2*pleadEvery)
 	excess := ps.shelf.backupBytes() - ps.shelf.uncrowdedBytes()
+	full := excess > 0
 	if slices.ContainsFunc(peers, func(p Peer) bool { return p.Member && p.Quality >= GoodLink && ps.placer.burdens.isLarge(p.ID) }) {
 		excess = max(excess, ps.shelf.backupBytes()-int64(copyShare*float64(ps.budget)))
+	}
+	if excess <= 0 {
+		ps.moving = nil
 	}
 	for _, m := range ps.moving {
 		excess -= int64(m.Bytes)
 	}
-	if excess <= 0 || ps.Now < ps.askAt {
-		return
-	}
-	b, near := ps.draw(func(owner item.DeviceID) bool { return findPeer(peers, owner).ID != 0 })
-	if !near {
-		if b, _ = ps.draw(ps.partners.HeardOfLately); b.Version == 0 {
-			return
+	for excess > 0 && len(ps.moving) < maxPleas && (full || ps.Now >= ps.askAt) {
+		b, found := ps.draw(func(owner item.DeviceID) bool { return findPeer(peers, owner).ID != 0 })
+		if !found {
+			if b, found = ps.draw(ps.partners.HeardOfLately); !found {
+				break
+			}
 		}
+		ps.moving, excess, ps.repeatAt = append(ps.moving, move{Body: b, askedAt: ps.Now}), excess-int64(b.Bytes), ps.Now
+		ps.awaitTurn(b.Index)
 	}
-	e := ps.Store.Entry(b.Index)
-	w := Message(opMove, e.OwnerID, 0)
-	w.Fixed(uint64(e.Key), 8)
-	ps.Send(e.OwnerID, w, !near)
-	ps.moving = append(ps.moving, move{b, ps.Now})
-	if ps.awaitTurn(b.Index); near {
-		ps.partners.compareSoon(e.OwnerID).restUntil = 0 // only an audit frees the room, and reads wait for that
-	} else {
-		ps.partners.AskToCompare(e.OwnerID)
+	if len(ps.moving) > 0 && ps.Now >= ps.repeatAt {
+		ps.repeatAt = ps.After(pleadEvery)
+		ps.plead(peers, full)
+	}
+}
+
+// open returns the moves that are not too old, and whose bodies are still where they were.
+func (ps *pleas) open(moves []move, life time.Duration) []move {
+	return slices.DeleteFunc(moves, func(m move) bool { return ps.Now > m.askedAt+life || ps.shelf.Find(ps.idOf(m.Body)) != m.Body })
+}
+
+// plead tells each owner which backups to move.
+func (ps *pleas) plead(peers []Peer, full bool) {
+	keys := map[item.DeviceID][]item.Key{}
+	for _, m := range ps.moving {
+		e := ps.Store.Entry(m.Index)
+		keys[e.OwnerID] = append(keys[e.OwnerID], e.Key)
+	}
+	for _, owner := range slices.Sorted(maps.Keys(keys)) {
+		w, near := Message(opMove, owner, 0), findPeer(peers, owner).ID != 0
+		WriteFlag(&w, full)
+		for _, key := range keys[owner] {
+			w.Fixed(uint64(key), 8)
+		}
+		if ps.Send(owner, w, !near); near {
+			ps.partners.compareSoon(owner).restUntil = 0 // only an audit frees the room, and reads wait for that
+		} else {
+			ps.partners.AskToCompare(owner)
+		}
 	}
 }
 
@@ -97,21 +123,30 @@ func (ps *pleas) draw(canAsk func(owner item.DeviceID) bool) (chosen store.Body,
 
 // hearMove takes note of a plea, to whichever owner.
 func (ps *pleas) hearMove(m *Heard) {
-	i, known := ps.Store.Find(item.Key(m.Fixed(8)))
-	if !m.OK() || !known {
-		return
+	standing := aim.Crowded
+	if ReadFlag(&m.Reader) {
+		standing = aim.Full
 	}
-	ps.awaitTurn(i)
-	if ps.placer.noteCrowded(m.From); m.via != m.From {
-		SetBounded(ps.afar, m.From, ps.Now+ShunFull)
-	}
-	if held := ps.HeldOf(ps.KeyOf(i)); ps.Owns(i) && held.Partner == m.From && ps.shelf.current(held) && !ps.isAskedOf(held) {
-		ps.asked = append(ps.asked, move{held, ps.Now})
-		ps.reviewBy(ps.Now)
+	for n := 0; m.More() && n < maxPleas; n++ {
+		i, known := ps.Store.Find(item.Key(m.Fixed(8)))
+		if !m.OK() || !known {
+			continue
+		}
+		ps.awaitTurn(i)
+		if ps.placer.noteCrowded(m.From); m.via != m.From {
+			SetBounded(ps.afar, m.From, ps.Now+ShunFull)
+		}
+		if held := ps.HeldOf(ps.KeyOf(i)); ps.Owns(i) && held.Partner == m.From && ps.shelf.current(held) {
+			ps.asked = append(slices.DeleteFunc(ps.asked, func(m move) bool { return m.Index == i }), move{held, ps.Now, standing})
+			ps.reviewBy(ps.Now)
+		}
 	}
 }
 
-// isAskedOf reports whether an own body's partner has just asked to be rid of it.
-func (ps *pleas) isAskedOf(b store.Body) bool {
-	return slices.ContainsFunc(ps.asked, func(m move) bool { return m.Body == b })
+// standingFor is Sound unless an own body's partner has just asked to be rid of it.
+func (ps *pleas) standingFor(b store.Body) aim.Standing {
+	if n := slices.IndexFunc(ps.asked, func(m move) bool { return m.Body == b }); n >= 0 {
+		return ps.asked[n].Standing
+	}
+	return aim.Sound
 }

@@ -104,6 +104,7 @@ func (s *spread) review() {
 	}
 	maps.DeleteFunc(s.resting, func(_ attempt, until time.Duration) bool { return s.Now >= until })
 	s.peers = s.Host.Peers()
+	s.burdens.watchShift(s.peers)
 	s.findStrangers()
 	s.watchFellows()
 	s.surveys.forgetOld()
@@ -149,7 +150,7 @@ func (s *spread) reconsider(channel Channel) {
 			p.need = s.needAbroad(b)
 		} else if p.need.Abroad { // there is something more pressing
 			p.need = aim.Need{}
-		} else if s.shelf.Bound(b) {
+		} else if s.shelf.Bound(b) && (p.Motive != forRelief || b.Partner == 0) { // a move outlasts its plea
 			p.need = s.need(b)
 		}
 		switch {
@@ -254,7 +255,7 @@ func (s *spread) take(j job, peers []Peer) {
 	case j.Step == aim.Third:
 		s.aimAtThird(p, j)
 	case j.Step == aim.Move:
-		p.Motive = forRelief
+		p.Motive, p.Preferred = forRelief, slices.Collect(s.Host.Copies(b.Index))
 	case s.handover.needs(b):
 		p.suits = func(peer Peer) bool { return s.handover.takes(peer, b, s.underWay) }
 		if p.Preferred = append(p.Preferred, s.handover.lacking[s.idOf(b)]); s.shelf.isExtra(b) {

@@ -100,8 +100,9 @@ func (s *spread) goesBefore(other, owner item.DeviceID) bool {
 // partner also counts as silent one that would have been given up by now, had this device run all the time.
 func (s *spread) partner(b store.Body) aim.Holder {
 	h := s.burdens.holder(b.Partner)
-	if h.Burden = s.burdens.air(b.Partner); s.pleas.isAskedOf(b) {
-		h.Standing = aim.Crowded
+	h.Burden = s.burdens.air(b.Partner)
+	if standing := s.pleas.standingFor(b); standing != aim.Sound {
+		h.Standing = standing
 	} else if _, _, _, heard := s.Host.Word(b.Partner); !heard && s.Now > s.partners.get(b.Partner).heard+presumedLost {
 		h.Standing = aim.Silent
 	}

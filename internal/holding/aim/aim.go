@@ -4,6 +4,7 @@ package aim
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -17,6 +18,8 @@ const (
 	lastMinute = time.Minute
 	// A sound holder fails with the chance deviceRisk, and a whole crew with crewRisk. Only their ratio matters.
 	deviceRisk, crewRisk = 0.01, 0.0001
+	// One that fades may yet outlast the wait for the air.
+	fadingRisk = 0.5
 	// Losses this close together count as one.
 	sameLoss = 4 * time.Second
 )
@@ -32,6 +35,7 @@ const (
 	Unheard          // there has been no word of it for half an hour
 	Fading           // its battery is low, or it is being switched off
 	Crowded          // it has asked to be rid of the version
+	Full             // the same, and its backups leave it no room to receive what it reads
 	Leaving          // it hands over, and no device that stays has the version
 )
 
@@ -112,6 +116,8 @@ func Of(v Version, s Scene) Need {
 		n.Step, n.Pace, n.since = Second, Due, v.Since
 	case v.count(Leaving) > 0:
 		n.Step, n.Pace = HandOver, Ahead
+	case v.count(Full) > 0:
+		n.Step, n.Pace = Move, Soon
 	case v.count(Crowded) > 0:
 		n.Step, n.Pace = Move, Ahead
 	case v.Leads && (v.count(Sound) < saved || v.Own && v.lasting() < safe):
@@ -124,8 +130,18 @@ func Of(v Version, s Scene) Need {
 				n.Pace, n.Burden = pace, h.Burden
 			}
 		}
+		if v.count(Sound) == 0 && v.count(Fading) > 0 {
+			n.Burden = race(n.riskPerByte)
+		}
 	}
 	return n
+}
+
+// race is the Burden that a version ranks with if all its holders are going. Many devices then have such, and the air may not
+// carry them all, so among those devices too the most risk per byte goes first.
+func race(riskPerByte float64) time.Duration {
+	const least, perDoubling, leastRiskPerByte = 12 * time.Second, 5 * time.Second, 2e-6
+	return least + time.Duration(float64(perDoubling)*max(math.Logb(riskPerByte/leastRiskPerByte), 0))
 }
 
 // Abroad is the need of a version that only one crew has. A backlog would take the air of hours, so it gets only what is idle.
@@ -178,7 +194,9 @@ func risk(holders []Holder) float64 {
 	chance := 1.0
 	for _, h := range holders {
 		if h.Standing == Sound {
-			chance *= min(deviceRisk*(1+h.Burden.Seconds()), 0.5)
+			chance *= min(deviceRisk*(1+h.Burden.Seconds()), fadingRisk)
+		} else if h.Standing == Fading && !h.IsEnding() {
+			chance *= fadingRisk
 		}
 	}
 	return chance

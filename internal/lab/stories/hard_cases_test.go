@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 )
@@ -20,8 +19,8 @@ func TestTheHardCasesAtFullSize(t *testing.T) {
 	for _, name := range []string{"leavers", "forks", "storms"} {
 		t.Run(name, func(t *testing.T) { playWhole(t, name, scenario.Overrides{}) })
 	}
-	t.Run("storms with a starved reader", func(t *testing.T) {
-		playWhole(knownbug.Expect(t, 585, "starved"), "storms", scenario.Overrides{Seed: new(uint64(7101))})
+	t.Run("storms with a device over its budget", func(t *testing.T) {
+		playWhole(t, "storms", scenario.Overrides{Seed: new(uint64(7101))})
 	})
 }
 
