@@ -110,6 +110,7 @@ func TestAnOwnerThatKnowsOfItsLossTakesADatedRepeatForOlder(t *testing.T) {
 		s.wakeAtTheHarbour(f)
 		newer := s.Save(owner, note)
 		s.expectUnconfirmed(writing.Superseded, s.repeat(dated, first))
+		s.RunFor(10 * time.Second) // for the news of both, whose first frame may be lost
 		s.expectToRead(newer, colleague)
 		s.meetAtTheCamp()
 		s.expectToRead(newer, owner, backup, colleague, newcomer)
