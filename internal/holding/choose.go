@@ -51,7 +51,7 @@ func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bo
 		s := pl.shunned[peer.ID]
 		shunned := s.until > pl.Now && p.Size >= s.bytes
 		unwilling := peer.Quality < usableLink || shunned && !(s.write && p.isRepair()) || p.Motive == forRelief && pl.isCrowded(peer.ID) ||
-			p.Motive == forThird && pl.isShort(peer.ID) && (!p.need.AtRisk || p.need.Pace < aim.Ahead) // that word may be minutes old
+			p.Motive == forThird && pl.isShort(peer.ID) && !p.need.Presses() // that word may be minutes old
 		if slices.Contains(p.tried, peer.ID) || p.suits != nil && !p.suits(peer) || unwilling && !p.Awaited {
 			continue
 		}

@@ -84,7 +84,7 @@ func (in *intake) hearAsk(m *Heard) {
 	if v == nil {
 		v = &reservation{from: m.From, token: m.Token, ticket: in.NewToken(), key: id.Key, size: size, motive: motive}
 		v.insists, v.terms = terms&termInsists != 0, terms
-		if motive == forThird && in.Now < in.strainedUntil || terms&termIfHeard != 0 && !in.hasMostOf(v, id) {
+		if motive == forThird && in.Now < in.strainedUntil && terms&termAtRisk == 0 || terms&termIfHeard != 0 && !in.hasMostOf(v, id) {
 			in.refuse(v, refuseNotNow)
 			return
 		}

@@ -48,7 +48,7 @@ const (
 )
 
 // The terms of a request for room, which reservation describes.
-const termIfHeard, termInsists, termAbroad, termLastRoom = 1, 2, 4, 8
+const termIfHeard, termInsists, termAbroad, termLastRoom, termAtRisk = 1, 2, 4, 8, 16
 
 type refusal byte
 
@@ -280,6 +280,9 @@ func (pl *Placer) request(p *Placement) []byte {
 		}
 		if p.Motive == ForWrite && pl.isPastShare(p.peer, p.Size) { // likewise, or it has the version before
 			terms |= termLastRoom
+		}
+		if p.need.Presses() {
+			terms |= termAtRisk
 		}
 		if p.ifHeard {
 			terms |= termIfHeard

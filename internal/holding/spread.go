@@ -283,7 +283,7 @@ func (s *spread) aimAtThird(p *Placement, j job) {
 	}
 	p.suits = func(peer Peer) bool {
 		return !s.shelf.fellows.holds(j.Body, peer.ID) && (peer.Member || j.Pace > aim.Idle) && (peer.Quality >= GoodLink || j.Pace > aim.Idle && j.AtRisk) &&
-			s.burdens.standing(peer.ID) == aim.Sound && !s.partners.isLeaving(peer.ID) && (!p.ifHeard || len(p.tried)-p.Refusals < triesForThird)
+			s.burdens.standing(peer.ID) == aim.Sound && (!s.partners.isLeaving(peer.ID) || j.Presses()) && (!p.ifHeard || len(p.tried)-p.Refusals < triesForThird)
 	}
 }
 

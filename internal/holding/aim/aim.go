@@ -212,5 +212,8 @@ func Compare(a, b Need) int {
 	)
 }
 
+// Presses reports whether a third is needed so much that any device is asked, whatever it said before, and a slow card is no reason to refuse.
+func (n Need) Presses() bool { return n.AtRisk && n.Pace >= Ahead }
+
 // Free reports whether the step takes only a handshake.
 func (n Need) Free() bool { return n.air == 0 }

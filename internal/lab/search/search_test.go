@@ -28,17 +28,17 @@ func TestSeedsBreakNoPromise(t *testing.T) {
 
 func TestWideSeedsBreakNoPromise(t *testing.T) {
 	longtest.Slow(t)
-	searches := []Search{{First: 1, Seeds: 10}, {First: 1167, Seeds: 1}}
+	search := Search{First: 1, Seeds: 10}
 	if longtest.Wanted() {
-		searches[0].Seeds = 100
+		search.Seeds = 100
 	}
-	searchWidely(knownbug.Expect(t, 802, `survives/not-handed-over .* only \[\d\] keep`), searches...)
+	searchWidely(t, search)
 }
 
-// These once showed bugs 800 and 801, and may be redrawn.
+// These once showed bugs 800 to 802, and may be redrawn.
 func TestWideSeedsOfFixedBugs(t *testing.T) {
 	longtest.Slow(t)
-	searchWidely(t, Search{First: 330, Seeds: 1}, Search{First: 338, Seeds: 1}, Search{First: 352, Seeds: 1})
+	searchWidely(t, Search{First: 330, Seeds: 1}, Search{First: 338, Seeds: 1}, Search{First: 352, Seeds: 1}, Search{First: 520, Seeds: 1}, Search{First: 1167, Seeds: 1})
 }
 
 func searchWidely(t testing.TB, searches ...Search) {
