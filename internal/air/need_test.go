@@ -79,6 +79,7 @@ func TestWhatSitsOutForANeedTwoHopsAwayKeepsAFloor(t *testing.T) {
 		{News - 1, Write, 0.0875, 0.15},
 		{News - 1, Note, 0.85, 1},
 		{News - 1, dueRepair, 0.85, 1},
+		{Precaution + 4, Precaution + 3, 0.85, 1},
 	} {
 		c := newChannel(1, 0, 0, tc.sending).inARow().meet()
 		c.stations[0].State([]Need{c.overdue(tc.need, 10_000)})
@@ -86,6 +87,15 @@ func TestWhatSitsOutForANeedTwoHopsAwayKeepsAFloor(t *testing.T) {
 		if share := c.shares(length)[2]; share < tc.least || share > tc.most {
 			t.Errorf("beside a need of grade %d, grade %d took %.3f of the air", tc.need, tc.sending, share)
 		}
+	}
+}
+
+func TestAPrecautionYieldsToAMuchHeavierOneTwoHopsAway(t *testing.T) {
+	c := newChannel(1, 0, 0, PrecautionGrade(12*time.Second)).inARow().meet()
+	c.stations[0].State([]Need{c.overdue(PrecautionGrade(30*time.Second), 10_000)})
+	c.run(2 * time.Second)
+	if share := c.shares(8 * time.Second)[2]; share > 0.1 {
+		t.Errorf("it took %.3f of the air", share)
 	}
 }
 

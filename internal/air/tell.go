@@ -55,12 +55,13 @@ func (t *told) standing(now time.Duration) iter.Seq[*heardNeed] {
 
 // reserved returns until when bulk of a grade leaves the air to needs that are behind, which go one after another.
 // What has a deadline itself yields only to pieces that it hears, since room made from afar is often left empty.
+// A precaution yields to one for a much heavier disk: most silences are no loss, and only a heavy one makes a late repair.
 func (s *Scheduler) reserved(now time.Duration, grade Grade) (until time.Duration) {
 	if until = wire.LongAgo; grade >= dueRepair {
 		return until
 	}
 	for n := range s.told.standing(now) {
-		if n.urgency != onTime && s.Rank(now, n.Grade) > s.Rank(now, grade) && (n.Grade >= dueRepair || grade < Precaution) {
+		if n.urgency != onTime && s.Rank(now, n.Grade) > s.Rank(now, grade) && (n.Grade >= dueRepair || grade < Precaution || n.Grade > grade+1) {
 			begins := max(until, n.at)
 			if n.Grade != News { // whose questions have their own turn
 				begins = max(until, n.at+handshakeTime)
