@@ -53,9 +53,9 @@ func (o *boardOptions) run(s *session, args []string) error {
 	case err != nil:
 		return err
 	case o.asCSV && isTerminal(s.rawOut):
-		err = board.WriteCSV(s.out, b.Records)
+		err = board.WriteCSV(s.out, b)
 	case o.asCSV:
-		err = board.WriteCSV(s.rawOut, b.Records)
+		err = board.WriteCSV(s.rawOut, b)
 	case s.asJSON:
 		err = printJSON(s.out, b)
 	default:

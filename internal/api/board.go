@@ -42,7 +42,7 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 		return writeJSON(w, http.StatusOK, sums)
 	}
 	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	_ = board.WriteCSV(w, sums.Records) // fails only if the client has gone
+	_ = board.WriteCSV(w, sums) // fails only if the client has gone
 	return nil
 }
 

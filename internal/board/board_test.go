@@ -98,7 +98,7 @@ func FuzzAnyBodyGivesARowThatHoldsNoFormula(f *testing.F) {
 			r.Problem = &schema.Problem{Reason: schema.ReasonBroken, Detail: err.Error()}
 		}
 		var text strings.Builder
-		if err := WriteCSV(&text, Sum([]schema.Record{r}).Records); err != nil {
+		if err := WriteCSV(&text, Sum([]schema.Record{r})); err != nil {
 			t.Fatal(err)
 		}
 		rows, err := csv.NewReader(strings.NewReader(text.String())).ReadAll()

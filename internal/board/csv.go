@@ -15,12 +15,16 @@ import (
 var columns = strings.Fields("kind id owner sector status status_by status_age_s doubts people triage note lat lon usng version")
 
 // WriteCSV gives each record a row. It starts with a byte order mark, without which spreadsheets misread UTF-8.
-func WriteCSV(to io.Writer, records []schema.Record) error {
+func WriteCSV(to io.Writer, board schema.Board) error {
 	if _, err := io.WriteString(to, "\ufeff"); err != nil {
 		return err
 	}
 	rows := [][]string{columns}
-	for _, r := range records {
+	for _, r := range board.Records {
+		doubts := Doubts(r)
+		if board.Behind { // in every row, since the file is passed on, sorted and filtered
+			doubts = append(doubts, "INCOMPLETE: its device may lack records and later statuses")
+		}
 		fields := cmp.Or(r.Fields, &schema.RecordFields{})
 		var people, lat, lon, version string
 		if fields.People != nil {
@@ -34,7 +38,7 @@ func WriteCSV(to io.Writer, records []schema.Record) error {
 		}
 		rows = append(rows, []string{
 			r.Kind, asText(r.ID), asText(r.Owner), asText(fields.Sector), r.Present.Status, asText(r.Present.By), fmt.Sprint(r.Present.AgeMs / 1000),
-			asText(strings.Join(Doubts(r), "; ")), people, asText(fields.Triage), asText(fields.Note), lat, lon, r.USNG, version,
+			asText(strings.Join(doubts, "; ")), people, asText(fields.Triage), asText(fields.Note), lat, lon, r.USNG, version,
 		})
 	}
 	return csv.NewWriter(to).WriteAll(rows)
