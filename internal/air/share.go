@@ -53,7 +53,7 @@ func (s *Scheduler) leavesAir(now time.Duration, grade Grade) bool {
 		return false
 	}
 	if number := s.clock.number(now); number != sh.drawnIn {
-		if sh.drawnIn, sh.least = number, 0; s.Pace(now) > s.frameTime*3/2 {
+		if sh.drawnIn, sh.least = number, 0; s.Pace(now) > s.frameTime*3/2 && !s.inEarshot() {
 			sh.least = s.rand.Float64()
 		}
 	}
