@@ -16,4 +16,8 @@ No run lost anything. At 8a644b8 the longest repair took 43 s, and these broke, 
 
 **Still open.** Whether four tries are enough for 640 far reads at once, and why the keep is so slow. Neither is a wrong answer: the reads got `channel-busy` or `no-holder`, and the keep said what it lacked.
 
+**In the simulator**, with [routes](../routes.md): 24 crews stand 110 m apart in three rows, with two notes a device and no other load. All 384 far reads, sent at once after the keep, are answered at the first try.
+The keep of all 768 notes takes 75 s and never stands still. That is ten a second, at which the plan's 1,280 need 130 s, as was seen. Their bytes need about 25 s along a chain.
+Six times the allowance for such wants gave 80 s, so the lists are not the cause. The next guess is that each note takes a turn of its own at each hop. The plan itself has not been played again.
+
 **Test.** `TestADeviceRunsOnlyOnceItsPortTakesRequests`. `TestLargePlans/harbor` is marked for the last two rules. It needs the machine to itself, so CI does not play it.

@@ -31,4 +31,6 @@ A strip shows it in a minute of CPU: 240 devices, 21 m by 40 m apart in five row
 
 Neither is kept. A hop within a group counts the same whatever its length, so a want's way is a poor measure of nearness.
 
-**Test.** `TestThreeIslandsRejoinOverOneThinBridge` is marked for that outcome of its last reads. Its later reads and its final check run all the same.
+**Fix.** A far read now has [one route](../routes.md), chosen for its air, and only those on it relay. On the strip the slowest of seven reads takes 11 s, where it took 24.
+
+**Test.** `TestThreeIslandsRejoinOverOneThinBridge`. Its slowest read now takes 9.8 s of its 30.
