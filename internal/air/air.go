@@ -3,7 +3,7 @@
 //   - Time is cut into periods that neighbours share. Each begins with a window in which bulk pauses (clock.go, hush.go).
 //   - Of those who would be heard by the same devices, only the one with the highest grade sends bulk (turn.go).
 //   - Between senders that only sense each other, copies get the air in proportion to their worth (share.go).
-//   - The hops of one route send side by side, and the first leaves the next two their thirds (convoy.go).
+//   - The hops of one route send side by side, and the first leaves the next two their thirds (route.go).
 //   - Writes, repairs and news state their needs: so many frames by such a time. A write that cannot be met is refused (need.go).
 //   - Copies nearby leave a need that is behind as many frames as it asks for (tell.go).
 //   - Everything leaves news that is behind one period in four (hush.go), and a place in the radio (queue.go).
@@ -40,7 +40,7 @@ type Scheduler struct {
 	jam       jam
 	turn      turn
 	share     share
-	convoy    convoy
+	route     route
 	own       []Need
 	writing   int // the frames that all of this device's writes need
 	told      told

@@ -36,7 +36,7 @@ func (sh *share) follow(grade Grade) {
 // whoever that one senses is out of earshot, and cannot tell a need.
 func (s *Scheduler) due(now time.Duration, grade Grade) float64 {
 	switch {
-	case grade >= Urgent && grade != Repair, now < s.convoy.until:
+	case grade >= Urgent && grade != Repair, now < s.route.until:
 		return 1
 	case grade == Repair || grade < Idle || s.plain || s.apart:
 		return leastShare

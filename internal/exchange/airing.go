@@ -30,7 +30,7 @@ func (x *Exchange) Aired(now time.Duration, heard transfer.Airing) {
 	partner, onward := x.followRoute(now, heard)
 	if x.sending.airedAt = now; partner {
 		x.Air.Heard(now, heard.From, heard.Label, 0)
-		x.Air.InConvoy(now)
+		x.Air.OnRoute(now)
 	} else if !heard.Rider {
 		x.Air.Heard(now, heard.From, heard.Label, x.Overlap(heard.From))
 		x.noteChunk(now, heard)

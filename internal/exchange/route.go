@@ -99,7 +99,7 @@ func (x *Exchange) noteLeg(now time.Duration, e *entry, to item.DeviceID) {
 func (x *Exchange) pacedAt(now time.Duration) time.Duration {
 	const shortRoute = 3 * goodHop
 	if j := x.sending.job; j != nil && slices.ContainsFunc(j.entry.wants, func(w want) bool { return w.from == j.to && w.way >= shortRoute }) {
-		return x.Air.ConvoyTurn(now, float32(x.Links.Quality(j.to)))
+		return x.Air.RouteTurn(now, float32(x.Links.Quality(j.to)))
 	}
 	return wire.LongAgo
 }
@@ -199,7 +199,7 @@ func (x *Exchange) endRelay(now time.Duration, r *errand) {
 func (x *Exchange) sendRelayed(now time.Duration, r *errand, grade, next air.Grade) {
 	sent := x.Transfers.Send(r.stream, grade, next, r.to, nil)
 	x.Air.Sent(now, sent.Label)
-	x.Air.InConvoy(now)
+	x.Air.OnRoute(now)
 	x.noteChunk(now, sent)
 	x.takeLeg(now, r.relayed, r.to)
 	if x.sending.airedAt, r.until = now, now+errandLife; r.stream.Left <= 0 {
