@@ -37,7 +37,7 @@ func (x *Exchange) HearWants(now, toldAt time.Duration, from item.DeviceID, r *w
 		}
 		e := x.table.entry(i)
 		if x.heedPatient(now, &w); w.met() {
-			x.groupHas(now, e, from)
+			x.groupHas(now, e, from, w.empty())
 		}
 		if w.from = from; w.empty() {
 			e.withdraw(now, from)
@@ -65,14 +65,17 @@ func (x *Exchange) admits(now time.Duration, i store.Index, w *want) bool {
 	return true
 }
 
-// groupHas takes the word of one member that its group has an item.
-func (x *Exchange) groupHas(now time.Duration, e *entry, member item.DeviceID) {
+// groupHas takes the word of one member that its group has an item. In its own group that counts only if it is content itself.
+// One that still asks may merely have heard so, and such members would keep the word alive between them.
+func (x *Exchange) groupHas(now time.Duration, e *entry, member item.DeviceID, content bool) {
 	group := x.audience.byID[member]
 	if group == nil {
 		return
 	}
 	if group.group == x.audience.group {
-		e.inGroupAt = now
+		if content {
+			e.inGroupAt = now
+		}
 		return
 	}
 	for at := range e.wants {

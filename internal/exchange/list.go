@@ -185,7 +185,7 @@ func (x *Exchange) tell(now time.Duration, e *entry, w want) {
 	if !w.empty() && (!w.is(sourced) || x.sending.airedAt < e.toldAt) && e.inVain < math.MaxUint8 {
 		e.inVain++
 	}
-	if e.told, e.toldAt = w, now; w.met() {
+	if e.told, e.toldAt = w, now; w.met() && w.empty() {
 		e.inGroupAt = now
 	}
 }

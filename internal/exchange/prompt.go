@@ -118,7 +118,8 @@ func (x *Exchange) worthRetrying(now time.Duration, e *entry, w *want) bool {
 	case !w.is(passed) || w.is(sourced):
 		return true
 	}
-	return (e.inVain < 2 || w.patient(now)) && x.Air.Allowance(now) > 0 && x.audience.frontier >= worstLink && drawn()
+	// Tries for earlier reads say nothing of a new one, and this device may be its only way.
+	return (e.inVain < 2 || !e.told.waits(now) || w.patient(now)) && x.Air.Allowance(now) > 0 && x.audience.frontier >= worstLink && drawn()
 }
 
 // owesWord reports whether members are still asking other groups for an item that has arrived here.
