@@ -15,10 +15,16 @@ import (
 
 // forEachKnownLoss is forEachForgetting with a harbour that tells the wiped owner of a version, and holds none.
 func forEachKnownLoss(t *testing.T, tell func(story, forgetting)) {
+	forEachKnownLossOn(t, scenario.DefaultRadio(), tell)
+}
+
+func forEachKnownLossOn(t *testing.T, radio scenario.Radio, tell func(story, forgetting)) {
 	for _, clock := range []time.Duration{0, -5 * time.Hour} {
 		t.Run(fmt.Sprint("the clock is off by ", clock), func(t *testing.T) {
 			forEachRepeater(t, func(t *testing.T, r repeater) {
-				s := begin(t, crew(4, 50_000))
+				sc := crew(4, 50_000)
+				sc.Radio = radio
+				s := begin(t, sc)
 				s.Drop = func(frame medium.Delivery, to int) bool { return to != backup && s.carries(frame.Bytes, opAsk) }
 				for range 5 {
 					s.Save(owner, note)
@@ -103,19 +109,33 @@ func TestAnOwnerThatKnowsOfItsLossSavesAFirstTryAndNoRepeatAboveIt(t *testing.T)
 	})
 }
 
+// The colleague must give the new version at once, unless the radio has lost its notice. It never gives the repeat.
 func TestAnOwnerThatKnowsOfItsLossTakesADatedRepeatForOlder(t *testing.T) {
 	t.Parallel()
-	forEachKnownLoss(t, func(s story, f forgetting) {
-		first := s.Save(owner, note)
-		s.wakeAtTheHarbour(f)
-		newer := s.Save(owner, note)
-		s.expectUnconfirmed(writing.Superseded, s.repeat(dated, first))
-		s.RunFor(10 * time.Second) // for the news of both, whose first frame may be lost
-		s.expectToRead(newer, colleague)
-		s.meetAtTheCamp()
-		s.expectToRead(newer, owner, backup, colleague, newcomer)
-		s.EndTogether()
-	})
+	play := func(t *testing.T, radio scenario.Radio, limit time.Duration) {
+		forEachKnownLossOn(t, radio, func(s story, f forgetting) {
+			first := s.Save(owner, note)
+			s.wakeAtTheHarbour(f)
+			newer := s.Save(owner, note)
+			s.expectUnconfirmed(writing.Superseded, s.repeat(dated, first))
+			for end := s.Now() + limit; s.Now() < end; {
+				got := s.Get(colleague, note).Digest
+				if got == first.Digest {
+					s.T.Fatal("the repeat is on top")
+				} else if got == newer.Digest {
+					break
+				}
+			}
+			s.expectToRead(newer, colleague)
+			s.meetAtTheCamp()
+			s.expectToRead(newer, owner, backup, colleague, newcomer)
+			s.EndTogether()
+		})
+	}
+	lossless := scenario.DefaultRadio()
+	lossless.Loss, lossless.Fade = 0, 0
+	t.Run("lossless", func(t *testing.T) { play(t, lossless, 0) })
+	t.Run("usual", func(t *testing.T) { play(t, scenario.DefaultRadio(), 2*time.Second) })
 }
 
 func TestALoneOwnerOnANewDiskAnswersABareKeyAtOnce(t *testing.T) {
