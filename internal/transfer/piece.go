@@ -41,6 +41,9 @@ func (s shape) count() int { return Pieces(s.bytes) }
 // Pieces returns how many pieces so many bytes take.
 func Pieces(bytes int) int { return erasure.Count(bytes, PieceBytes) }
 
+// sliceBytes cuts so many bytes evenly, since every coded piece is as long as the longest slice.
+func sliceBytes(bytes int) int { return erasure.Count(bytes, Pieces(bytes)) }
+
 // blob is an encoded version, ready to be sent.
 type blob struct {
 	shape

@@ -94,5 +94,5 @@ func (s *Stream) appendPiece(to []byte, index int) []byte {
 	} else if s.data == nil {
 		return append(to, s.heard[s.Left].data...)
 	}
-	return erasure.Piece(to, s.data, PieceBytes, index)
+	return erasure.Piece(to, s.data, sliceBytes(len(s.data)), index)
 }

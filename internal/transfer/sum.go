@@ -47,7 +47,7 @@ type sum struct {
 // add adds a blob's piece. Adding it again takes it out.
 func (s *sum) add(b blob, index int) {
 	s.shape ^= uint64(b.tag)<<tagShift | uint64(b.bytes)
-	s.scratch = erasure.Piece(s.scratch[:0], b.data, PieceBytes, index)
+	s.scratch = erasure.Piece(s.scratch[:0], b.data, sliceBytes(len(b.data)), index)
 	s.data = append(s.data, make([]byte, max(len(s.scratch)-len(s.data), 0))...)
 	subtle.XORBytes(s.data, s.data, s.scratch)
 }
@@ -159,7 +159,7 @@ func (t *Transfers) solve(now time.Duration, terms []term, shapes uint64, check 
 	if lacked == 0 && byte(h.tag) != check || h.bytes == 0 || h.bytes > maxBlobBytes {
 		return false
 	}
-	t.gather(now, h, s.data[:min(len(s.data), erasure.Size(h.bytes, PieceBytes, h.index))])
+	t.gather(now, h, s.data[:min(len(s.data), erasure.Size(h.bytes, sliceBytes(h.bytes), h.index))])
 	return true
 }
 
