@@ -109,6 +109,9 @@ func place(run Run, w Write, tip Tip) placing {
 	from, to := tip.written(run)
 	switch {
 	case tip.Ticket == nil && t.IsNewIn(run) && from <= t.Sent+lag: // only a twin's version can be later
+		if tip.Guess != 0 && !tip.Same.Restored {
+			from = tip.At // a guess proves no order, but is reason to keep both
+		}
 		if from > max(t.Sent, run.Began+lag) {
 			return unproven
 		}

@@ -13,15 +13,18 @@ func TestANewWriteErasesNoTwinsVersionThatSeemsLater(t *testing.T) {
 	run := order.Run{ID: 1}
 	for _, c := range []struct {
 		sent, tipAt time.Duration
+		guess       time.Duration
 		want        order.Verdict
 	}{
-		{10 * s, 9 * s, order.Over},
-		{10 * s, 11 * s, order.Beside},
-		{10 * s, 13 * s, order.Superseded},
-		{s / 2, s, order.Over}, // an age may be so far out, so it need be no twin's
+		{10 * s, 9 * s, 0, order.Over},
+		{10 * s, 11 * s, 0, order.Beside},
+		{10 * s, 13 * s, 0, order.Superseded},
+		{s / 2, s, 0, order.Over},                 // an age may be so far out, so it need be no twin's
+		{10 * s, 13 * s, time.Hour, order.Beside}, // bug 803
+		{10 * s, 9 * s, time.Hour, order.Over},
 	} {
 		ticket := order.Admit(run, order.Try{Arrived: c.sent}, order.Tip{}, order.Ticket{})
-		tip := order.Tip{Version: 8, Commit: &item.Commit{Version: 8, Mark: 2}, At: c.tipAt}
+		tip := order.Tip{Version: 8, Commit: &item.Commit{Version: 8, Mark: 2}, At: c.tipAt, Guess: c.guess}
 		if got := order.Judge(run, order.Write{Mark: 1, Ticket: ticket, Since: order.Unknown}, tip); got != c.want {
 			t.Errorf("%+v: the verdict is %d", c, got)
 		}

@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"testing"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/longtest"
 )
 
@@ -85,20 +84,11 @@ func TestTheLatestWriteEndsOnTopAfterThreeLostDisksAndWrongClocks(t *testing.T) 
 // And these, which once showed bugs 462 to 466.
 func TestSeedsOfFixedBugs(t *testing.T) {
 	longtest.Slow(t)
-	for _, seed := range []uint64{43010544, 44011600, 44010100, 44013344, 44013333, 44018655} {
+	for _, seed := range []uint64{43010544, 44011600, 44010100, 44013344, 44013333, 44018655, 80815152} {
 		for _, f := range (Search{First: seed, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
 			for _, finding := range f.Findings {
 				t.Errorf("seed %d: %s", seed, finding)
 			}
-		}
-	}
-}
-
-func TestATwinsEarlierWriteIsFlagged(t *testing.T) {
-	known := knownbug.Expect(t, 803, "^survives/conflict-untold ")
-	for _, f := range (Search{First: 80815152, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
-		for _, finding := range f.Findings {
-			known.Error(finding)
 		}
 	}
 }
