@@ -33,15 +33,27 @@ Pieces took 3,500 ms of air a second, and all else 500. Three fifths of that was
 
 The runs of the second and third changes also had the first option under [What lost](#what-lost).
 Without it, on 10 crews for 480 s and seeds 2 to 4, `refreshed` was 99.0, 99.2 and 99.9. There, undoing the wait of lists changed the miss by +0.51, -0.15 and +0.21, and undoing the single speaker by -0.02, +0.96 and +0.37.
-`edits` missed 0.4 more in its one pair, which had three of the options that lost. Refreshing more is not free there.
 
-Members differ in 8% of their holdings, so presuming is nearly always right: 0.1 to 0.3% of what strangers are taken to hold is false.
+Members differ in 8% of their holdings, so presuming is nearly always right: 0.1 to 0.6% of what strangers are taken to hold is false.
 Half of the gain came from presuming for members whose own inventory has not been heard at all.
 We rejected an agreed inventory with each member's exceptions to it. Its tellers would have to agree exactly, and members need one another's full pages anyway.
 
 The copies that stayed outdated were whole crews' copies of a few versions, over half of them under 20 KB. [A worth of 5 for every refresh](exchange.md#what-the-short-runs-hid) had cost 0.4 points. A large rewrite can still stay under the price.
 
 A list first waited 4.5 s whatever the company. In a crew of three no other frame comes, and a story of a merge ran out of time. The wait now grows with the listeners.
+
+## All together
+
+Before and after, once each on seed 1. The later builds have [bug 730](bugs/730-group-has-it-echo.md) fixed, and other work besides. The earlier run of `edits` already had the new inventories and deltas.
+
+| | Miss | First reads | Worst tenth | `fresh` | Saved in 5 s | `refreshed` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `harbor`, 16 crews, 900 s, scored from 400 | 24.46, 24.56 | 68.9, 67.9 | 37.5, 37.3 | 72.0, 72.4 | 99.4, 99.8 | 97.0, 99.0 |
+| `waypoint`, 8 crews, 400 s, from 200 | 30.18, 29.63 | 67.7, 66.7 | 40.4, 40.0 | 69.8, 70.3 | 98.9, 100 | 97.5, 98.3 |
+| `edits`, 8 crews, 450 s, from 250 | 30.83, 31.42 | 69.5, 68.9 | 46.8, 47.5 | 63.8, 63.3 | 99.2, 99.3 | 96.3, 99.1 |
+
+No promise broke. **`harbor` missed no less, and `edits` missed more**, as it had by 0.4 in an earlier pair. The further refreshing probably spends what the rest gains.
+That was not measured alone: whole runs with `lateRefreshReads` at 1 would show it.
 
 ## What lost
 
