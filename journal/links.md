@@ -66,6 +66,6 @@ It takes earlier exports, not a time. By age, a version would be left out that w
 Each site is drawn as a harbor of its own, and their operations are merged. Drawing a site of one crew never ended, so each has two at least.
 
 At 12 crews, links cost a site's reads of its own items 0.3 points, and took those of other sites' items from 93.6% missed to 17.7%. Four of 150,000 reads were refused as `catching-up`, and five without links.
-Most of the remaining misses had no copy in the reader's island. The run of 3,200 devices has not been tried.
+Most of the remaining misses had no copy in the reader's island. [The run of 3,200 devices](region.md) has its own entry.
 
 The fixes of bugs 661 to 663 and 687 together took that run's miss from 1.43% to 1.52%, with no promise broken. That is one seed, so it may be chance. A run of `small`, which has no links, wrote the same records before and after.

@@ -18,9 +18,9 @@ func gcPercent(bytes int64) int64 {
 
 // MemoryNeeded estimates a run's peak memory in bytes, after PrepareHeap.
 func MemoryNeeded(sc *scenario.Scenario) int64 {
-	const perDevice, perCatalogEntry, perDeviceSecond = 2_000_000, 30, 500
+	const perDevice, perCatalogEntry, perDeviceSecond = 2_000_000, 45, 500
 	// Devices gather small copies at about this pace, until they have a fifth of the items.
-	const perCopy, copiesPerSecond = 500, 20
+	const perCopy, copiesPerSecond = 500, 12
 	copies := min(copiesPerSecond*sc.Seconds, len(sc.Items)/5)
 	live := int64(sc.Devices()) * int64(perDevice+perCopy*copies+perCatalogEntry*len(sc.Items)+perDeviceSecond*sc.Seconds)
 	for _, it := range sc.Items {

@@ -6,10 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/wire"
 )
 
 func TestTwinsFarFromTheVansOfLargeSitesNoticeEachOther(t *testing.T) {
@@ -72,5 +75,33 @@ func TestBaseWithAnEmptyDiskIsFilledByAllItsLinksTogether(t *testing.T) {
 			s.expectToRead(edit, eastReader)
 			s.End()
 		})
+	}
+}
+
+// The straggler has no news that the others lack. But it lacks more than a digest reaches, so nobody can tell.
+func TestStragglerAtOneSiteStopsNoReadsAtAnother(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	const edits, straggler = 1100, eastReader
+	sc := twoSites(simtest.Together, notes(edits+2, 200)...)
+	sc.Items[edits+1].Owner = straggler
+	s := onDemand(t, sc)
+	s.Expect(s.ReadPatiently(colleague, edits), record.OK)
+	s.walk(simtest.Away, straggler)
+	s.awaitNews(time.Minute, eastMate, s.editMany(0, edits))
+	s.Play(owner, scenario.Kill) // or it would vouch for its item
+	s.RunFor(30 * time.Second)
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return to == straggler && frame.Purpose == wire.Notices.Purpose()
+	}
+	s.walk(siteAt(1), straggler)
+	s.RunFor(10 * time.Second)
+	s.awaitNews(10*time.Second, colleague, s.Save(straggler, edits+1))
+	bug := knownbug.Expect(t, 773, "catching-up")
+	for range 30 {
+		s.RunFor(3 * time.Second)
+		if read := s.Await(s.Read(colleague, colleague, edits)); !read.Served() {
+			bug.Fatalf("at %v the other site's read ended %v", s.Now(), read.Outcome)
+		}
 	}
 }
