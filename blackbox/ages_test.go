@@ -111,6 +111,10 @@ func (s *sample) editAfterCheck(at Millis) {
 
 func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 	checkEdges(t, []edge{
+		{"a device that has been level does not join again", "needless-doubt", broken, func(s *sample) {
+			s.checkBy(bob, 90)
+			s.get("", 95, bob, closed, Exchange{Joining: true, Version: 85, Age: 10 * second, Checked: second, Content: sampleBody(20)})
+		}},
 		{"a check outlasts the disk that it was made with", "needless-doubt", broken, func(s *sample) {
 			other := s.checkWithDee()
 			s.get("", 45, bob, forked, Exchange{Version: 70, Age: 5 * second, Checked: second, Content: sampleBody(5)})

@@ -92,6 +92,7 @@ func (c *client) read(x *Exchange) []byte {
 		x.Version = headerNumber(x, answer, "Cairn-Version")
 		x.Age, x.Checked = headerNumber(x, answer, "Cairn-Age-Ms"), headerNumber(x, answer, "Cairn-Checked-Ms")
 		x.AgeAtLeast, x.CheckedAtLeast = headerFlag(x, answer, "Cairn-Age-At-Least"), headerFlag(x, answer, "Cairn-Checked-At-Least")
+		x.Joining = headerFlag(x, answer, "Cairn-Joining")
 		if answer.Get("Cairn-Superseded-By") != "" {
 			x.SupersededBy = headerNumber(x, answer, "Cairn-Superseded-By")
 		}

@@ -128,6 +128,7 @@ type Exchange struct {
 	Reason         string `json:",omitempty"`
 	Version        int64  `json:",omitempty"`
 	Age, Checked   Millis `json:",omitempty"`
+	Joining        bool   `json:",omitempty"`
 	AgeAtLeast     bool   `json:",omitempty"`
 	CheckedAtLeast bool   `json:",omitempty"`
 	SupersededBy   int64  `json:",omitempty"`

@@ -14,13 +14,13 @@ const holdersAwaited = 30 * 60 * second
 // checkDoubt: the air carries all news in 60 s, so after the calm no device is catching up or in doubt.
 func (c *checker) checkDoubt(x *Exchange) {
 	if x.Kind == kindRead && x.Status != noAnswer && x.Sent >= c.AuditAt {
-		c.hold("still-catching-up", x.Reason != "catching-up", x)
+		c.hold("still-catching-up", x.Reason != "catching-up" && !x.Joining, x)
 	}
 }
 
 // showsLevel reports whether only a process that has got level can have given an answer.
 func (c *checker) showsLevel(x *Exchange) bool {
-	return x.servedVersion() && x.NoFloor || x.saved() && c.stories[x.Item].isFirstTry(x)
+	return x.servedVersion() && x.NoFloor && !x.Joining || x.saved() && c.stories[x.Item].isFirstTry(x)
 }
 
 // checkDoubtedItems: a process that has got level doubts only what it must. That is never a read with older=ok,
@@ -40,6 +40,9 @@ func (c *checker) checkDoubtedItems() {
 		pauses, _ := slices.BinarySearchFunc(c.lives[x.Device].paused, x.Sent, func(p span, at Millis) int { return cmp.Compare(p.from, at) })
 		from := source{process{x.Device, c.session(x.Device, x.Sent), pauses}, c.Items[x.Item].Owner}
 		if proof := level[from.process]; x.Kind == kindRead && proof != nil && proof.End < x.Sent {
+			if x.Joining {
+				c.hold("needless-doubt", false, x, "says that it is joining after", proof)
+			}
 			own := x.Device == from.owner
 			if x.Reason == "catching-up" && !x.OlderOK && (own && (c.mayBeSavedUnknown(served[from], x) || c.mayAwaitHolders(served[from], x)) || c.mayBeOfAnyAge(served[from], x)) {
 				continue

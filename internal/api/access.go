@@ -22,7 +22,7 @@ type Access struct {
 }
 
 var exposedHeaders = strings.Join([]string{
-	schema.HeaderIncident, schema.HeaderOwner, schema.HeaderVersion, schema.HeaderAge, schema.HeaderAgeAtLeast, schema.HeaderAgeGuessed, schema.HeaderChecked, schema.HeaderCheckedAtLeast,
+	schema.HeaderIncident, schema.HeaderOwner, schema.HeaderVersion, schema.HeaderAge, schema.HeaderAgeAtLeast, schema.HeaderAgeGuessed, schema.HeaderJoining, schema.HeaderChecked, schema.HeaderCheckedAtLeast,
 	schema.HeaderPlace, schema.HeaderExtent, schema.HeaderSameAs, schema.HeaderFollowUps, schema.HeaderUrgent, schema.HeaderDisplaced, schema.HeaderConflict, schema.HeaderStoredAs, schema.HeaderSupersededBy, schema.HeaderRevoked, schema.HeaderIdempotency, schema.HeaderOtherLabels, schema.HeaderMoving, schema.HeaderPreview, "Accept-Ranges", "Content-Range", "ETag", "Retry-After", "Location",
 }, ", ")
 

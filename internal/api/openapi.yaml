@@ -57,6 +57,7 @@ paths:
             Cairn-Preview: {description: This is the preview and not the body., schema: {type: string, enum: ["true"]}}
             Content-Location: {description: "The item's path, if it is stored in another Unicode form.", schema: {type: string}}
             Cairn-Revoked: {description: The version is signed by a key that has been revoked since., schema: {type: string, enum: ["true"]}}
+            Cairn-Joining: {description: The device has started and does not have the whole catalog yet., schema: {type: string, enum: ["true"]}}
             Cairn-Superseded-By: {schema: {$ref: "#/components/schemas/Version"}}
           content: &bytes
             "*/*": {}

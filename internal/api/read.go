@@ -79,6 +79,9 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	if result.CheckedAtLeast {
 		header.Set(schema.HeaderCheckedAtLeast, "true")
 	}
+	if result.Joining {
+		header.Set(schema.HeaderJoining, "true")
+	}
 	if result.Revoked {
 		header.Set(schema.HeaderRevoked, "true")
 	}

@@ -69,6 +69,7 @@ type ReadResult struct {
 	ID           uint64
 	Sealed       *item.Sealed // a version or a deletion; nil if there is a Reason. Chunk gives the parts of a large one
 	Age, Checked time.Duration
+	Joining      bool // the catalog has not been level since the start, but for this item perhaps
 	Caveats
 	SupersededBy item.Version
 	Displaced    item.Version // a saved version that the owner wrote over unseen, and that is kept; else 0

@@ -23,6 +23,7 @@ const (
 	HeaderConflict       = "Cairn-Conflict" // "true" if the displaced version may be the later one
 	HeaderUrgent         = "Cairn-Urgent"
 	HeaderStoredAs       = "Content-Location" // the item's path, if it is spelled otherwise than the request's
+	HeaderJoining        = "Cairn-Joining"
 	HeaderSupersededBy   = "Cairn-Superseded-By"
 	HeaderRevoked        = "Cairn-Revoked" // "true" if the version is signed by a key that has been revoked since
 	HeaderIdempotency    = "Idempotency-Key"
