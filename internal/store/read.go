@@ -35,7 +35,8 @@ func (s *Store) Get(i Index, version item.Version) (*item.Sealed, error) {
 // Recycler returns a function that gives a version's memory to a later Get, or nil if that is shared. The version must
 // have just come from Get. Any thread may call the function, once, when nothing uses the version any more.
 func (s *Store) Recycler(i Index, sealed *item.Sealed) func() {
-	if n := s.slotOf[bodyID{i, sealed.Version}]; n == 0 || s.Writing(i) || s.fs.Locate(s.slot(n).file).InMemory() {
+	// A small copy may have been waiting in memory, and the disk's thread may have bundled it since.
+	if len(sealed.Bytes) <= smallCopyBytes || s.Writing(i) {
 		return nil
 	}
 	folder := s.fs

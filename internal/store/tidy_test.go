@@ -302,3 +302,16 @@ func TestARemovedChunkIsErasedFromItsBundle(t *testing.T) {
 		t.Error("its bytes are still there")
 	}
 }
+
+// Bug 830: the disk's thread can bundle a waiting copy just after Get has handed out its bytes, which earlier readers share.
+func TestTheMemoryOfACopyThatHasWaitedIsNotReused(t *testing.T) {
+	t.Parallel()
+	s := open(t, newDisk(1))
+	putNotes(t, s, 0, looseCopies, Copy)
+	waiting := put(t, s, note(100, 1), Copy)
+	sealed, err := s.Get(waiting.Index, 1)
+	ok(t, err)
+	if s.WriteOut(); s.Recycler(waiting.Index, sealed) != nil {
+		t.Error("a later read may write over it")
+	}
+}
