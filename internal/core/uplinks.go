@@ -64,9 +64,15 @@ func (n *Node) Disconnect(clock Clock, id UplinkID) { n.uplinks.Close(n.at(clock
 func (n *Node) tickUplinks() {
 	if n.uplinks.Tick(n.now); n.now >= n.uplinks.summaryAt && n.uplinks.Working() {
 		n.uplinks.summaryAt = n.now + summaryEvery
-		if summary := n.keeper.NoticesSummary(); summary != nil {
-			n.uplinks.Tell(n.now, holding.Anyone, summary)
-		}
+		n.sumUpNotices(holding.Anyone)
+	}
+}
+
+func (n uplinkHost) Linked(farEnd item.DeviceID) { n.sumUpNotices(farEnd) }
+
+func (n *Node) sumUpNotices(to item.DeviceID) {
+	if summary := n.keeper.NoticesSummary(); summary != nil {
+		n.uplinks.Tell(n.now, to, summary)
 	}
 }
 

@@ -46,6 +46,7 @@ type notices struct {
 	changed []item.Key                  // items of which readers are now told something else
 	highest map[item.Key]item.Version   // that has a notice
 	shares  [noticeShares]share
+	awaited []awaitedShare
 
 	summaryAt, summaryEvery time.Duration
 	agreeing                int           // neighbours' summaries since the last was due
@@ -185,8 +186,10 @@ func (n *notices) trim(s *share) bool {
 	return len(further) > furtherPerShare
 }
 
+func sumOfNotices(encoded []byte) uint16 { return uint16(crc32.ChecksumIEEE(encoded)) | 1 }
+
 func (n *notices) passOn(s *share) {
-	s.sum = uint16(crc32.ChecksumIEEE(n.encode(s.ids))) | 1
+	s.sum = sumOfNotices(n.encode(s.ids))
 	n.sendSoon(s)
 	n.summarizeSoon()
 }
@@ -259,6 +262,7 @@ func (n *notices) hearSummary(m *Heard) {
 	for at := range n.shares {
 		if s, sum := &n.shares[at], m.Uint(1<<16); m.OK() && sum != uint64(s.sum) {
 			agrees = false
+			n.await(m.From, s, uint16(sum))
 			n.sendSoon(s)
 		}
 	}
@@ -269,12 +273,15 @@ func (n *notices) hearSummary(m *Heard) {
 
 func (n *notices) hearShare(m *Heard) {
 	s, page, theirs := &n.shares[m.Byte()%noticeShares], int(m.Uint(1<<20)), m.Rest()
-	before := s.sum
+	before, tookAll := s.sum, true
 	for r := wire.NewReader(theirs); r.More(); {
 		if id, state := readVersionID(&r), notice(r.Byte()); r.OK() && n.shareOf(id) == s && n.Highest(id.Key) != 0 {
 			n.Set(id, min(state, hidden))
+		} else {
+			tookAll = false
 		}
 	}
+	n.endWait(m.From, s, sumOfNotices(theirs), tookAll && len(s.page(page)) < noticesPerPage)
 	if !slices.Equal(n.encode(s.page(page)), theirs) {
 		n.sendSoon(s)
 	} else if s.sum == before {

@@ -142,6 +142,7 @@ func (u *Uplinks) begin(l *link) bool {
 		if !l.backlog.compared {
 			u.beginComparison(l)
 		}
+		u.Host.Linked(l.id)
 		u.Count("links_opened", 1)
 		u.Stir()
 	}

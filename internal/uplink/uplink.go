@@ -61,6 +61,8 @@ type End struct {
 
 // Host is what links need from the rest of the device.
 type Host interface {
+	// Linked says that a link has begun to work. Its far end may be starting.
+	Linked(item.DeviceID)
 	// Wants yields what this device and its neighbours lack, and have no holder of in reach: all, or only what is Awaited or Urgent.
 	Wants(pressing bool, yield func(Want) bool)
 	// Fetch seeks an item by radio for a far end: for a read that waits until the deadline, or if that has passed, for its Worth.

@@ -77,6 +77,13 @@ func TestARepeatOnAWipedSpareIsInConflictWithAFindersLaterWrite(t *testing.T) {
 	if b.expectFlag(true, note, spare, colleague); len(b.keepers(repeat.Version)) < 2 {
 		t.Errorf("the repeat is kept on %v", b.keepers(repeat.Version))
 	}
+	for range 30 { // bug 831
+		b.RunFor(10 * time.Second)
+		b.Play(colleague, scenario.Kill, scenario.Wipe, scenario.Start)
+		if !b.Get(colleague, note).ReadResult.Conflict {
+			t.Error("the first read on an empty disk tells of no conflict")
+		}
+	}
 }
 
 // The owner has lost its disk between two writes, and with its slow clock the later has the lower number.
