@@ -1,6 +1,6 @@
 # 686. A deleted note stays in a bundle that was set aside as damaged
 
-**Fixed.** An outside tester spoiled four bytes of a bundle's table on a real node, and later deleted a note that had been in it. The note was still whole in the `.damaged` file. It was never served.
+**Fixed.** A model that tested from outside spoiled four bytes of a bundle's table on a real node, and later deleted a note that had been in it. The note was still whole in the `.damaged` file. It was never served.
 
 **Cause.** Without its table nobody knew what a bundle held, and damaged files were kept for ever, for a person to look at. So a damaged file of a single body outlived its deletion too, which nobody had reported.
 
