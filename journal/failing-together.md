@@ -78,6 +78,17 @@ At 5 reads nearly all that stayed home had over 90 KB, and had met another crew 
 The last row also has other changes of that half hour, and the right column counts all ages from 3 minutes. **In that run, whose caches are still filling, the cost is 0.4 against an aim of 0.3.** The full `harbor` was not played.
 The bytes cross during meetings, which is the scarcest air, so the price follows the bytes and not their rank.
 
+Measured again at be7e74a6, one run each, **the cost is 0.9**:
+
+| `harbor --crews 12 --seconds 900 --seed 62` | Miss, % | In one group after 10 minutes, % |
+| --- | --- | --- |
+| no holder abroad | 17.08 | 20.9 |
+| only where a stranger has a copy | 17.43 | 19.3 |
+| transfers within a 32nd of the channel | 17.64 | 1.1 |
+| within an eighth, as built | 17.98 | 0.0 |
+
+The second row sends next to nothing, so it probably shows the noise. A 32nd (`fairPart`) looks better, but needs more seeds, and `crew-lost`.
+
 What failed:
 
 - **No limit on the air.** After the black box's tenfold writes the backlog outranked waiting reads, and five of its final reads failed.
@@ -104,6 +115,8 @@ On the new seed 52, 3 of 216 are late. Echoes stop in a jam of talk. They did an
 
 Writes were refused at 75% while every budget had a quarter free. One may now fill 90% if no neighbour has other room. All of it would leave a crew no room to repair a dead member.
 With budgets of 5 MB, 285 of the last 661 photos were saved, against 18. The price showed when a disk was then lost at 87%: two versions were on one device after 70 s, and the checker excused ten findings. Notes failed too at the very end, which they had not before.
+
+The built-in `long-incident` also overloads the air. On seed 61, 421 of its 2,126 writes were refused as `channel-busy`, from the first minute on, and 10 found no room, from 991 s. We did not check whether a device in reach had room for those.
 
 ## Cases that other changes mended
 

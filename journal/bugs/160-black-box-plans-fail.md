@@ -49,3 +49,28 @@ Taking the floor from large writes would gain about 3 s, but they already come c
 **Cost.** With the other fixes, seed 1's longest repair is about 7 s longer in the simulator, and seed 3's about 7 s shorter. Seed 4's reads miss about 5 points less.
 
 **Test.** `TestBackupsLeaveALivePartnerOnlyOnAirThatNobodyNeeds` failed without either half, and `TestAnOwnersLostItemGoesAheadOfAMovedBackup` without the last change. `TestPromises` plays seeds 1 to 3, and is marked for `slow-repair`.
+
+## Each late repair traced
+
+We played plans 1, 2, 3, 19, 31 and 42 in the simulator, without their repeats, and listed every frame that each slow survivor could sense. Alone, a repair fills 85% of the channel, which is 190 KB/s.
+
+| Plan | Why it was late |
+| --- | --- |
+| 2 | The lost disk of 7.9 MB was silent for 30 s, in which precautions for lighter disks shared the air equally. **Fixed:** the heaviest goes first, also from two hops |
+| 1 | 6.8 MB, behind another loss of 3.8 MB, while crews out of earshot filled the air for 16 s |
+| 3, 19 | 5 to 6 MB, whose time of silence and first seconds went to an earlier loss's repair |
+| 42 | Two losses 4 s apart leave 9.5 MB in one place: 50 s with nothing else on the air |
+| 31 | Three losses leave 18 MB within about 85 s: 96 s of the air, which a crew out of earshot shares |
+
+| Mean of those plans' slowest repairs, s | One draw | Another, on a later build | Miss, % |
+| --- | --- | --- | --- |
+| as it was | 69.2 | 69.3 | 63 to 64 |
+| precautions strictly by burden (kept) | 64.3 | 63.5 | 63 |
+| with that, a repair sits out from afar for one that is 8 s later | 61.0 | 61.7 | 63 to 64 |
+| in place of both, live disks above 20 s rank with precautions, and a heavy one's silence counts at once | 72.2 | | 66 |
+| all three, from 18 s and before any disk is lost | 65.2 | | 83 |
+
+Plan 2 gives most of the kept gain, and seeds 4 to 9 gained nothing even from the third row. That row gains about 20 s on plan 19 and loses 10 on plan 1, so it was not kept.
+The last row shows why levelling fails: a crew has several disks of nearly equal burden, and 107 s of it took only 1.3 MB off the one that plan 1 loses.
+
+On real processes seeds 1, 2 and 3 then took 60, 54 and 53 s, once each on a busy machine. **The aim of 50 s is missed, and the mark stays.**

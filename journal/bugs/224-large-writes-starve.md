@@ -13,4 +13,7 @@ been restarted in that plan, and were still waiting for their item's history or 
 
 In six simulated plans, 30 of 51 such writes were saved with [news' share of the air](../news-share.md) left out, and 27 with it. That was before versions had a third holder.
 
+Of 36 that failed in a later set of simulated plans, 29 were refused as `channel-busy`. Admitting a tenth of the channel until the repairs need half of their remaining time saved 36 of 52, against 37, and was not kept.
+So nearly all refusals seem to fall where the air would come out of a repair that is short of time. On real processes at 30327b71, seeds 1 and 2 saved 8 of 11 and 11 of 15.
+
 **Test.** `TestPromises` is marked for that one share. The other four floors still fail it.

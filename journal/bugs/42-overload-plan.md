@@ -63,3 +63,6 @@ Device 340's loss is unchanged at eac2611.
 
 **Test.** `TestAJamEndsWithItsLoad` plays 256 devices: beacons and news take 12 s of 40, and 38 without the fix. It is marked for what is left after a minute. `TestInquiriesEndEverywhereAMinuteAfterTheyBegan`, `TestAWantEndsInTimeThoughEachHopDelaysIt`
 and `TestALastCopyIsRepairedThoughItsHolderCannotGetLevel` each failed without their part. `TestLargePlans/overload` needs the machine to itself, so CI does not play it.
+
+**A quarter of the plan shows the loss**, in 8 minutes of one core: 10 crews, seed 7, 6 minutes of load, in the simulator and without repeats. Device 105 is wiped 66 s after it could know of device 96's loss, and that repair is not done.
+From 4799939e to 30327b71, which [orders precautions](160-black-box-plans-fail.md#each-late-repair-traced) among much else, the slowest repair went from 185 to 128 s, and the checker's findings from 24 to 21. Versions are still lost.

@@ -58,4 +58,4 @@ We cut device 227's crew and the five nearest out of that scenario. It starved t
 The third row made 106 new backups, and released 28. Only an audit frees a backup, and its repeat was timed once, when it was sent. The device stands between crews, and one starved moment had put that time at 166 s.
 That delayed every other audit of such a device too. We had guessed that its owner distrusted the new partners.
 
-The first 200 s of the whole `storms --seed 7101` have no breach. The rest of that run was not played again.
+The first 200 s of the whole `storms --seed 7101` have no breach, where 4799939e has 3, all of device 227. That is the scenario's folder cut short: `--seconds` draws another scenario. The rest of that run was not played again.
