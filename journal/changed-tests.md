@@ -468,3 +468,31 @@ Of 84b4d78b to 4799939e, by a model that wrote none of it. No scenario, checker 
 | The mark of bug 592, on that new test | **Too wide, and narrowed.** It matched the start of a whole verdict, so an outdated answer after a starved read would have passed. Each finding is now matched by itself |
 | New tests of bugs 593, 624 and 626 | All three fail on the code of 84b4d78b |
 | The new test of bug 625 | Read only: it uses a constant of the fix |
+
+## The eleventh review
+
+Of 4799939e to f7b358c3, by a model that wrote none of it. No scenario, radio model or rule of the lab's checker changed.
+
+| Change | Verdict |
+| --- | --- |
+| `TestAnOwnerThatKnowsOfItsLossTakesADatedRepeatForOlder` waited 10 s before a read | **Eased, and replaced.** Without the wait it failed on 1 seed of 150, and on none at 4799939e. A trace shows the notice sent before the read, lost, and heard 0.14 s later, which no promise forbids. The read is immediate again on a lossless radio. The usual one gets 2 s, with every answer checked. 100 seeds pass |
+| The black box no longer takes an answer marked `Cairn-Joining` as proof that its device is level | As strict: such reads were refused before, and so proved nothing either. The mark now breaks a rule after any proof, and at the audit. Such answers come before the whole catalog is level, which [the promise](../docs/promises.md#3-never-backwards) now says |
+| The board's script awaits a row of CSV that it had demanded at once | Accepted: the row now says when the catalog is behind. The pattern is the same, and the line before still demands the record at once |
+| The outbox's test cuts its link within the step that signs | The same state and assertions. A short body now leaves in that step |
+| The page's photos are smaller, and keep their type | They are no longer shrunk. They are still over 262,144 bytes, and one test now compares every byte |
+| `playAtTheSlowestRate` reports each finding | The same: every broken rule has a finding, and a void run fails |
+| `TestLogStaysBounded` has 1,000 rounds; a spoiled table may lose no body; the emulator's links cross parts | Stricter |
+| Five new rules of the black box need not apply in its older plans | They are still checked there |
+| Simulated nodes share a template's catalog | Only while their own log begins with it, so a wiped disk gains nothing |
+| CI runs the races beside packaging | The same tests, and a failure still counts |
+
+| Bug that left the README | Verdict |
+| --- | --- |
+| 61 | **A limit that the promise allows, and no fix.** The old test asked for 92 s of air in 60 s. The new limits were chosen after measuring: on six seeds 8 MB take 48 to 53 s of 60, and 20 MB 113 to 118 s of 135. The limits now also say that busy air is slower. `TestALateRefreshOutbidsBusyAir` fails without its fix on only two of CI's six seeds |
+| 335 | Its test lost only the mark. It was too long to play again here |
+| 530 | Two causes are fixed, and a chance remains that the promises state. It has no test that shows it. The rows were not played again |
+| 585 | Its cause is fixed: the new story fails at 4799939e. But the whole run of `storms` lost its mark after only 200 s of it had been played |
+| 592 | Fixed. Its test lost only the mark, and passes |
+| 686 | Fixed. Its test now also removes the backup, as custody does. With that line it still fails at 4799939e |
+| 802 | Fixed. All five seeds pass, and its test fails with the fix taken out |
+| 803 | **Fixed in part, and listed again.** With a clock ahead, the earlier write still ends on top unflagged, and can erase the later. A new story shows both parts |
