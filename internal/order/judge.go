@@ -110,7 +110,7 @@ func place(run Run, w Write, tip Tip) placing {
 	switch {
 	case tip.Ticket == nil && t.IsNewIn(run) && from <= t.Sent+lag: // only a twin's version can be later
 		if tip.Guess != 0 && !tip.Same.Restored {
-			from = tip.At // a guess proves no order, but is reason to keep both
+			from = tip.At + tip.Guess // it cannot be told from a lost disk's, so both are kept
 		}
 		if from > max(t.Sent, run.Began+lag) {
 			return unproven

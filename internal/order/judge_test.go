@@ -21,7 +21,8 @@ func TestANewWriteErasesNoTwinsVersionThatSeemsLater(t *testing.T) {
 		{10 * s, 13 * s, 0, order.Superseded},
 		{s / 2, s, 0, order.Over},                 // an age may be so far out, so it need be no twin's
 		{10 * s, 13 * s, time.Hour, order.Beside}, // bug 803
-		{10 * s, 9 * s, time.Hour, order.Over},
+		{10 * s, -5 * time.Hour, 6 * time.Hour, order.Beside},
+		{10 * s, -5 * time.Hour, time.Hour, order.Over},
 	} {
 		ticket := order.Admit(run, order.Try{Arrived: c.sent}, order.Tip{}, order.Ticket{})
 		tip := order.Tip{Version: 8, Commit: &item.Commit{Version: 8, Mark: 2}, At: c.tipAt, Guess: c.guess}

@@ -73,7 +73,8 @@ func Admit(run Run, try Try, tip Tip, last Ticket) Ticket {
 	t := try.ticket(run)
 	t.Seq, t.Restore = last.Seq+1, try.Restores != 0 && !tip.isOtherThan(try)
 	t.Unset = try.Wall.Unix() < earliestClockSecond
-	if place(run, Write{Ticket: t, Since: Unknown, Creates: try.Creates}, tip) == later && (t.IsNewIn(run) || tip.Version > t.Base) {
+	wasHere := try.Kind == First && tip.Ticket == nil // before the write was sent, whatever its age says
+	if place(run, Write{Ticket: t, Names: wasHere, Since: Unknown, Creates: try.Creates}, tip) == later && (t.IsNewIn(run) || tip.Version > t.Base) {
 		t.Base = tip.Version
 	}
 	switch over := max(t.Base, believed(try.Base)); {

@@ -30,12 +30,15 @@ func TestATwinsLaterWriteIsKeptAsAConflict(t *testing.T) {
 			s.RunFor(2 * time.Minute)
 			got, keepers := s.Get(backup, note), s.keepers(later.Version)
 			s.End()
+			if got.Digest != later.Digest && (len(keepers) < 2 || got.ReadResult.Displaced == 0) {
+				t.Errorf("the later write is kept on %v, and readers are told of %d", keepers, got.ReadResult.Displaced)
+			}
 			judge := testing.TB(t)
 			if clock > 0 {
 				judge = knownbug.Expect(t, 803, "^the earlier write is on top")
 			}
-			if got.Digest != later.Digest && (!got.ReadResult.Conflict || len(keepers) < 2) {
-				judge.Errorf("the earlier write is on top; flagged as a conflict: %v; the later is kept on %v", got.ReadResult.Conflict, keepers)
+			if got.Digest != later.Digest && !got.ReadResult.Conflict {
+				judge.Errorf("the earlier write is on top, and not flagged as a conflict")
 			}
 		})
 	}
