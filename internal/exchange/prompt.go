@@ -119,7 +119,21 @@ func (x *Exchange) worthRetrying(now time.Duration, e *entry, w *want) bool {
 		return true
 	}
 	// Tries for earlier reads say nothing of a new one, and this device may be its only way.
-	return (e.inVain < 2 || !e.told.waits(now) || w.patient(now)) && x.Air.Allowance(now) > 0 && x.audience.frontier >= worstLink && drawn()
+	return (e.inVain < 2 || !e.told.waits(now) || w.patient(now)) && x.Air.Allowance(now) > 0 && x.leadsOn(now, e) && drawn()
+}
+
+// leadsOn reports whether this device hears another group, or a member that no waiting neighbour does. A group can be strung out in a row.
+func (x *Exchange) leadsOn(now time.Duration, e *entry) bool {
+	if x.audience.frontier >= worstLink {
+		return true
+	}
+	unreached := x.Links.Good()
+	for at := range e.wants {
+		if w := &e.wants[at]; w.waits(now) {
+			unreached = unreached.Without(x.Links.Covered(w.from))
+		}
+	}
+	return unreached.Count() > 0
 }
 
 // owesWord reports whether members are still asking other groups for an item that has arrived here.
