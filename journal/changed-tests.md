@@ -471,7 +471,7 @@ Of 84b4d78b to 4799939e, by a model that wrote none of it. No scenario, checker 
 
 ## The eleventh review
 
-Of 4799939e to f7b358c3, by a model that wrote none of it. No scenario, radio model or rule of the lab's checker changed.
+Of 4799939e to 6c6f0597, by a model that wrote none of it. No scenario, radio model or rule of the lab's checker changed.
 
 | Change | Verdict |
 | --- | --- |
@@ -495,4 +495,4 @@ Of 4799939e to f7b358c3, by a model that wrote none of it. No scenario, radio mo
 | 592 | Fixed. Its test lost only the mark, and passes |
 | 686 | Fixed. Its test now also removes the backup, as custody does. With that line it still fails at 4799939e |
 | 802 | Fixed. All five seeds pass, and its test fails with the fix taken out |
-| 803 | **Fixed in part, and listed again.** With a clock ahead, the earlier write still ends on top unflagged, and can erase the later. A new story shows both parts |
+| 803 | **Fixed in part, and listed again.** With a clock ahead, a new story had the earlier write on top unflagged, and often the later erased. A second fix keeps the later, and only the missing flag is marked. That fix turned a row of `order`'s test into two, one for each verdict |

@@ -1,6 +1,6 @@
 # 803. A twin's earlier write ends on top, with no conflict flagged
 
-**Found** by `cairn lab search` at 4799939e, on seed 80815152: 1 of 20,000 new seeds.
+**Open in part. Found** by `cairn lab search` at 4799939e, on seed 80815152: 1 of 20,000 new seeds.
 
 **Showed.** Two running devices had one identity. One queued a deletion at 14 s. The other queued one at 19 s, restarted with its clock five hours back, and saved it.
 The first got that version, and at 39 s saved its own over it. Readers were told of no conflict. Both were deletions, so this seed lost no bytes.
@@ -8,8 +8,6 @@ The first got that version, and at 39 s saved its own over it. Readers were told
 **Cause.** A tip whose age is a guess was taken to be from before this run, and so earlier than any new write. Only a twin makes that false.
 
 **Wrong guess.** That it would do to doubt such a tip in a run that has heard a twin. This owner never heard its twin, and the seed still failed.
-
-**A half fix** kept both versions only if the guess put the tip after the write. With a holder's clock ahead, the earlier write still went on top unflagged, on all 40 seeds of a story with three devices. On 28 it erased the later one.
 
 **A first fix** kept both versions only if the guess put the tip after the write. With a holder's clock ahead, the earlier write still erased the later one, on 28 of 40 seeds of a story with three devices.
 
