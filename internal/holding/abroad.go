@@ -33,6 +33,16 @@ func (s *Shelf) isNeededHere(b store.Body) bool {
 	return !s.isThird(b) || !s.isAbroad(b.Partner) || len(s.fellows.all(b)) == 0
 }
 
+// holderOf describes another holder of a body. To a third abroad, mere silence of the owner's crew is how a meeting ends,
+// unless a disk has lately been lost nearby.
+func (s *spread) holderOf(b store.Body, id item.DeviceID) aim.Holder {
+	h := s.burdens.holder(id)
+	if h.Standing == aim.Silent && !s.burdens.wary() && s.shelf.isAbroad(id) && !s.shelf.isNeededHere(b) {
+		h.Standing = aim.Sound
+	}
+	return h
+}
+
 // isOnlyAtHome reports whether an own version would be lost with the crew.
 func (s *spread) isOnlyAtHome(b store.Body) bool {
 	keeps := func(f fellow) bool { return s.shelf.isAbroad(f.id) && s.shelf.lasts(f) }

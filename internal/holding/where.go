@@ -71,7 +71,7 @@ func (s *spread) need(b store.Body) aim.Need {
 		v.Holders, v.Own = append(v.Holders, partner), e.OwnerID == s.Self
 		v.Leads = s.shelf.current(b) && s.goesBefore(b.Partner, e.OwnerID)
 		for f := range s.shelf.fellows.of(b) {
-			v.Holders, v.Leads = append(v.Holders, s.burdens.holder(f.id)), v.Leads && s.goesBefore(f.id, e.OwnerID)
+			v.Holders, v.Leads = append(v.Holders, s.holderOf(b, f.id)), v.Leads && s.goesBefore(f.id, e.OwnerID)
 		}
 		if e.Deleted { // every catalog has it whole
 			v.Own, v.Air = false, 0
@@ -99,7 +99,7 @@ func (s *spread) goesBefore(other, owner item.DeviceID) bool {
 
 // partner also counts as silent one that would have been given up by now, had this device run all the time.
 func (s *spread) partner(b store.Body) aim.Holder {
-	h := s.burdens.holder(b.Partner)
+	h := s.holderOf(b, b.Partner)
 	h.Burden = s.burdens.air(b.Partner)
 	if standing := s.pleas.standingFor(b); standing != aim.Sound {
 		h.Standing = standing

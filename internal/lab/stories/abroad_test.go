@@ -43,6 +43,21 @@ func TestAVersionOutlivesItsCrew(t *testing.T) {
 	s.End()
 }
 
+// A crew that stood close by and is gone at once has most likely driven off (bug 759).
+func TestACrewThatDrivesOffUnsettlesNoThirdAbroad(t *testing.T) {
+	t.Parallel()
+	s, _, others := beginAbroad(t)
+	s.RunFor(2 * time.Minute)
+	s.drive(others, mobility.Point{X: 60, Y: -hill.Y})
+	s.RunFor(20 * time.Second)
+	pins := s.backupsOn(others...)
+	s.drive(others, mobility.Point{})
+	if s.RunFor(2 * time.Minute); s.backupsOn(others...) != pins {
+		t.Errorf("the parting has made %d pins of %d", s.backupsOn(others...), pins)
+	}
+	s.End()
+}
+
 func TestRestartsAndNewMeetingsTakeNoVersionAbroadAgain(t *testing.T) {
 	t.Parallel()
 	s, writers, others := beginAbroad(t)
