@@ -471,7 +471,7 @@ Of 84b4d78b to 4799939e, by a model that wrote none of it. No scenario, checker 
 
 ## The eleventh review
 
-Of 4799939e to 6c6f0597, by a model that wrote none of it. No scenario, radio model or rule of the lab's checker changed.
+Of 4799939e to c66628d2, by a model that wrote none of it. No scenario, radio model or rule of the lab's checker changed.
 
 | Change | Verdict |
 | --- | --- |
