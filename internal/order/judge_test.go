@@ -31,3 +31,12 @@ func TestANewWriteErasesNoTwinsVersionThatSeemsLater(t *testing.T) {
 		}
 	}
 }
+
+func TestAVersionThatWasOnTheDiskAtTheStartIsNoTwins(t *testing.T) {
+	run := order.Run{ID: 1}
+	ticket := order.Admit(run, order.Try{Arrived: 10 * time.Second}, order.Tip{}, order.Ticket{})
+	tip := order.Tip{Version: 8, Commit: &item.Commit{Version: 8, Mark: 2}, Guess: time.Hour, AtStart: true}
+	if got := order.Judge(run, order.Write{Mark: 1, Ticket: ticket, Since: order.Unknown}, tip); got != order.Over {
+		t.Errorf("the verdict is %d", got)
+	}
+}

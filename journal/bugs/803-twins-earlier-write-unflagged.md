@@ -11,7 +11,7 @@ The first got that version, and at 39 s saved its own over it. Readers were told
 
 **A first fix** kept both versions only if the guess put the tip after the write. With a holder's clock ahead, the earlier write still erased the later one, on 28 of 40 seeds of a story with three devices.
 
-**Fix.** A version that the owner had not met when the write came is kept, unless running clocks alone put it earlier.
+**Fix.** A version that the owner had not met when the write came is kept, unless running clocks alone put it earlier, or it was on the disk at the start. Without that last part, the search found a needless conflict.
 
 **What remains.** With the clock ahead, the later version is kept and readers are told of it, but as displaced and not as a conflict. The owner sees just what it would after losing its disk, with a holder that has restarted.
 We tried calling both a conflict, in `order.isTwins`. The story passed, and `TestAForkWhoseOrderIsProvenIsNoConflict` and one more failed, so it was not kept.
