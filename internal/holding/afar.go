@@ -28,5 +28,5 @@ func (h *Holder) NoticesSummary() Broadcast {
 	if len(h.Notices.States) == 0 {
 		return nil
 	}
-	return Broadcast(h.Notices.summary())
+	return Broadcast(h.Notices.summary(Anyone))
 }

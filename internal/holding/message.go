@@ -30,7 +30,7 @@ const (
 	OpWanted                    // key, version: its owner needs this displaced body
 	opAskWitness                // key, version, line and mark of each old write: who has a commit that follows it?
 	opWitness                   // such a commit, or nothing
-	opSummary                   // a checksum of each share of the notices
+	opSummary                   // a checksum of each share of the notices. One that is addressed gets one back
 	opNotices                   // a page of one share: the numbers of both, then each key, version and state
 	opRelayed                   // an opRelay has come this far
 	opStock                     // key and version of each body: which have you pinned, and do you stay?

@@ -51,7 +51,8 @@ type notices struct {
 	summaryAt, summaryEvery time.Duration
 	agreeing                int           // neighbours' summaries since the last was due
 	askAt, askEvery         time.Duration // see askOwners
-	toSign                  []VersionID   // just discarded here
+	askAwaitedAt            time.Duration
+	toSign                  []VersionID // just discarded here
 }
 
 type share struct {
@@ -61,7 +62,7 @@ type share struct {
 }
 
 func newNotices(d *Device) *notices {
-	n := &notices{Device: d, States: map[VersionID]notice{}, KeptOf: map[item.Key][]item.Version{}, highest: map[item.Key]item.Version{}, summaryAt: wire.Never, askAt: wire.Never}
+	n := &notices{Device: d, States: map[VersionID]notice{}, KeptOf: map[item.Key][]item.Version{}, highest: map[item.Key]item.Version{}, summaryAt: wire.Never, askAt: wire.Never, askAwaitedAt: wire.Never}
 	for note, value := range d.Store.Notes(NoticeNotes) {
 		if id, ok := parseNoteName(NoticeNotes, note); ok && len(value) == 1 && int(value[0]) < len(noted) {
 			n.Set(id, noted[value[0]])
@@ -232,6 +233,7 @@ func (n *notices) step() {
 		}
 		n.WakeBy(s.sendAt)
 	}
+	n.askAwaited()
 	n.signDiscards(n.toSign, Anyone, n.broadcast)
 	if n.toSign = nil; n.Now >= n.askAt {
 		n.askOwners()
@@ -240,7 +242,7 @@ func (n *notices) step() {
 		return
 	}
 	if n.agreeing < 2 {
-		n.broadcast(n.summary())
+		n.broadcast(n.summary(Anyone))
 	}
 	n.summaryEvery, n.agreeing = min(2*n.summaryEvery, latestSummary), 0
 	if n.summaryAt = n.After(n.summaryEvery); len(n.States) == 0 {
@@ -248,8 +250,8 @@ func (n *notices) step() {
 	}
 }
 
-func (n *notices) summary() []byte {
-	w := Message(opSummary, Anyone, 0)
+func (n *notices) summary(to item.DeviceID) []byte {
+	w := Message(opSummary, to, 0)
 	for _, s := range n.shares {
 		w.Uint(uint64(s.sum))
 	}
@@ -264,9 +266,13 @@ func (n *notices) hearSummary(m *Heard) {
 			agrees = false
 			n.await(m.From, s, uint16(sum))
 			n.sendSoon(s)
+		} else if m.OK() && len(n.awaited) > 0 {
+			n.endWait(m.From, s, s.sum, true)
 		}
 	}
-	if agrees {
+	if m.To == n.Self {
+		n.broadcast(n.summary(Anyone))
+	} else if agrees {
 		n.agreeing++
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
 )
 
 // Every reader must be told of a displaced version, and a disk that starts may be old.
@@ -39,7 +40,27 @@ func (h *Holder) Greeted(now time.Duration) {
 // AwaitsNotices reports whether a neighbour had notices at the start that this device may still lack.
 // Until the catalog is level, those of items that it lacks do not count: an item's lookup tells of them.
 func (h *Holder) AwaitsNotices(now time.Duration) bool {
-	return slices.ContainsFunc(h.Notices.awaited, func(a awaitedShare) bool { return now < a.until && (!a.heard || h.Host.Level()) })
+	return slices.ContainsFunc(h.Notices.awaited, func(a awaitedShare) bool { return h.Notices.holdsUpReads(now, a) })
+}
+
+func (n *notices) holdsUpReads(now time.Duration, a awaitedShare) bool {
+	return now < a.until && (!a.heard || n.Host.Level())
+}
+
+// askAwaited has a neighbour sum up again while reads wait for it. Its share may have been lost,
+// or have changed since and been sent by another, and it would not send it again unasked.
+func (n *notices) askAwaited() {
+	at := slices.IndexFunc(n.awaited, func(a awaitedShare) bool { return n.holdsUpReads(n.Now, a) })
+	if at < 0 {
+		n.askAwaitedAt = wire.Never
+		return
+	}
+	next := n.Now + max(shareDelay/2, n.Host.Patience())
+	if n.askAwaitedAt = min(n.askAwaitedAt, next); n.Now >= n.askAwaitedAt {
+		n.broadcast(n.summary(n.awaited[at].from))
+		n.askAwaitedAt = next
+	}
+	n.WakeBy(n.askAwaitedAt)
 }
 
 func (n *notices) await(from item.DeviceID, s *share, sum uint16) {
@@ -54,7 +75,7 @@ func (n *notices) await(from item.DeviceID, s *share, sum uint16) {
 	}
 }
 
-// endWait follows a page of a share. done says that it was the last, and that all of it was taken.
+// endWait follows a page of a share, or a sum that agrees. done says that this device now has all of that share.
 func (n *notices) endWait(from item.DeviceID, s *share, sum uint16, done bool) {
 	came := func(a awaitedShare) bool { return a.of == s && (a.from == from || a.sum == sum) }
 	for at, a := range n.awaited {
