@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/check"
+	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -34,7 +35,7 @@ func (g *game) writeLarge(w Write) {
 		fresh = slices.Concat(g.lastLarge[:at], fresh[:w.Changed], g.lastLarge[at:])
 	}
 	g.lastLarge = fresh
-	call, err := g.WriteLarge(w.Client, w.Device, w.Item, fresh, lastQueued)
+	call, err := g.WriteLarge(w.Client, w.Device, w.Item, fresh, district.WriteWait, lastQueued)
 	if err != nil {
 		return // a fault has stopped the upload
 	}

@@ -121,9 +121,11 @@ func (d *device) tick() {
 		d.step(clock)
 	}
 	d.tellRefusals(now)
-	// Between ticks a script may call the node directly, and an instant disk has then done its part on return.
-	d.node.DriveDisk(d.card.syncTime > 0 || d.card.work != nil)
+	d.driveSlowDisk()
 }
+
+// driveSlowDisk is for a script that calls the node between ticks. Only an instant disk has then done its part on return.
+func (d *device) driveSlowDisk() { d.node.DriveDisk(d.card.syncTime > 0 || d.card.work != nil) }
 
 func (d *device) step(clock core.Clock) {
 	for _, frame := range d.heard {

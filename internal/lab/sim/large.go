@@ -8,7 +8,6 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/cut"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/record"
 )
 
@@ -25,7 +24,7 @@ func (s Span) Of(*item.Commit) (from, to int) { return s[0], s[1] }
 
 // WriteLarge has a client write a large body as the API does. It steps until the chunks are synced, and then
 // sends their list, which is the body that the checker sees. After an error no write has been sent.
-func (s *Sim) WriteLarge(client, device, number int, body []byte, wait time.Duration) (*Call, error) {
+func (s *Sim) WriteLarge(client, device, number int, body []byte, syncWithin, wait time.Duration) (*Call, error) {
 	d := s.devices[device]
 	use, of := d.user(), item.KeyOf(s.Owner(number), s.Items[number].Name)
 	var claim *core.Claim
@@ -40,7 +39,7 @@ func (s *Sim) WriteLarge(client, device, number int, body []byte, wait time.Dura
 		})
 	})
 	if err == nil {
-		err = s.flush(use)
+		err = s.flush(use, syncWithin)
 	}
 	if err != nil {
 		return nil, err
@@ -52,9 +51,9 @@ func (s *Sim) WriteLarge(client, device, number int, body []byte, wait time.Dura
 	return c, nil
 }
 
-func (s *Sim) flush(use user) (err error) {
+func (s *Sim) flush(use user, within time.Duration) (err error) {
 	var synced func() (bool, error)
-	s.RunUntil(district.WriteWait, func() bool {
+	s.RunUntil(within, func() bool {
 		err = use(func(n *core.Node) error {
 			if synced == nil {
 				synced = n.Flush()
@@ -99,6 +98,7 @@ func (d *device) user() user {
 		}
 		defer d.sim.handleFailure(d)
 		defer d.catch()
+		d.driveSlowDisk() // it may have turned slow since the node's last step
 		return call(node)
 	}
 }

@@ -43,7 +43,7 @@ func airtimeOf(bytes int) time.Duration {
 
 func (s story) putLarge(body []byte, wait time.Duration) *sim.Call {
 	s.T.Helper()
-	c, err := s.WriteLarge(owner, owner, largeItem, body, wait)
+	c, err := s.WriteLarge(owner, owner, largeItem, body, wait, wait)
 	if err != nil {
 		s.T.Fatal(err)
 	}
