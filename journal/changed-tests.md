@@ -496,3 +496,13 @@ Of 4799939e to c66628d2, by a model that wrote none of it. No scenario, radio mo
 | 686 | Fixed. Its test now also removes the backup, as custody does. With that line it still fails at 4799939e |
 | 802 | Fixed. All five seeds pass, and its test fails with the fix taken out |
 | 803 | **Fixed in part, and listed again.** With a clock ahead, a new story had the earlier write on top unflagged, and often the later erased. A second fix keeps the later, and only the missing flag is marked. That fix turned a row of `order`'s test into two, one for each verdict |
+
+## Two stories on more seeds
+
+These changes have had no second reader.
+
+| Change | Why |
+| --- | --- |
+| `TestANewDeviceAnswersReadsWhileItsCatalogComes` also joins a catalog of 25,000 items, and only the longer join must take 12 s | With `-first 11` every read was answered, but the join took 11.94 s. Every read of both joins must succeed |
+| A story's large write waits for its chunks' sync as long as for its answer. The search keeps its 5 s | With syncs of 1.5 s, the chunks of `TestALargeBodyIsWholeOnEitherDiskTheMomentItIsSaved` take up to two batches of 7.5 s. The lab's client gave up before it had sent the write, so nothing had been called saved. A real node refuses such a body after 10 s for a megabyte |
+| A disk that has just turned slow is slow for a large write's chunks too | Stricter. Until the node's next step it had synced them at once, which is why that story passed with `-first` 1 to 3 |
