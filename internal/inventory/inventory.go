@@ -64,6 +64,7 @@ type Table struct {
 	Config
 	pages      [pages]page
 	held       bitset
+	live       bitset        // not deleted
 	near       bitset        // held by some neighbour
 	changes    []store.Index // since the last beacon
 	told       int           // how many of them have been sent once
@@ -97,6 +98,7 @@ func (t *Table) Update(i store.Index) {
 		return
 	}
 	t.pages[pageOf(e.Key)].add(i, e.Key)
+	t.live.set(i, !e.Deleted)
 	body, _ := t.Store.Held(i)
 	if holds := body.Version == e.Version && !e.Deleted && (t.Config.Lacks == nil || !t.Config.Lacks(body)); holds != t.held.has(i) {
 		t.held.set(i, holds)
@@ -159,7 +161,11 @@ func (t *Table) SendPages(floor float32) {
 		head |= linkedBit
 	}
 	t.message.Fixed(uint64(head), 2)
-	for left := t.writeRarities(&t.message); left > 0 && len(t.message) < t.credit; left-- {
+	left := t.writeRarities(&t.message)
+	if t.fresh == 0 && t.writeAllWhole(&t.message) {
+		left = 1 // for a neighbour whose catalog differs
+	}
+	for ; left > 0 && len(t.message) < t.credit; left-- {
 		t.writePage(&t.message, t.nextPage)
 		t.nextPage, t.fresh = (t.nextPage+1)%pages, max(t.fresh-1, 0)
 	}

@@ -61,6 +61,11 @@ func (t *Table) ordered(number int) []store.Index {
 
 // writePage appends which of a page's items this device holds.
 func (t *Table) writePage(w *wire.Writer, number int) {
+	if t.isWhole(number) {
+		w.Byte(byte(number) | whole)
+		w.Fixed(uint64(t.pages[number].check), 2)
+		return
+	}
 	places, head := t.numbers[:0], byte(number)
 	for at, i := range t.ordered(number) {
 		if t.held.has(i) {
@@ -76,18 +81,31 @@ func (t *Table) writePage(w *wire.Writer, number int) {
 	w.Bytes(list)
 }
 
-// readPage takes what writePage appended, unless the two catalogs differ on that page.
+// readPage takes what writePage or writeAllWhole appended, unless the two catalogs differ on that page.
 func (t *Table) readPage(r *wire.Reader, n *Neighbour) {
-	head, check, list := r.Byte(), uint16(r.Fixed(2)), r.Bytes(maxPageBytes)
-	number := int(head % pages)
-	if !r.OK() {
-		return
-	} else if check != t.pages[number].check || head&untold != 0 {
-		n.covered[number] = 0
-		return
+	head, check := r.Byte(), uint16(r.Fixed(2))
+	var list []byte
+	if head&(whole|allWhole) == 0 {
+		list = r.Bytes(maxPageBytes)
 	}
-	for w := range n.holds {
-		n.holds[w] &^= t.pages[number].set.word(w)
+	switch number := int(head % pages); {
+	case !r.OK():
+	case head&allWhole != 0:
+		t.takeAllWhole(n, check)
+	case check != t.pages[number].check || head&untold != 0:
+		n.covered[number] = 0
+	default:
+		t.takePage(n, number, head&whole != 0, list)
+	}
+}
+
+// takePage notes that a neighbour holds all of a page's items, or those of a list.
+func (t *Table) takePage(n *Neighbour, number int, all bool, list []byte) {
+	n.holds.grow(len(t.pages[number].set))
+	for w, on := range t.pages[number].set {
+		if n.holds[w] &^= on; all {
+			n.holds[w] |= on & t.live.word(w)
+		}
 	}
 	n.edited = slices.DeleteFunc(n.edited, t.pages[number].set.has)
 	n.known, n.presumed, n.covered[number] = n.known|1<<number, n.presumed&^(1<<number), store.Index(t.Store.Len())
