@@ -30,6 +30,7 @@ Miss was 57.2, of which 5.0 were reads on devices that were down. 99.4% of the w
 
 All 16 violations are of pinned versions, on devices that were refusing reads as `catching-up` at about that time. None is of a read that was answered.
 That fits what [bug 42](bugs/42-converged-in-a-jam.md) left: a device in doubt serves no backup, but lists it to the lab as on offer. The records cannot show that those very items were in doubt, so they stand as violations. Their news did take over a minute.
+By reading, `withholds` never reports a pinned version as withheld, [on purpose](bugs/49-doubt-sends-backup.md). Reads, the exchange and links all ask `doubts`, which makes no such exception.
 
 "Alone" is the site's devices, items, movement and rests, with only the operations on its own items.
 

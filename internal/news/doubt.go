@@ -147,7 +147,7 @@ func (n *News) weighGap(now time.Duration, g *gap, v *verdict) {
 	// news in flight, so the flood gets its time. What came before that frame is a guess, and raises no alarm.
 	if g.smothered && now > g.since+behindAfter {
 		if v.add(now, max(g.firstHeard-unheardFor, n.gaps.included[g.peer].at, n.start.at), g.agreed); now > g.since+overdueAfter {
-			g.from = min(g.from, g.firstHeard)
+			g.from = min(g.from, max(g.firstHeard, n.gaps.included[g.peer].at))
 		}
 	}
 	l, begun, heard := n.Links.Link(g.peer), n.begun(g), n.heard(now, g)

@@ -30,8 +30,9 @@ type gap struct {
 	count    uint64 // of this device's changes at the time
 	greeting bool   // it is starting itself
 	richer   bool   // it had at least this catalog's mass then
+	trail    trail
 
-	since    time.Duration // when the oldest state was heard that is still not known to be included
+	since    time.Duration // when it opened
 	askAt    time.Duration
 	rest     time.Duration // after a comparison that failed
 	siftedAt time.Duration // when filters last asked that neighbour for its news, though it had less
@@ -107,6 +108,9 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 		g.lead, g.leadAt = theirs.mass, now
 	}
 	g.theirs, g.heardAt, g.count, g.richer = *theirs, now, n.count, theirs.mass >= n.order.mass
+	if now > g.since { // most gaps close before a second state
+		g.trail.add(now, theirs)
+	}
 	g.askAt = min(g.askAt, now+max(n.askDelay(now, g), g.rest))
 	gs.due = min(gs.due, g.askAt)
 	return false

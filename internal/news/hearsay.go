@@ -53,10 +53,12 @@ func (rs *renewals) quoted() quotedAlarm {
 // hearsay is a gap to a device that is known only from quotes.
 type hearsay struct {
 	quote
+	trail   trail
 	via     item.DeviceID // the latest to quote it
 	heldAt  time.Duration // when that was last known to have its news, or to be waiting for it
 	firstAt time.Duration // of the quotes since the last that this catalog included
 	clearAt time.Duration // of that one
+	lateAt  time.Duration // of the last that may have had news older than its clock
 	carried bool          // it came with an alarm that was taken, so it raises no other, and ends with that one's all-clear
 }
 
@@ -190,16 +192,19 @@ func (n *News) noteQuote(now time.Duration, from item.DeviceID, q quote, carried
 		if q.since = max(q.since, h.clearAt); h.clearAt == h.heardAt {
 			h.firstAt = q.heardAt
 		}
+	} else {
+		h.lateAt = q.heardAt
 	}
 	// Until the state before is explained, its clock runs on, whoever quotes that device now.
 	if h.clearAt < h.heardAt && h.owners != 0 {
 		q.since = min(q.since, h.since)
 	}
 	if n.lacks(q.witness.witness) {
-		q.since = min(q.since, q.witness.from)
+		q.since, h.lateAt = min(q.since, q.witness.from), q.heardAt
 	}
 	q.since = max(q.since, n.metAt(now, from))
 	h.quote, h.via, h.heldAt, h.carried = q, from, now, carried
+	h.trail.add(q.heardAt, &q.theirs)
 }
 
 // holdHearsays follows a state of a device that is still filling its catalog. That may have the news that it no longer quotes.
@@ -233,7 +238,7 @@ func (n *News) hearsayOf(peer item.DeviceID) *hearsay {
 
 func (n *News) reviewHearsay(h *hearsay) {
 	if h.clearAt < h.heardAt && n.includes(&h.theirs) {
-		h.clearAt = h.heardAt
+		h.clearAt, h.trail = h.heardAt, nil
 	}
 }
 

@@ -55,15 +55,19 @@ type Config struct {
 
 // change is one rise of the catalog.
 type change struct {
-	at       time.Duration
-	from, to item.Version
-	index    store.Index
+	at, savedAt time.Duration
+	from, to    item.Version
+	index       store.Index
 }
 
 func (c change) effect(key item.Key) (d digest) {
 	d.toggle(key, c.from)
 	d.toggle(key, c.to)
 	return d
+}
+
+func (c change) mass() uint64 {
+	return uint64(c.to>>item.VersionRandomBits - c.from>>item.VersionRandomBits)
 }
 
 // News is one device's part in spreading the catalog.
@@ -168,7 +172,7 @@ func (n *News) rose(now time.Duration, i store.Index, old item.Version, guess st
 	delete(n.lateness.arrivals, i)
 	n.ages.note(i, guess != store.Measured)
 	e := n.Store.Entry(i)
-	c := change{now, old, e.Version, i}
+	c := change{now, e.SavedAt, old, e.Version, i}
 	if len(n.changes) < rememberedChanges {
 		n.changes = append(n.changes, c)
 	} else {
@@ -286,6 +290,7 @@ func (n *News) Tick(now time.Duration) {
 	n.jam = n.Air.Jam(now)
 	n.measureLinks(now)
 	n.reviewGaps(now)
+	n.reviewTrails(now)
 	n.lateness.sweep(now)
 	n.judge(now)
 	n.planCalls(now)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -78,7 +77,7 @@ func TestBaseWithAnEmptyDiskIsFilledByAllItsLinksTogether(t *testing.T) {
 	}
 }
 
-// The straggler has no news that the others lack. But it lacks more than a digest reaches, so nobody can tell.
+// The straggler has no news that the others lack, but lacks more than a digest reaches.
 func TestStragglerAtOneSiteStopsNoReadsAtAnother(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
@@ -97,11 +96,10 @@ func TestStragglerAtOneSiteStopsNoReadsAtAnother(t *testing.T) {
 	s.walk(siteAt(1), straggler)
 	s.RunFor(10 * time.Second)
 	s.awaitNews(10*time.Second, colleague, s.Save(straggler, edits+1))
-	bug := knownbug.Expect(t, 773, "catching-up")
 	for range 30 {
 		s.RunFor(3 * time.Second)
 		if read := s.Await(s.Read(colleague, colleague, edits)); !read.Served() {
-			bug.Fatalf("at %v the other site's read ended %v", s.Now(), read.Outcome)
+			t.Fatalf("at %v the other site's read ended %v", s.Now(), read.Outcome)
 		}
 	}
 }
