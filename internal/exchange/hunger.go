@@ -36,6 +36,15 @@ func (h *hunger) starving(now time.Duration) bool { return h.starved && now < h.
 
 func (w *want) starves() bool { return w.once == air.Scale(starvedReads) && !w.is(passed) }
 
+// keepFloor returns the grade at which a copy goes now. Starved is below writes and due repairs, yet too high for the floor.
+// So while those fill the air, it takes the floor's highest grade for that period.
+func (x *Exchange) keepFloor(now time.Duration, grade air.Grade) air.Grade {
+	if grade == air.Starved && x.Air.Floor(now) && x.Air.Price(now) > outbidding {
+		return air.Repair
+	}
+	return grade
+}
+
 // starvedNeed is that of the job, if it feeds a starving reader. It is behind from the start.
 func (x *Exchange) starvedNeed(now time.Duration) (air.Need, bool) {
 	j := x.sending.job

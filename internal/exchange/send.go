@@ -109,6 +109,7 @@ func (x *Exchange) Send(now time.Duration) time.Duration {
 		} else if e != nil {
 			rivals = x.source(now, e.index).holders
 		}
+		grade = x.keepFloor(now, grade)
 		errand, errandGrade, afterErrand := x.nextErrand(now)
 		if errand != nil && x.Air.Rank(now, errandGrade) >= x.Air.Rank(now, grade) {
 			next, grade, rivals, ending = max(grade, afterErrand), errandGrade, 0, errand.left() <= air.Handover
@@ -137,7 +138,7 @@ func (x *Exchange) Send(now time.Duration) time.Duration {
 		case s.job == nil:
 			x.begin(now, e)
 		default:
-			x.sendPiece(now, next)
+			x.sendPiece(now, grade, next)
 		}
 	}
 }
@@ -181,17 +182,17 @@ func (x *Exchange) begin(now time.Duration, e *entry) {
 		e.grade = 0
 		return
 	}
-	if !p.pooled && p.grade < air.Urgent && x.Air.Price(now) > outbidding {
+	if !p.pooled && (p.grade < air.Urgent || p.grade == air.Starved && x.Air.Floor(now)) && x.Air.Price(now) > outbidding {
 		p.pieces = piecesFor(p.pieces, floorLink)
 	}
 	stream.Left, s.job = p.pieces, &job{plan: p, entry: e, stream: stream, sentAt: now}
 	x.riding.begin(x.gains, p.pieces)
 }
 
-func (x *Exchange) sendPiece(now time.Duration, next air.Grade) {
+func (x *Exchange) sendPiece(now time.Duration, grade, next air.Grade) {
 	j := x.sending.job
 	riders := x.riders(now, j)
-	j.last = x.Transfers.Send(j.stream, j.current(), next, j.to, riders)
+	j.last = x.Transfers.Send(j.stream, grade, next, j.to, riders)
 	x.Air.Sent(now, j.last.Label)
 	x.noteChunk(now, j.last)
 	x.noteLeg(now, j.entry, j.to)
