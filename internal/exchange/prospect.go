@@ -39,7 +39,7 @@ func (x *Exchange) prospect(now time.Duration, e *entry, w *want, from source) f
 	for at := range e.wants {
 		other := &e.wants[at]
 		// A teller that has the item by now asks for nothing, though the frame that said so may be lost.
-		if l := a.byID[other.from]; l != nil && l.holds(e.index) || !x.speaksFor(now, e, other, w) {
+		if l := a.byID[other.from]; l != nil && l.holds(e.index) || !x.speaksFor(now, e, other, w) || from.inGroup && x.repeatsFor(now, e, other) {
 			continue
 		}
 		unreached = unreached.Without(x.Links.Covered(other.from))
@@ -77,4 +77,11 @@ func (x *Exchange) speaksFor(now time.Duration, e *entry, other, w *want) bool {
 		return false
 	}
 	return (other.base == w.base || other.base == 0) && other.needs(maxPieces) >= w.needs(maxPieces) && other.size()+sameWorth >= w.size()
+}
+
+// repeatsFor reports whether it falls to this device to ask again, after it and a neighbour have asked at the same moment
+// and idle air has brought nothing. Each would otherwise leave that to the other until both wants lapse.
+func (x *Exchange) repeatsFor(now time.Duration, e *entry, other *want) bool {
+	crossed := e.told.stands(now) && !e.told.is(passed) && !other.is(passed) && (other.until-e.told.until).Abs() <= crossTime
+	return crossed && x.Self < other.from && now >= e.toldAt+2*x.Air.Period() && x.idle(now)
 }
