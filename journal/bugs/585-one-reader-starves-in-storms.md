@@ -59,3 +59,5 @@ The third row made 106 new backups, and released 28. Only an audit frees a backu
 That delayed every other audit of such a device too. We had guessed that its owner distrusted the new partners.
 
 The first 200 s of the whole `storms --seed 7101` have no breach, where 4799939e has 3, all of device 227. That is the scenario's folder cut short: `--seconds` draws another scenario. The rest of that run was not played again.
+
+**The whole run.** At 46c14088, `storms --seed 7101` breaks no promise. It misses 32.4%, and refuses 1.7% of reads as `catching-up`, which was not traced.
