@@ -70,6 +70,7 @@ type Sim struct {
 	calls       uint64        // made so far
 	connections core.UplinkID // likewise
 	open        int           // calls without an outcome
+	finishing   bool
 	tally       Tally
 	counters    map[string]uint64 // of nodes that have stopped
 	err         error
@@ -176,8 +177,10 @@ func (s *Sim) Step() {
 	if s.err != nil {
 		return
 	}
-	for op := range s.ops.Until(s.Now()) {
-		s.begin(op)
+	if !s.finishing {
+		for op := range s.ops.Until(s.Now()) {
+			s.begin(op)
+		}
 	}
 	wholeSecond := s.Now()%time.Second == 0
 	if wholeSecond {
@@ -238,6 +241,7 @@ func (s *Sim) move() []mobility.Point {
 // run. Calm says that all devices have been together and free of faults for so
 // long that everything must have converged and be on two devices.
 func (s *Sim) Finish(calm bool) (*report.Report, error) {
+	s.finishing = true // under load some call would always be open, and so be left out of the records
 	s.RunUntil(max(s.ReadDeadline(), district.WriteWait)+2*district.Patience, func() bool { return s.open == 0 })
 	if err := errors.Join(s.err, s.closeOps()); err != nil {
 		return nil, err
