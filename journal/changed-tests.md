@@ -499,10 +499,23 @@ Of 4799939e to c66628d2, by a model that wrote none of it. No scenario, radio mo
 
 ## Two stories on more seeds
 
-These changes have had no second reader.
+The next section reviews these changes.
 
 | Change | Why |
 | --- | --- |
 | `TestANewDeviceAnswersReadsWhileItsCatalogComes` also joins a catalog of 25,000 items, and only the longer join must take 12 s | With `-first 11` every read was answered, but the join took 11.94 s. Every read of both joins must succeed |
 | A story's large write waits for its chunks' sync as long as for its answer. The search keeps its 5 s | With syncs of 1.5 s, the chunks of `TestALargeBodyIsWholeOnEitherDiskTheMomentItIsSaved` take up to two batches of 7.5 s. The lab's client gave up before it had sent the write, so nothing had been called saved. A real node refuses such a body after 10 s for a megabyte |
 | A disk that has just turned slow is slow for a large write's chunks too | Stricter. Until the node's next step it had synced them at once, which is why that story passed with `-first` 1 to 3 |
+
+## Review of 9dffa6c9 to 624e5f95
+
+Only the first change was played again. The others were judged by reading.
+
+| Change | Verdict |
+| --- | --- |
+| `Sim.Finish` begins no more operations | **The lab was wrong.** With `-first 6`, `TestADeviceOverItsBudgetShedsBackupsOnBusyAir` began to finish at 48.92 s. Device 18 wrote item 1998 at 58.66 s, and the wait ran out at 59.92 s with 251 calls open and unrecorded. Now none is open. A story that ends under load loses the load of that wait, here 11 s. With those 11 s put back, this one passes too. A wait that runs out still drops its open calls silently |
+| The join story has two catalogs | Sound. The old join's reads must all still succeed, and one join must still take 12 s |
+| A story's large write waits longer for its sync | Accepted, but looser: all stories that wait minutes for the answer lose the 5 s limit on the sync, though only one needed that. It was the lab client's limit, and the search keeps it |
+| A disk that has just turned slow is slow for chunks | Stricter |
+| `TestStragglerAtOneSiteStopsNoReadsAtAnother` lost its mark | Stricter. What is left of bug 773 has no test, as the README says |
+| The tests of `air` and `order` | Only additions |
