@@ -515,7 +515,7 @@ Only the first change was played again. The others were judged by reading.
 | --- | --- |
 | `Sim.Finish` begins no more operations | **The lab was wrong.** With `-first 6`, `TestADeviceOverItsBudgetShedsBackupsOnBusyAir` began to finish at 48.92 s. Device 18 wrote item 1998 at 58.66 s, and the wait ran out at 59.92 s with 251 calls open and unrecorded. Now none is open. A story that ends under load loses the load of that wait, here 11 s. With those 11 s put back, this one passes too. A wait that runs out still drops its open calls silently |
 | The join story has two catalogs | Sound. The old join's reads must all still succeed, and one join must still take 12 s |
-| A story's large write waits longer for its sync | Accepted, but looser: all stories that wait minutes for the answer lose the 5 s limit on the sync, though only one needed that. It was the lab client's limit, and the search keeps it |
+| A story's large write waits longer for its sync | Accepted, but looser: all stories that wait minutes for the answer lose the 5 s limit on the sync, though only one needed that. It was the lab client's limit, and the search keeps it. The other stories have since got it back |
 | A disk that has just turned slow is slow for chunks | Stricter |
 | `TestStragglerAtOneSiteStopsNoReadsAtAnother` lost its mark | Stricter. What is left of bug 773 has no test, as the README says |
 | The tests of `air` and `order` | Only additions |

@@ -19,7 +19,7 @@ func TestALargeBodyIsWholeOnEitherDiskTheMomentItIsSaved(t *testing.T) {
 			t.Run(fmt.Sprint(survivor, " with syncs of ", syncMs), func(t *testing.T) {
 				s, body, lost := largeCrew(t, 2), noise.Bytes(largeBytes), owner+backup-survivor
 				s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: survivor, Arg: syncMs})
-				s.saveLarge(body)
+				s.Expect(s.putLargeSynced(body, time.Minute, 3*time.Minute), record.Saved)
 				s.Play(survivor, scenario.Kill, scenario.DiskOK, scenario.Start)
 				s.Play(lost, scenario.Kill, scenario.Wipe, scenario.Start)
 				s.RunFor(10 * time.Second)

@@ -11,6 +11,7 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -43,7 +44,12 @@ func airtimeOf(bytes int) time.Duration {
 
 func (s story) putLarge(body []byte, wait time.Duration) *sim.Call {
 	s.T.Helper()
-	c, err := s.WriteLarge(owner, owner, largeItem, body, wait, wait)
+	return s.putLargeSynced(body, district.WriteWait, wait)
+}
+
+func (s story) putLargeSynced(body []byte, syncWithin, wait time.Duration) *sim.Call {
+	s.T.Helper()
+	c, err := s.WriteLarge(owner, owner, largeItem, body, syncWithin, wait)
 	if err != nil {
 		s.T.Fatal(err)
 	}
