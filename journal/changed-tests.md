@@ -519,3 +519,8 @@ Only the first change was played again. The others were judged by reading.
 | A disk that has just turned slow is slow for chunks | Stricter |
 | `TestStragglerAtOneSiteStopsNoReadsAtAnother` lost its mark | Stricter. What is left of bug 773 has no test, as the README says |
 | The tests of `air` and `order` | Only additions |
+
+## A note counted as a photo
+
+`TestAnUrgentNoteGoesAheadOfQueuedPhotos` failed twice with "5 of 6 photos left", though it queues five. The sixth was the first note, which its reader had before its owner's outbox let it go.
+The test now waits for that, so it counts only photos, and it is surely a photo that is on the air.

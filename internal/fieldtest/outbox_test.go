@@ -114,6 +114,11 @@ func TestAnUrgentNoteGoesAheadOfQueuedPhotos(t *testing.T) {
 		t.Errorf("only %d writes were left by then", len(left))
 	}
 
+	// Bob can read the note before ada has his receipt, and it must not be counted as a photo.
+	ada.eventually("the note has left the outbox", func() bool {
+		return !slices.ContainsFunc(ada.queued(), func(w client.QueuedWrite) bool { return w.Name == "gas" })
+	})
+
 	// Nor does it wait for a photo that is already on the air.
 	ada.eventually("a photo is on its way", func() bool { return ada.blames("no other device has confirmed") })
 	before, began := len(ada.queued()), time.Now()
