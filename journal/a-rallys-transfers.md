@@ -57,6 +57,22 @@ The model, on the same seed:
 | A member's copy counts 0.3, not 0.55 | +0.20 |
 | Unfinished items are kept for 20 s | +0.61 |
 
+## Whole runs on new seeds
+
+4799939e and 5ba9fbe7, alternately on a quiet machine. The later has all the work between them, so this prices no one change. No promise broke.
+
+| `harbor` | Seed 8201 | 8202 | 8203 |
+| --- | --- | --- | --- |
+| Miss | 18.98, 18.67 | 18.66, 18.22 | 20.16, 19.92 |
+| Of it, `catching-up` | 0.01, 0.01 | 0.06, 0 | 0.46, 0.04 |
+| First reads | 66.9, 66.2 | 67.6, 66.7 | 67.0, 66.2 |
+| Worst tenth | 26.2, 25.9 | 24.8, 24.2 | 29.0, 28.8 |
+| Large items | 29.6, 29.3 | 32.8, 32.2 | 30.4, **31.8** |
+| `fresh` | 77.8, 78.1 | 79.9, 80.3 | 77.8, 78.4 |
+| `refreshed` | 96.6, 98.8 | 97.5, 99.2 | 96.9, 98.9 |
+| Saved in 5 s | 99.3, 99.4 | 99.8, 99.7 | 99.3, 99.6 |
+| Seconds to play, on 32 cores | 359, 357 | 357, 390 | 296, 370 |
+
 ## Wrong guesses
 
 - That half of a rally's intake is badly chosen, since it is worth next to nothing to its crew. Much of it is overheard, and costs nothing.
