@@ -74,8 +74,8 @@ func TestANewItemSpreadsAtOnceOnIdleAir(t *testing.T) {
 			s.Within(time.Minute, "all hold it", func() bool { return len(s.Holders(n, saved.Version)) == row.devices })
 			took = append(took, s.Now()-began)
 		}
-		if medianOf(took) > row.within {
-			t.Errorf("it reached %d devices in %v", row.devices, took)
+		if t.Logf("it reached %d devices in %v", row.devices, took); medianOf(took) > row.within {
+			t.Errorf("the median is over %v", row.within)
 		}
 		s.End()
 	}
