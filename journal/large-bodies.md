@@ -1,4 +1,4 @@
-# Large bodies (issue 43, "Some is large")
+# Large bodies
 
 A body over 262,144 bytes, up to 16 MiB, is a signed list of chunks. Smaller bodies are untouched.
 

@@ -1,6 +1,6 @@
 # 36. Kept items are still missing after minutes of calm
 
-**Found** by a model's outside checker in an earlier round, 45 times in 15 runs. We found three causes in the stories.
+**Found** by a model's outside checker, 45 times in 15 runs. We found three causes in the stories.
 
 **Showed** on 3 seeds of 150 as a keep that still lacked maps from five hops away after two minutes, on idle air. On 2 of 150, a read beside repairs took over 70 s.
 After splits, edits and power cuts, keeps lacked up to 17 items on about three seeds in four.
