@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,10 +33,7 @@ func BenchmarkHandheld(b *testing.B) {
 
 	began := time.Now()
 	ada.startNode()
-	f.eventually("a read is answered", func() bool {
-		status, _ := ada.call("GET", held[0], "")
-		return status == http.StatusOK
-	})
+	ada.awaitRead(held[0])
 	metrics := map[string]float64{"start-s": time.Since(began).Seconds()}
 
 	const idleFor = 30 * time.Second
@@ -49,18 +47,7 @@ func BenchmarkHandheld(b *testing.B) {
 	slices.Sort(latencies)
 	metrics["read-p99-ms"] = latencies[len(latencies)*99/100].Seconds() * 1000
 
-	const busyFor, clients = 5 * time.Second, 8
-	used = ada.cpu()
-	var readers sync.WaitGroup
-	var counts [clients]int
-	for i := range clients {
-		readers.Go(func() { ada.readEach(held, busyFor, 0, func(time.Duration) { counts[i]++ }) })
-	}
-	readers.Wait()
-	for _, count := range counts {
-		metrics["reads/s"] += float64(count) / busyFor.Seconds()
-	}
-	metrics["cpu-µs/read"] = (ada.cpu() - used).Seconds() * 1e6 / (metrics["reads/s"] * busyFor.Seconds())
+	metrics["reads/s"], metrics["cpu-µs/read"] = ada.readFlatOut(held)
 	metrics["busy-MB"] = ada.privateMB()
 
 	began = time.Now()
@@ -72,10 +59,15 @@ func BenchmarkHandheld(b *testing.B) {
 	}
 }
 
-// fill gives a stopped device the catalog and as many bodies as fit, and returns the paths that read those.
+// fill gives a stopped device the harbor's catalog and a full cache.
 func (d *device) fill() (held []string, items int) {
 	harbor, err := scenario.Load("harbor")
 	d.check(err)
+	return d.fillWith(harbor.Items, 20), len(harbor.Items)
+}
+
+// fillWith gives a stopped device a catalog, and the body of one item in holdEvery while they fit. It returns the paths that read those.
+func (d *device) fillWith(items []scenario.Item, holdEvery int) (held []string) {
 	incident, err := identity.LoadIncident(d.path("flood"))
 	d.check(err)
 	self, err := identity.Load(d.path(d.name + ".id"))
@@ -85,12 +77,12 @@ func (d *device) fill() (held []string, items int) {
 	defer folder.Close()
 	s, err := store.Open(folder, self, time.Now(), 1)
 	d.check(err)
-	for _, it := range harbor.Items {
+	for _, it := range items {
 		version := item.Version(time.Now().Unix()<<item.VersionRandomBits | rand.Int64N(1<<item.VersionRandomBits))
 		listing := store.Listing{Owner: scenario.DeviceName(it.Owner), Name: it.Name, Place: it.Place(), Version: version, Size: it.Bytes}
 		i, err := s.Learn(listing)
 		d.check(err)
-		if int(i)%20 != 0 || s.UsedBytes()+int64(it.Bytes) > core.DefaultBudgetBytes*95/100 {
+		if int(i)%holdEvery != 0 || s.UsedBytes()+int64(it.Bytes) > core.DefaultBudgetBytes*95/100 {
 			continue
 		}
 		owner, err := incident.Enroll(listing.Owner, strings.NewReader(fmt.Sprintf("%32s", listing.Owner)))
@@ -101,7 +93,21 @@ func (d *device) fill() (held []string, items int) {
 	}
 	d.Logf("%d items, %d bodies, %d bytes", s.Len(), len(held), s.UsedBytes())
 	d.check(s.Close())
-	return held, len(harbor.Items)
+	return held
+}
+
+// readFlatOut reads the paths over eight connections.
+func (d *device) readFlatOut(paths []string) (perSecond, cpuMicrosEach float64) {
+	const busyFor, clients = 3 * time.Second, 8
+	used := d.cpu()
+	var readers sync.WaitGroup
+	var count atomic.Int64
+	for range clients {
+		readers.Go(func() { d.readEach(paths, busyFor, 0, func(time.Duration) { count.Add(1) }) })
+	}
+	readers.Wait()
+	reads := float64(count.Load())
+	return reads / busyFor.Seconds(), (d.cpu() - used).Seconds() * 1e6 / reads
 }
 
 // readEach reads the paths in turn over one connection.

@@ -9,6 +9,7 @@ import (
 
 // The tests' folders stand for cards wherever they lie, and a small tmpfs for a full one.
 func TestMain(m *testing.M) {
+	serveFilesIfAsked()
 	os.Setenv("CAIRN_TRUST_MEMORY", "1")
 	m.Run()
 }
