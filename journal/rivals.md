@@ -11,7 +11,7 @@ a point may be noise.
 | items of one size, which never change | ranks are per byte, and outdated copies are refreshed |
 | known, constant frequencies | reads made or heard of, fading over five minutes |
 | everyone knows the whole network | every 20 s a device plans for its direct neighbours, and follows its own part |
-| link lives follow from positions | they come from [the link table](../docs/groups.md#links) |
+| link lives follow from positions | they come from [the link table](../docs/groups.md#radio-links) |
 | relocation is instant and free | it competes for the air |
 
 ## The plain transport collapsed

@@ -97,7 +97,7 @@ func describeBattery(b client.Battery) string {
 
 func printNeighbours(out io.Writer, neighbours []client.Neighbour) {
 	if len(neighbours) > 0 {
-		fmt.Fprintln(out, "\nNEIGHBOUR\tGROUP\tLINKED FOR\tQUALITY\tUP\tLASTS 5 MIN\tDISTANCE\tRELATIVE SPEED")
+		fmt.Fprintln(out, "\nNEIGHBOUR\tGROUP\tHEARD FOR\tQUALITY\tUP\tLASTS 5 MIN\tDISTANCE\tRELATIVE SPEED")
 	}
 	slices.SortFunc(neighbours, func(a, b client.Neighbour) int { return strings.Compare(a.Name, b.Name) })
 	for _, n := range neighbours {

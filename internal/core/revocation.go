@@ -47,7 +47,7 @@ type Revoking struct {
 	Replaced []string     // NAME/GENERATION of each replacement that stays trusted, and that its maker did not know of
 }
 
-// Revoke takes a checked revocation from base's file.
+// Revoke takes a checked revocation from a file.
 func (n *Node) Revoke(clock Clock, r identity.Revocation) (Revoking, error) {
 	outcome := Revoking{Fresh: len(n.revocations.List().Lacks(r.List)) > 0}
 	n.noteReplacements()

@@ -1,4 +1,4 @@
-// Package revoke spreads base's list of revoked devices, and the radio key that goes with it.
+// Package revoke spreads the incident's list of revoked devices, and the radio key that goes with it.
 //
 // A device takes a list only together with its key, and from then on hears only devices that have done the same.
 // Whatever these hold of a revoked device they accepted before they knew, so no other package needs to check for it.
@@ -21,7 +21,7 @@ import (
 
 const (
 	note = "revocation"
-	// rivalFor is how long a list from another copy of base's folder is reported after it was last heard.
+	// rivalFor is how long a list from another copy of the incident's folder is reported after it was last heard.
 	rivalFor = time.Minute
 )
 
@@ -156,7 +156,7 @@ func (g *Guard) RevokedAt(id item.DeviceID) time.Duration {
 // Risks returns a sentence for each thing that cuts this device off.
 func (g *Guard) Risks(now time.Duration) (risks []string) {
 	if g.shutOut {
-		return []string{"This device has been revoked, so it no longer hears or reaches any other, and saves nothing. Export what it holds and take it to base."}
+		return []string{"This device has been revoked, so it no longer hears or reaches any other, and saves nothing. Export what it holds and take it to whoever enrolled it."}
 	}
 	if g.Forgot() {
 		risks = append(risks, "The disk has lost the list of revoked devices, so this device shares nothing until a neighbour that has it is in reach, or the revocation file is imported again.")
@@ -169,7 +169,7 @@ func (g *Guard) Risks(now time.Duration) (risks []string) {
 	}
 	if now < g.rivalUntil {
 		risks = append(risks, fmt.Sprintf("A neighbour's list of revoked devices is from another copy of the incident's folder, so the two share nothing. "+
-			"At base, revoke all of %s in one folder, and import that file.", strings.Join(g.disputed, ", ")))
+			"Revoke all of %s in one incident folder, and import that file.", strings.Join(g.disputed, ", ")))
 	}
 	return risks
 }
