@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // forkBySlowClock has a wiped owner write among strangers, with a number below that of its earlier write.
@@ -28,6 +29,33 @@ func TestAForkWhoseOrderIsProvenIsNoConflict(t *testing.T) {
 	c.run(time.Minute)
 	c.expectOnTop("2 trapped")
 	c.expectConflict("empty", false)
+}
+
+// It may as well be a twin's, from just before its holder was switched off.
+func TestAForkIsAConflictIfOnlyItsHoldersTimeOffPutsItEarlier(t *testing.T) {
+	c, _, backup := forkBySlowClock(t)
+	backup.kill()
+	c.run(5 * time.Minute)
+	backup.start()
+	backup.island = 0
+	c.run(time.Minute)
+	c.expectOnTop("2 trapped")
+	c.expectConflict("empty", true)
+}
+
+func TestAQueuedWriteSettlesOnlyTheConflictsFromBeforeIt(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.save("note", "empty")
+	before, meanwhile := holding.VersionID{Key: owner.KeyOf(0), Version: 1}, holding.VersionID{Key: owner.KeyOf(0), Version: 2}
+	owner.Notices.Set(before, holding.Kept)
+	try := owner.queue(firstTry("2 trapped", "key"))
+	c.run(time.Minute)
+	owner.Notices.Set(meanwhile, holding.Kept)
+	owner.expect(writing.Saved, try())
+	if states := owner.Notices.States; states[before] != holding.Settled || states[meanwhile] != holding.Kept {
+		t.Errorf("the notices are %v", states)
+	}
 }
 
 func TestAForkThatOnlyWallClocksOrderIsAConflictUntilANewWrite(t *testing.T) {

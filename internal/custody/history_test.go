@@ -31,6 +31,7 @@ func TestOnlyACommitThatTheOwnerSignedUndoesAWrite(t *testing.T) {
 		}
 		shown := holding.Message(holding.OpShow, owner.Self, 1)
 		holder.WriteTiming(&shown, history.Timing{At: holder.clock() - time.Hour, Trust: history.Measured})
+		shown.Age(time.Hour, time.Millisecond)
 		holder.Send(forgotten.Append(shown))
 		c.run(10 * time.Second)
 		c.expectHolders(store.Pinned, want, 0, 1)

@@ -186,6 +186,7 @@ func (au *auditor) message(p *partner) []byte {
 	}
 	w := Message(OpShow, p.id, a.token)
 	au.WriteTiming(&w, au.shelf.Timing(a.sent[0]))
+	w.Age(au.Now-au.shelf.Latest(a.sent[0]), time.Millisecond)
 	return a.showing.Append(w)
 }
 
@@ -273,6 +274,7 @@ func (au *auditor) obey(p *partner, claimed store.Body, v Verdict) error {
 		}
 		au.shelf.release(b)
 	case b.Version < e.Version:
+		au.shelf.takeJudgement(b, v.fate())
 		return au.shelf.Apply(b, v.fate())
 	}
 	return nil

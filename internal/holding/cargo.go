@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -87,6 +88,13 @@ func (h *handover) takeOutranked(i store.Index) {
 func (s *Shelf) awaitJudgement(b store.Body) {
 	if s.unjudged.set(s.idOf(b), s.lacksJudgement(b)); s.lacksJudgement(b) {
 		s.record(b).descent = descent{sought: true, quietUntil: wire.Never, askAt: s.Now}
+	}
+}
+
+// takeJudgement ends that wait on the owner's word.
+func (s *Shelf) takeJudgement(b store.Body, fate history.Fate) {
+	if fate == history.Displaced && s.unjudged.has[s.idOf(b)] {
+		s.record(b).descent.quietUntil = s.Now
 	}
 }
 

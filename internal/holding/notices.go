@@ -43,6 +43,7 @@ type notices struct {
 	*Device
 	States  map[VersionID]notice
 	KeptOf  map[item.Key][]item.Version // those of which readers are told
+	keptAt  map[VersionID]time.Duration // when this run learned of each conflict
 	changed []item.Key                  // items of which readers are now told something else
 	highest map[item.Key]item.Version   // that has a notice
 	shares  [noticeShares]share
@@ -63,6 +64,7 @@ type share struct {
 
 func newNotices(d *Device) *notices {
 	n := &notices{Device: d, States: map[VersionID]notice{}, KeptOf: map[item.Key][]item.Version{}, highest: map[item.Key]item.Version{}, summaryAt: wire.Never, askAt: wire.Never, askAwaitedAt: wire.Never}
+	n.keptAt = map[VersionID]time.Duration{}
 	for note, value := range d.Store.Notes(NoticeNotes) {
 		if id, ok := parseNoteName(NoticeNotes, note); ok && len(value) == 1 && int(value[0]) < len(noted) {
 			n.Set(id, noted[value[0]])
@@ -105,11 +107,11 @@ func (n *notices) Conflict(key item.Key) bool {
 	return slices.ContainsFunc(n.KeptOf[key], func(v item.Version) bool { return v < n.Highest(key) && n.States[VersionID{key, v}] == Kept })
 }
 
-// Settle ends an item's conflicts below a version that is known to be later than them all.
-func (n *notices) Settle(below VersionID) {
+// Settle ends an item's conflicts below a new write. One that turned up after the write was sent may be a twin's, and later.
+func (n *notices) Settle(below VersionID, sent time.Duration) {
 	for _, version := range n.KeptOf[below.Key] {
-		if version < below.Version {
-			n.Set(VersionID{below.Key, version}, Settled)
+		if id := (VersionID{below.Key, version}); version < below.Version && n.keptAt[id] <= sent {
+			n.Set(id, Settled)
 		}
 	}
 }
@@ -129,6 +131,9 @@ func (n *notices) record(id VersionID, state notice) {
 		n.KeptOf[id.Key] = append(n.KeptOf[id.Key], id.Version)
 	} else if len(n.KeptOf[id.Key]) == 0 {
 		delete(n.KeptOf, id.Key)
+	}
+	if delete(n.keptAt, id); state == Kept {
+		n.keptAt[id] = n.Now
 	}
 	if state == 0 {
 		delete(n.States, id)

@@ -20,8 +20,8 @@ type Owner interface {
 	AboutToReplace(key item.Key) bool
 	// Reconsider says that an own item's catalog entry or bodies have changed.
 	Reconsider(i store.Index)
-	// Shown gives the verified commit of an own item's version that another device holds.
-	Shown(i store.Index, holder item.DeviceID, c *item.Commit, t history.Timing)
+	// Shown gives the verified commit of an own item's version that another device holds, with its Timing and Latest there.
+	Shown(i store.Index, holder item.DeviceID, c *item.Commit, t history.Timing, latest time.Duration)
 	// Rule adds the owner's word to the verdict on a claim. If it is final, the claim is not weighed as a backup.
 	Rule(claimant item.DeviceID, i store.Index, id VersionID, line uint32, v Verdict) (ruled Verdict, final bool)
 	Placings(yield func(Placing) bool)

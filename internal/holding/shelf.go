@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding/life"
@@ -45,6 +46,7 @@ type record struct {
 	commit  *item.Commit // nil until it has been read
 	timing  history.Timing
 	before  history.Trust // of its time at the start, if it was the highest version then
+	latest  time.Duration // see Latest
 	descent descent
 	atStart bool // it was on the disk when this run began
 }
@@ -106,7 +108,7 @@ func (s *Shelf) record(b store.Body) *record {
 	records := s.Records[b.Index]
 	at, found := slices.BinarySearchFunc(records, b.Version, func(r *record, v item.Version) int { return cmp.Compare(r.version, v) })
 	if !found {
-		records = slices.Insert(records, at, &record{version: b.Version})
+		records = slices.Insert(records, at, &record{version: b.Version, latest: s.listedBy(b)})
 		s.Records[b.Index] = records
 	}
 	return records[at]
@@ -224,6 +226,24 @@ func (s *Shelf) Timing(b store.Body) history.Timing {
 		return r.timing
 	}
 	return t
+}
+
+// Latest returns the time by which a body's write had been handed over, whatever any wall clock said.
+func (s *Shelf) Latest(b store.Body) time.Duration {
+	if t := s.Timing(b); t.Trust == history.Measured {
+		return t.At
+	}
+	return min(s.record(b).latest, s.listedBy(b))
+}
+
+// listedBy is Latest by the catalog alone, which knows how much of its highest version's age is a guess.
+func (s *Shelf) listedBy(b store.Body) time.Duration {
+	e := s.Store.Entry(b.Index)
+	if b.Version != e.Version {
+		return s.Now
+	}
+	counted := max((s.Now-e.SavedAt).Milliseconds()-int64(s.Store.Guess(b.Index)), 0)
+	return s.Now - time.Duration(counted)*time.Millisecond
 }
 
 // Date takes a time for a body, if that is better than the one that it has.

@@ -78,7 +78,7 @@ func (au *auditor) hearClaim(m *Heard) {
 
 // hearShow takes a whole commit. A claim is unsigned, and must not be able to change which version is on top.
 func (au *auditor) hearShow(m *Heard) {
-	timing, c := au.readTiming(&m.Reader), au.readCommit(&m.Reader)
+	timing, latest, c := au.readTiming(&m.Reader), au.Now-m.Age(time.Millisecond), au.readCommit(&m.Reader)
 	if c == nil {
 		return
 	}
@@ -86,7 +86,7 @@ func (au *auditor) hearShow(m *Heard) {
 		if c.Version <= au.Highest(c.Key()) {
 			au.shelf.witnesses.keep(c) // so that its write is not taken for new if it comes again
 		}
-		au.owner.Shown(i, m.From, c, timing)
+		au.owner.Shown(i, m.From, c, timing, latest)
 	}
 	var claim wire.Writer
 	writeClaim(&claim, c)

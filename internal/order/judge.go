@@ -113,7 +113,7 @@ func place(run Run, w Write, tip Tip) placing {
 		if tip.Guess != 0 && !tip.AtStart && !tip.Same.Restored {
 			from = tip.At + tip.Guess // it cannot be told from a lost disk's, so both are kept
 		}
-		if from > max(t.Sent, run.Began+lag) {
+		if !t.cameAfter(run, from-lag) { // news tells an age no better
 			return unproven
 		}
 		return later

@@ -3,6 +3,7 @@ package order
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
@@ -12,9 +13,10 @@ import (
 type Saved struct {
 	*item.Commit
 	history.Timing
-	Ticket   *Ticket // of its write, or of the one that it only restores, if this disk has signed that
-	Revoked  bool    // written with a key that the owner's has replaced
-	Replaced bool    // some saved commit passes its write
+	Latest   time.Duration // by when it had been written, whatever any wall clock said
+	Ticket   *Ticket       // of its write, or of the one that it only restores, if this disk has signed that
+	Revoked  bool          // written with a key that the owner's has replaced
+	Replaced bool          // some saved commit passes its write
 	// Inherited says that it was first sent before its signer took a lost device's place, so that one may have written after it.
 	Inherited bool
 }
@@ -85,9 +87,9 @@ func prove(run Run, lower, higher Saved) placing {
 		return unproven
 	case isMeasured(lower) && isMeasured(higher) && (lower.At-higher.At).Abs() > lag:
 		return placing(cmp.Compare(lower.At, higher.At))
-	case l != nil && l.IsNewIn(run) && !isTwins(run, higher):
+	case l != nil && l.cameAfter(run, higher.Latest):
 		return later
-	case h != nil && h.IsNewIn(run) && !isTwins(run, lower):
+	case h != nil && h.cameAfter(run, lower.Latest):
 		return earlier
 	}
 	return unproven
@@ -100,9 +102,6 @@ func overtook(s, other Saved) bool { return s.Overtakes(other.Mark) && !other.Ov
 func isMeasured(s Saved) bool {
 	return s.Trust == history.Measured && !s.IsRestored() && !s.Extra.Has(item.TagUndated)
 }
-
-// isTwins reports whether a version that this disk did not sign seems to have been written during this run.
-func isTwins(run Run, s Saved) bool { return s.At > run.Began }
 
 // onlyRestores reports whether a version has the place of the one that it brings back.
 func onlyRestores(s Saved) bool { return s.IsRestored() && !s.Restore.Overwrites }

@@ -19,7 +19,7 @@ var lateRun = order.Run{ID: 9, Began: 5 * time.Hour}
 func resolve(saved ...order.Saved) order.Resolution { return order.Resolve(lateRun, saved) }
 
 func written(version item.Version, at time.Duration, trust history.Trust) order.Saved {
-	return order.Saved{Commit: &item.Commit{Version: version, Line: uint32(version), Mark: item.Mark(version), Digest: [32]byte{byte(version)}}, Timing: history.Timing{At: at, Trust: trust}}
+	return order.Saved{Commit: &item.Commit{Version: version, Line: uint32(version), Mark: item.Mark(version), Digest: [32]byte{byte(version)}}, Timing: history.Timing{At: at, Trust: trust}, Latest: at}
 }
 
 // signedHere makes a version one of this disk's, from an earlier run.

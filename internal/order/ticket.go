@@ -140,6 +140,12 @@ func (t Ticket) IsNewIn(run Run) bool {
 	return t.Run == run && (t.Kind == First || t.Earliest >= run.Began+lag)
 }
 
+// cameAfter reports whether a write is new, and later than one that another disk had signed by a given time.
+// That disk may be lost, or a twin's that ran beside this one, and only running clocks can tell which.
+func (t Ticket) cameAfter(run Run, latest time.Duration) bool {
+	return t.IsNewIn(run) && latest <= max(run.Began, t.Sent-lag)
+}
+
 // Before reports whether two tickets of one disk prove that t's write was sent before the other's.
 func (t Ticket) Before(other Ticket) bool {
 	if t.Run == other.Run {

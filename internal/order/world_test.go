@@ -295,7 +295,7 @@ func (w *world) level() (r order.Resolution) {
 func (w *world) resolve() order.Resolution {
 	saved := make([]order.Saved, 0, 4)
 	for v := range w.disk.holds.all() {
-		saved = append(saved, order.Saved{Commit: w.commits[v], Timing: w.bodies[v].Timing, Ticket: w.bodies[v].ticket})
+		saved = append(saved, order.Saved{Commit: w.commits[v], Timing: w.bodies[v].Timing, Latest: min(w.bodies[v].At+w.bodies[v].guess, w.deviceTime()), Ticket: w.bodies[v].ticket})
 	}
 	return order.Resolve(w.run, saved)
 }

@@ -116,7 +116,7 @@ func (d *dispute) await(holder item.DeviceID) {
 }
 
 // show takes a commit that a holder has, with its time by that holder, and decides what it can.
-func (a *arbiter) show(i store.Index, holder item.DeviceID, c *item.Commit, t history.Timing) {
+func (a *arbiter) show(i store.Index, holder item.DeviceID, c *item.Commit, t history.Timing, latest time.Duration) {
 	if held := a.HeldOf(c.Key()); held.Version == c.Version && a.shelf.Commit(held) != nil && a.shelf.Commit(held).Line != c.Line {
 		a.separate(held)
 		return
@@ -125,10 +125,10 @@ func (a *arbiter) show(i store.Index, holder item.DeviceID, c *item.Commit, t hi
 	if b, here := a.Store.Body(i, c.Version); here && t.Trust > a.shelf.Timing(b).Trust {
 		a.shelf.Date(b, t)
 	}
-	s := shown{order.Saved{Commit: c, Timing: t}, holder}
+	s := shown{order.Saved{Commit: c, Timing: t, Latest: latest}, holder}
 	if at := slices.IndexFunc(d.shown, func(old shown) bool { return old.Version == c.Version }); at < 0 {
 		d.shown = append(d.shown[max(len(d.shown)+1-maxShown, 0):], s)
-	} else if d.shown[at].holder = holder; t.Trust > d.shown[at].Trust {
+	} else if d.shown[at].holder, d.shown[at].Latest = holder, min(latest, d.shown[at].Latest); t.Trust > d.shown[at].Trust {
 		d.shown[at].Timing = t
 	}
 	a.decide(d)
@@ -152,7 +152,10 @@ func (a *arbiter) written(i store.Index, w *write) {
 		notices.Clear(holding.VersionID{Key: w.key, Version: old.Version})
 	}
 	if w.ticket.IsNewIn(a.writer.run) && !w.ticket.Restore && !w.beside {
-		notices.Settle(holding.VersionID{Key: w.key, Version: c.Version})
+		if over := (holding.VersionID{Key: w.key, Version: w.over}); notices.States[over] == holding.Kept { // it was judged against that one
+			notices.Set(over, holding.Settled)
+		}
+		notices.Settle(holding.VersionID{Key: w.key, Version: c.Version}, w.ticket.Latest)
 	}
 	if d := a.disputes[i]; d != nil {
 		if d.fates = nil; !c.Again {
@@ -240,13 +243,13 @@ func (a *arbiter) askLists(d *dispute) {
 func (a *arbiter) atHand(d *dispute) (saved []order.Saved) {
 	for _, b := range a.shelf.Of(d.index) {
 		if c := a.shelf.Commit(b); c != nil {
-			saved = append(saved, order.Saved{Commit: c, Timing: a.shelf.Timing(b)})
+			saved = append(saved, order.Saved{Commit: c, Timing: a.shelf.Timing(b), Latest: a.shelf.Latest(b)})
 		}
 	}
 	for _, s := range d.shown {
 		if at := slices.IndexFunc(saved, func(own order.Saved) bool { return own.Version == s.Version }); at < 0 {
 			saved = append(saved, s.Saved)
-		} else if s.Trust > saved[at].Trust {
+		} else if saved[at].Latest = min(saved[at].Latest, s.Latest); s.Trust > saved[at].Trust {
 			saved[at].Timing = s.Timing
 		}
 	}

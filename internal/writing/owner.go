@@ -2,6 +2,7 @@ package writing
 
 import (
 	"cmp"
+	"time"
 
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding"
@@ -39,8 +40,8 @@ func (wr *Writer) AboutToReplace(key item.Key) bool {
 func (wr *Writer) Reconsider(i store.Index) { wr.arbiter.reconsider(i) }
 
 // Shown takes the verified commit of an own item's version that another device holds.
-func (wr *Writer) Shown(i store.Index, holder item.DeviceID, c *item.Commit, t history.Timing) {
-	wr.arbiter.show(i, holder, c, t)
+func (wr *Writer) Shown(i store.Index, holder item.DeviceID, c *item.Commit, t history.Timing, latest time.Duration) {
+	wr.arbiter.show(i, holder, c, t, latest)
 }
 
 // Rule adds the owner's word to the verdict on a claim.

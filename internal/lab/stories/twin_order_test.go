@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
 )
 
 // The owner never hears its twin, and gets its version from a holder that has restarted, so the age is a guess.
@@ -28,18 +28,45 @@ func TestATwinsLaterWriteIsKeptAsAConflict(t *testing.T) {
 			s.Play(backup, scenario.Start)
 			s.walk(hill, backup)
 			s.RunFor(2 * time.Minute)
-			got, keepers := s.Get(backup, note), s.keepers(later.Version)
-			s.End()
-			if got.Digest != later.Digest && (len(keepers) < 2 || got.ReadResult.Displaced == 0) {
-				t.Errorf("the later write is kept on %v, and readers are told of %d", keepers, got.ReadResult.Displaced)
-			}
-			judge := testing.TB(t)
-			if clock > 0 {
-				judge = knownbug.Expect(t, 803, "^the earlier write is on top")
-			}
-			if got.Digest != later.Digest && !got.ReadResult.Conflict {
-				judge.Errorf("the earlier write is on top, and not flagged as a conflict")
-			}
+			s.endWithTheLaterOnTopOrInConflict(later)
 		})
+	}
+}
+
+// Each twin saves among its own neighbours, so the two versions meet as a fork. A slow clock gives the later one the lower number.
+func TestAHoldersClockDoesNotSettleAForkBetweenTwins(t *testing.T) {
+	t.Parallel()
+	const twin = colleague
+	for _, twinsClock := range []time.Duration{0, -time.Hour} {
+		t.Run(fmt.Sprint("the twin's clock is off by ", twinsClock), func(t *testing.T) {
+			s := begin(t, crew(4, 1000))
+			s.walk(hill, owner, newcomer)
+			s.setClock(twin, twinsClock)
+			s.become(twin, owner)
+			s.Expect(s.Write(owner, owner, note, 1000), record.Saved)
+			s.RunFor(time.Minute)
+			later := s.Expect(s.Write(twin, twin, note, 1000), record.Saved)
+			s.Play(twin, scenario.Kill)
+			s.Play(backup, scenario.Kill)
+			s.setClock(backup, 5*time.Hour)
+			s.Play(backup, scenario.Start)
+			s.walk(hill, backup)
+			s.RunFor(2 * time.Minute)
+			s.endWithTheLaterOnTopOrInConflict(later)
+		})
+	}
+}
+
+func (s story) endWithTheLaterOnTopOrInConflict(later *sim.Call) {
+	s.T.Helper()
+	got, keepers := s.Get(backup, note), s.keepers(later.Version)
+	if s.End(); got.Digest == later.Digest {
+		return
+	}
+	if len(keepers) < 2 || got.ReadResult.Displaced == 0 {
+		s.T.Errorf("the later write is kept on %v, and readers are told of %d", keepers, got.ReadResult.Displaced)
+	}
+	if !got.ReadResult.Conflict {
+		s.T.Errorf("the earlier write is on top, and not flagged as a conflict")
 	}
 }
