@@ -227,13 +227,3 @@ func (c *Client) call(ctx context.Context, method, path string, query url.Values
 }
 
 func effectiveWait(wait time.Duration) time.Duration { return max(cmp.Or(wait, schema.DefaultWait), 0) }
-
-// pause reports whether ctx is still alive after a short sleep.
-func pause(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(retryPause):
-		return true
-	}
-}

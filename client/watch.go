@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/nap"
 )
 
 // Kinds of Event.
@@ -47,7 +48,7 @@ func (c *Client) Watch(ctx context.Context, filter Filter, cursor string) iter.S
 				}
 			}
 		}
-		for first := true; first || pause(ctx); first = false {
+		for first := true; first || nap.For(ctx, retryPause); first = false {
 			query := filter.query()
 			query.Set("since", w.cursor)
 			wanted, err := w.follow(ctx, c, query)

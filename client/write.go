@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/nap"
 )
 
 // DefaultSettle is how long an unconfirmed write is repeated unless WriteOptions say otherwise.
@@ -201,7 +202,7 @@ func (c *Client) settle(ctx context.Context, r request, body []byte, options Wri
 			giveUp = time.Now().Add(cmp.Or(options.Settle, DefaultSettle))
 		}
 		hopeless := answered && a.status < http.StatusInternalServerError && refusal.Kind != schema.Busy
-		if hopeless || time.Now().After(giveUp) || !pause(ctx) {
+		if hopeless || time.Now().After(giveUp) || !nap.For(ctx, retryPause) {
 			return a, doubt
 		}
 	}

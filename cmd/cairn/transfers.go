@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/nap"
 )
 
 // transferring is waiting for a read or a write of one item. It adds how far a large body has come.
@@ -16,7 +17,7 @@ func (s *session) transferring(what, owner, name string, sending bool) (stop fun
 	var line atomic.Pointer[string]
 	line.Store(&what)
 	go func() { // on its own, so that a device that stalls does not stop the display
-		for sleepUnlessDone(ctx, pollEvery) {
+		for nap.For(ctx, pollEvery) {
 			transfers, _ := s.Transfers(ctx) // the work goes on without
 			for _, t := range transfers {
 				if t.Sending == sending && item.Look(t.Name) == item.Look(name) && (owner == client.Me || item.Look(t.Owner) == item.Look(owner)) {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/cairn/internal/nap"
 )
 
 const (
@@ -23,7 +25,7 @@ func showWaiting(out io.Writer, describe func() string) (stop func()) {
 	shower.Go(func() {
 		const clearLine, noWrap, wrap = "\r\x1b[K", "\x1b[?7l", "\x1b[?7h"
 		terminal, began := isTerminal(out), time.Now()
-		for tick := 0; sleepUnlessDone(ctx, waitingTick); tick++ {
+		for tick := 0; nap.For(ctx, waitingTick); tick++ {
 			line := fmt.Sprintf("%s (%.0f s)", asText(describe()), time.Since(began).Seconds())
 			if terminal {
 				if fmt.Fprint(out, clearLine, noWrap, line, wrap); tick == 0 {
@@ -37,16 +39,6 @@ func showWaiting(out io.Writer, describe func() string) (stop func()) {
 	return sync.OnceFunc(func() { cancel(); shower.Wait() })
 }
 
-// sleepUnlessDone reports whether it slept the whole time.
-func sleepUnlessDone(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
 // pollUntil asks the device how far it is, and shows that, until it is done or the wait is over.
 func pollUntil[P any](s *session, wait time.Duration, ask func() (_ P, done bool, _ error), describe func(P) string) (P, bool, error) {
 	var latest atomic.Pointer[string]
@@ -58,7 +50,7 @@ func pollUntil[P any](s *session, wait time.Duration, ask func() (_ P, done bool
 			return progress, done, err
 		}
 		latest.Store(new(describe(progress)))
-		if !sleepUnlessDone(s.ctx, pollEvery) {
+		if !nap.For(s.ctx, pollEvery) {
 			return progress, false, errInterrupted
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/cairn/internal/nap"
 )
 
 // A client that has hung up looks like one that has only closed its sending side (RFC 9112, 9.6), until
@@ -60,7 +62,7 @@ func (c *clientConn) untilHangUp(input context.Context) (context.Context, contex
 		defer end()
 		for look := firstLook; c.socket.state() != unix.BPF_TCP_CLOSE && ctx.Err() == nil; look = min(4*look, lastLook) {
 			c.probe.send(c.Conn)
-			sleep(ctx, look)
+			nap.For(ctx, look)
 		}
 	})
 	return ctx, func() { stop(); end() }
@@ -89,14 +91,7 @@ func (r request) hasHungUp() bool {
 	ctx, stop := context.WithTimeout(ctx, stallTimeout)
 	defer stop()
 	for socket.queued(unix.SIOCOUTQ) > 0 && socket.state() == unix.BPF_TCP_CLOSE_WAIT && ctx.Err() == nil {
-		sleep(ctx, firstLook)
+		nap.For(ctx, firstLook)
 	}
 	return ctx.Err() != nil || socket.state() == unix.BPF_TCP_CLOSE
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

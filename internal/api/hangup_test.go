@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/nap"
 	"example.com/cairn/internal/node"
 	"example.com/cairn/internal/writing"
 )
@@ -28,7 +29,7 @@ type unhurried struct {
 
 func (d unhurried) wait(ctx context.Context) error {
 	d.began <- struct{}{}
-	sleep(ctx, d.takes)
+	nap.For(ctx, d.takes)
 	d.ended <- ctx.Err()
 	return ctx.Err()
 }

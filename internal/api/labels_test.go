@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/nap"
 )
 
 func TestARepeatIsNotToldThatOtherLabelsAreSaved(t *testing.T) {
@@ -34,7 +35,7 @@ func TestARepeatIsNotToldThatOtherLabelsAreSaved(t *testing.T) {
 	repeats(202, "PUT /v1/items/me/gate3?queue=ok&wait=0")
 	adaEnd.plugged.Store(true)
 	for ada.call("PUT /v1/items/me/gate3?queue=ok", "gas", first...).Code == 202 {
-		sleep(t.Context(), lastLook/10)
+		nap.For(t.Context(), lastLook/10)
 	}
 	repeats(201, "PUT /v1/items/me/gate3")
 }

@@ -15,6 +15,7 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/nap"
 	"example.com/cairn/internal/tunnel"
 )
 
@@ -81,7 +82,7 @@ func (d *Device) Link(ctx context.Context, config Links) error {
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil { // such as a lack of descriptors, which must not stop the device
-			pause(ctx, redialPause)
+			nap.For(ctx, redialPause)
 			continue
 		}
 		workers.Go(func() {
@@ -93,13 +94,6 @@ func (d *Device) Link(ctx context.Context, config Links) error {
 		})
 	}
 	return nil
-}
-
-func pause(ctx context.Context, span time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(span):
-	}
 }
 
 func (d *Device) keepDialling(ctx context.Context, config Links, endpoint *tunnel.Endpoint, state *LinkStatus) {
@@ -115,7 +109,7 @@ func (d *Device) keepDialling(ctx context.Context, config Links, endpoint *tunne
 			wait = refusedPause
 		}
 		d.do(func(core.Clock) { state.Problem = err.Error() })
-		pause(ctx, wait)
+		nap.For(ctx, wait)
 	}
 }
 

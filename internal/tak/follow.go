@@ -9,6 +9,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/nap"
 )
 
 // follower brings the items into the picture.
@@ -26,7 +27,7 @@ func (s *Server) followItems(ctx context.Context) {
 	f := follower{s, map[client.ItemID]loaded{}}
 	for {
 		s.report(ctx, f.follow(ctx))
-		if !sleep(ctx, retryAfter) {
+		if !nap.For(ctx, retryAfter) {
 			return
 		}
 	}

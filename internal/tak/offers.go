@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"example.com/cairn/internal/nap"
 )
 
 // An offer is the event that tells clients to fetch a data package. They try at once, and soon give up for good.
@@ -63,7 +65,7 @@ func (s *Server) offer(ctx context.Context, c *session, e *entry) {
 			c.send(notice("late-"+e.attr("uid"), fmt.Sprintf("The package %.80q from %.40q has not come yet. You get it when it has. Cause: %.300v",
 				e.find("detail/fileshare", "filename"), e.find("detail/fileshare", "senderCallsign"), err)).text())
 		}
-		if !sleep(ctx, pause) {
+		if !nap.For(ctx, pause) {
 			return
 		}
 	}

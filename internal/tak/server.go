@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/nap"
 )
 
 const (
@@ -75,7 +76,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			workers.Go(func() { s.attend(ctx, conn) })
 		case !errors.Is(err, net.ErrClosed): // such as too many open files, which must not stop the device
 			s.report(ctx, err)
-			sleep(ctx, retryAfter)
+			nap.For(ctx, retryAfter)
 		case ctx.Err() == nil:
 			return err
 		}
@@ -86,15 +87,5 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) report(ctx context.Context, err error) {
 	if err != nil && ctx.Err() == nil {
 		fmt.Fprintln(s.log, "TAK:", err)
-	}
-}
-
-// sleep reports whether ctx is still alive afterwards.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/nap"
 )
 
 const (
@@ -93,7 +94,7 @@ func (s *Server) write(ctx context.Context, e *entry) error {
 }
 
 func (s *Server) sharePaced(ctx context.Context) {
-	for sleep(ctx, pace) {
+	for nap.For(ctx, pace) {
 		s.report(ctx, s.writeNextPaced(ctx))
 		s.report(ctx, s.markDeparted(ctx))
 	}

@@ -17,6 +17,7 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/nap"
 )
 
 const (
@@ -184,7 +185,7 @@ func (d *device) awaitAnswer(ctx context.Context) error {
 				return nil
 			}
 		}
-		if !sleep(ctx, startPoll) {
+		if !nap.For(ctx, startPoll) {
 			return context.Cause(ctx)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/nap"
 	"example.com/cairn/internal/radio"
 )
 
@@ -76,19 +77,9 @@ func (c *clock) skew() time.Duration {
 func (c *clock) sleepUntil(ctx context.Context, t time.Duration) bool {
 	// Short sleeps, since the estimate may move in the meantime.
 	for wait := t - c.now(); wait > 0 && ctx.Err() == nil; wait = t - c.now() {
-		sleep(ctx, min(wait, time.Second))
+		nap.For(ctx, min(wait, time.Second))
 	}
 	return ctx.Err() == nil
-}
-
-// sleep reports whether ctx lasted for d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }
 
 // await returns nil once done is closed, or why ctx ended.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/cairn/internal/nap"
 	"example.com/cairn/internal/radio"
 )
 
@@ -54,7 +55,7 @@ func (p *part) playRemote(ctx context.Context) error {
 		if errors.Is(err, errWrongSecret) || w.Refusal != "" && !w.Taken || time.Since(began) > joinLimit {
 			return fmt.Errorf("join %s: %w", p.Hub, err)
 		}
-		if !sleep(ctx, joinRetry) {
+		if !nap.For(ctx, joinRetry) {
 			return ErrInterrupted
 		}
 		if time.Since(shown) > progressEvery {

@@ -13,6 +13,7 @@ import (
 
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/nap"
 )
 
 const measureEvery = 5 * time.Second
@@ -215,7 +216,7 @@ func (p *part) announce(rejoin bool) {
 }
 
 func (p *part) measure(ctx context.Context) {
-	for sleep(ctx, measureEvery) {
+	for nap.For(ctx, measureEvery) {
 		for _, d := range p.devices {
 			d.measure()
 		}

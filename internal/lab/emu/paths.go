@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/loopback"
+	"example.com/cairn/internal/nap"
 )
 
 const (
@@ -96,7 +97,7 @@ func (p *path) answer(ctx context.Context) {
 		if caller, err := p.part.throughHub(ctx, pathEnd{p.number, true}); err == nil {
 			go p.relay(ctx, caller)
 		} else {
-			sleep(ctx, joinRetry)
+			nap.For(ctx, joinRetry)
 		}
 	}
 }
@@ -131,7 +132,7 @@ func bothWays(ctx context.Context, a, b net.Conn, carry func(ctx context.Context
 
 func (p *path) awaitWorking(ctx context.Context) bool {
 	for p.a != nil && p.a.unlinked.Load() || p.b != nil && p.b.unlinked.Load() {
-		if !sleep(ctx, outagePoll) {
+		if !nap.For(ctx, outagePoll) {
 			return false
 		}
 	}
@@ -161,7 +162,7 @@ func (p *path) carry(ctx context.Context, to, from net.Conn) {
 		}
 	}()
 	for next := range parcels {
-		if p.a != nil && !sleep(ctx, time.Until(next.due)) || !p.awaitWorking(ctx) {
+		if p.a != nil && !nap.For(ctx, time.Until(next.due)) || !p.awaitWorking(ctx) {
 			return
 		}
 		if _, err := to.Write(next.bytes); err != nil {
