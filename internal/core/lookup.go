@@ -12,6 +12,14 @@ type lookedUp struct{ *Node }
 
 func (n lookedUp) Displaced(i store.Index) bool { return n.keeper.Displaced(n.store.Entry(i).Key) != 0 }
 
+func (n lookedUp) DisplacedSum() uint32 { return n.keeper.NoticesSum() }
+
+func (n lookedUp) HearDisplacedSum(from item.DeviceID, sum uint32, vouches bool) {
+	n.keeper.HearNoticesSum(n.now, from, sum, vouches)
+}
+
+func (n lookedUp) AwaitsDisplaced() bool { return n.keeper.AwaitsNotices(n.now) }
+
 func (n lookedUp) FollowUps(i store.Index) []store.Index {
 	return slices.DeleteFunc(slices.Clone(n.followUpsTo(n.store.Name(i))), func(followUp store.Index) bool { return n.store.Entry(followUp).Version == 0 })
 }

@@ -111,8 +111,8 @@ func (n *Node) serveWaiting(s *item.Sealed) {
 
 // mayAnswer reports whether the catalog can be trusted for this read.
 func (n *Node) mayAnswer(w *waiter, i store.Index, known bool) bool {
-	level := n.news.LevelIn(n.now, w.key) && !n.keeper.AwaitsNotices(n.now)
-	return (level || w.HasFloor && n.news.Unvouched(n.now)) && (w.OlderOK || !known || !n.doubts(i))
+	trusted := n.news.LevelIn(n.now, w.key) || w.HasFloor && n.news.Unvouched(n.now)
+	return trusted && !n.keeper.AwaitsNotices(n.now) && (w.OlderOK || !known || !n.doubts(i))
 }
 
 // try answers a read, refuses it, or sets when to try again.

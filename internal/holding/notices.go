@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"slices"
 	"time"
 
@@ -47,24 +48,25 @@ type notices struct {
 	changed []item.Key                  // items of which readers are now told something else
 	highest map[item.Key]item.Version   // that has a notice
 	shares  [noticeShares]share
-	awaited []awaitedShare
+	sum     uint32 // of the shares' sums
+	start   levelling
 
 	summaryAt, summaryEvery time.Duration
 	agreeing                int           // neighbours' summaries since the last was due
 	askAt, askEvery         time.Duration // see askOwners
-	askAwaitedAt            time.Duration
-	toSign                  []VersionID // just discarded here
+	toSign                  []VersionID   // just discarded here
 }
 
 type share struct {
 	ids    []VersionID // highest version first
-	sum    uint16
+	sum    uint32
 	sendAt time.Duration
 }
 
 func newNotices(d *Device) *notices {
-	n := &notices{Device: d, States: map[VersionID]notice{}, KeptOf: map[item.Key][]item.Version{}, highest: map[item.Key]item.Version{}, summaryAt: wire.Never, askAt: wire.Never, askAwaitedAt: wire.Never}
+	n := &notices{Device: d, States: map[VersionID]notice{}, KeptOf: map[item.Key][]item.Version{}, highest: map[item.Key]item.Version{}, summaryAt: wire.Never, askAt: wire.Never}
 	n.keptAt = map[VersionID]time.Duration{}
+	n.start = levelling{askAt: wire.Never, early: map[item.Key][]earlyNotice{}}
 	for note, value := range d.Store.Notes(NoticeNotes) {
 		if id, ok := parseNoteName(NoticeNotes, note); ok && len(value) == 1 && int(value[0]) < len(noted) {
 			n.Set(id, noted[value[0]])
@@ -192,10 +194,31 @@ func (n *notices) trim(s *share) bool {
 	return len(further) > furtherPerShare
 }
 
-func sumOfNotices(encoded []byte) uint16 { return uint16(crc32.ChecksumIEEE(encoded)) | 1 }
+func sumOfNotices(encoded []byte) uint32 { return crc32.ChecksumIEEE(encoded) | 1 }
+
+// shareSums has 0 for a share that is empty.
+type shareSums [noticeShares]uint32
+
+func (sums *shareSums) sum() (all uint32) {
+	for _, sum := range sums {
+		if sum != 0 {
+			all = uint32(item.Scramble(uint64(all)<<32|uint64(sum))) | 1
+		}
+	}
+	return all
+}
+
+func (n *notices) sums() (sums shareSums) {
+	for at := range n.shares {
+		sums[at] = n.shares[at].sum
+	}
+	return sums
+}
 
 func (n *notices) passOn(s *share) {
 	s.sum = sumOfNotices(n.encode(s.ids))
+	sums := n.sums()
+	n.sum = sums.sum()
 	n.sendSoon(s)
 	n.summarizeSoon()
 }
@@ -238,7 +261,7 @@ func (n *notices) step() {
 		}
 		n.WakeBy(s.sendAt)
 	}
-	n.askAwaited()
+	n.stepStart()
 	n.signDiscards(n.toSign, Anyone, n.broadcast)
 	if n.toSign = nil; n.Now >= n.askAt {
 		n.askOwners()
@@ -257,42 +280,50 @@ func (n *notices) step() {
 
 func (n *notices) summary(to item.DeviceID) []byte {
 	w := Message(opSummary, to, 0)
-	for _, s := range n.shares {
-		w.Uint(uint64(s.sum))
+	for _, sum := range n.sums() {
+		w.Uint(uint64(sum))
 	}
 	return w
 }
 
 // hearSummary sends the shares that differ, even if they are empty here: that makes the other send its own.
 func (n *notices) hearSummary(m *Heard) {
-	agrees := true
-	for at := range n.shares {
-		if s, sum := &n.shares[at], m.Uint(1<<16); m.OK() && sum != uint64(s.sum) {
-			agrees = false
-			n.await(m.From, s, uint16(sum))
+	var theirs shareSums
+	for at := range theirs {
+		theirs[at] = uint32(m.Uint(math.MaxUint32))
+	}
+	if !m.OK() {
+		return
+	}
+	for at, sum := range theirs {
+		if s := &n.shares[at]; sum != s.sum {
 			n.sendSoon(s)
-		} else if m.OK() && len(n.awaited) > 0 {
-			n.endWait(m.From, s, s.sum, true)
 		}
 	}
+	n.awaitShares(m.From, &theirs)
 	if m.To == n.Self {
 		n.broadcast(n.summary(Anyone))
-	} else if agrees {
+	} else if theirs == n.sums() {
 		n.agreeing++
 	}
 }
 
 func (n *notices) hearShare(m *Heard) {
 	s, page, theirs := &n.shares[m.Byte()%noticeShares], int(m.Uint(1<<20)), m.Rest()
-	before, tookAll := s.sum, true
-	for r := wire.NewReader(theirs); r.More(); {
-		if id, state := readVersionID(&r), notice(r.Byte()); r.OK() && n.shareOf(id) == s && n.Highest(id.Key) != 0 {
-			n.Set(id, min(state, hidden))
-		} else {
+	before, count, tookAll := s.sum, 0, true
+	for r := wire.NewReader(theirs); r.More(); count++ {
+		switch id, state := readVersionID(&r), min(notice(r.Byte()), hidden); {
+		case !r.OK() || n.shareOf(id) != s:
 			tookAll = false
+		case n.Highest(id.Key) != 0:
+			n.Set(id, state)
+		default:
+			tookAll = n.keepEarly(id, state) && tookAll
 		}
 	}
-	n.endWait(m.From, s, sumOfNotices(theirs), tookAll && len(s.page(page)) < noticesPerPage)
+	if tookAll {
+		n.notePage(m.From, s, page, sumOfNotices(theirs), count < noticesPerPage)
+	}
 	if !slices.Equal(n.encode(s.page(page)), theirs) {
 		n.sendSoon(s)
 	} else if s.sum == before {

@@ -8,25 +8,48 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// Every reader must be told of a displaced version, and a disk that starts may be old.
-// So its neighbours sum up their notices while it greets them, and its reads wait for the shares that differ.
-
+// Every reader must be told of a displaced version, and a disk that starts may be old. So the very message by which
+// a device vouches for another's start has the sum of its notices, and that one is behind until it has all that the sum stands for.
 const (
 	// greetedWithin leaves time for several summaries while the greetings last.
 	greetedWithin = 150 * time.Millisecond
-	// awaitedFor ends the wait for a neighbour that has gone.
-	awaitedFor = 10 * time.Second
-	maxAwaited = 4 * noticeShares
+	// A device that has been silent for awaitedFor has gone. That spans six beacons: a lossy link loses three in a row too often.
+	awaitedFor = 18 * time.Second
+	maxEarly   = noticeShares * noticesPerPage
 )
 
-// awaitedShare is a neighbour's.
-type awaitedShare struct {
-	from  item.DeviceID
-	of    *share
-	sum   uint16
-	until time.Duration
-	heard bool // but it names items that the catalog did not have yet
+// levelling is a start's wait for the notices of others.
+type levelling struct {
+	awaited []*awaited // the next to be asked is first
+	askAt   time.Duration
+	// early are those whose items the catalog does not have yet.
+	early      map[item.Key][]earlyNotice
+	earlyCount int
 }
+
+// awaited are the notices of one neighbour or far end.
+type awaited struct {
+	from    item.DeviceID
+	sum     uint32
+	heardAt time.Duration
+	summed  bool // its summary has come, and shown what is lacking
+	lacking []lackedShare
+}
+
+type lackedShare struct {
+	of    *share
+	sum   uint32
+	pages int // that have come
+}
+
+type earlyNotice struct {
+	version item.Version
+	state   notice
+}
+
+func (a *awaited) done() bool { return a.summed && len(a.lacking) == 0 }
+
+func (a *awaited) open(now time.Duration) bool { return !a.done() && now < a.heardAt+awaitedFor }
 
 // Greeted says that a neighbour is starting.
 func (h *Holder) Greeted(now time.Duration) {
@@ -37,49 +60,134 @@ func (h *Holder) Greeted(now time.Duration) {
 	}
 }
 
-// AwaitsNotices reports whether a neighbour had notices at the start that this device may still lack.
-// Until the catalog is level, those of items that it lacks do not count: an item's lookup tells of them.
-func (h *Holder) AwaitsNotices(now time.Duration) bool {
-	return slices.ContainsFunc(h.Notices.awaited, func(a awaitedShare) bool { return h.Notices.holdsUpReads(now, a) })
+// NoticesSum stands for all of this device's notices. It is 0 if there are none.
+func (h *Holder) NoticesSum() uint32 { return h.Notices.sum }
+
+// HearNoticesSum takes another device's NoticesSum. If that device vouches for this one's start, its notices are awaited.
+func (h *Holder) HearNoticesSum(now time.Duration, from item.DeviceID, sum uint32, vouches bool) {
+	n := h.Notices
+	if a := n.awaitedOf(from); a != nil && a.open(now) {
+		a.heardAt = now
+	}
+	if vouches && sum != 0 {
+		h.Now = now
+		n.await(from, sum)
+	}
 }
 
-func (n *notices) holdsUpReads(now time.Duration, a awaitedShare) bool {
-	return now < a.until && (!a.heard || n.Host.Level())
+// AwaitsNotices reports whether another device had notices at the start that this one may still lack.
+func (h *Holder) AwaitsNotices(now time.Duration) bool { return h.Notices.firstAwaited(now) >= 0 }
+
+func (n *notices) firstAwaited(now time.Duration) int {
+	return slices.IndexFunc(n.start.awaited, func(a *awaited) bool { return a.open(now) })
 }
 
-// askAwaited has a neighbour sum up again while reads wait for it. Its share may have been lost,
-// or have changed since and been sent by another, and it would not send it again unasked.
-func (n *notices) askAwaited() {
-	at := slices.IndexFunc(n.awaited, func(a awaitedShare) bool { return n.holdsUpReads(n.Now, a) })
+func (n *notices) awaitedOf(from item.DeviceID) *awaited {
+	if at := slices.IndexFunc(n.start.awaited, func(a *awaited) bool { return a.from == from }); at >= 0 {
+		return n.start.awaited[at]
+	}
+	return nil
+}
+
+func (n *notices) await(from item.DeviceID, sum uint32) {
+	a := n.awaitedOf(from)
+	if a == nil {
+		a = &awaited{from: from}
+		n.start.awaited = append(n.start.awaited, a)
+	}
+	if a.heardAt = n.Now; a.sum != sum {
+		a.sum, a.summed, a.lacking = sum, false, nil
+	}
+	if n.endWaits(); !a.done() {
+		n.WakeBy(n.Now)
+	}
+}
+
+// endWaits ends those for a sum that is this device's own, or whose notices have all come from another.
+func (n *notices) endWaits() {
+	for _, a := range n.start.awaited {
+		if !a.done() && (a.sum == n.sum || slices.ContainsFunc(n.start.awaited, func(b *awaited) bool { return b.sum == a.sum && b.done() })) {
+			a.summed, a.lacking = true, nil
+		}
+	}
+}
+
+// awaitShares follows a summary. Notices only rise, so a later one does for the sum that is awaited.
+func (n *notices) awaitShares(from item.DeviceID, theirs *shareSums) {
+	sum := theirs.sum()
+	if sum != 0 && !n.Host.Level() && !n.Host.Alone() { // its echo may have been lost
+		n.await(from, sum)
+	}
+	for _, a := range n.start.awaited {
+		if a.done() || a.from != from && a.sum != sum {
+			continue
+		}
+		for at, shareSum := range theirs {
+			if s := &n.shares[at]; shareSum == 0 || shareSum == s.sum {
+				a.lacking = slices.DeleteFunc(a.lacking, func(l lackedShare) bool { return l.of == s })
+			} else if !a.summed {
+				a.lacking = append(a.lacking, lackedShare{of: s, sum: shareSum})
+			}
+		}
+		a.summed = true
+	}
+	n.endWaits()
+}
+
+// notePage follows a page of a share that has been taken whole.
+func (n *notices) notePage(from item.DeviceID, s *share, page int, sum uint32, last bool) {
+	for _, a := range n.start.awaited {
+		at := slices.IndexFunc(a.lacking, func(l lackedShare) bool { return l.of == s })
+		if at < 0 {
+			continue
+		}
+		l := &a.lacking[at]
+		if next := a.from == from && page == l.pages; next && last || l.sum == sum || l.sum == s.sum {
+			a.lacking = slices.Delete(a.lacking, at, at+1)
+		} else if next {
+			l.pages++
+		}
+	}
+	n.endWaits()
+}
+
+// keepEarly puts a notice aside until its item comes, if a start is waiting, and reports whether it has.
+func (n *notices) keepEarly(id VersionID, state notice) bool {
+	s, e := &n.start, earlyNotice{id.Version, state}
+	if slices.Contains(s.early[id.Key], e) {
+		return true
+	}
+	if len(s.awaited) == 0 || s.earlyCount >= maxEarly {
+		return false
+	}
+	s.early[id.Key], s.earlyCount = append(s.early[id.Key], e), s.earlyCount+1
+	return true
+}
+
+// takeEarly follows an item's news at once, so that no read comes between.
+func (n *notices) takeEarly(now time.Duration, key item.Key) {
+	for _, e := range n.start.early[key] {
+		n.Now, n.start.earlyCount = now, n.start.earlyCount-1
+		n.Set(VersionID{key, e.version}, e.state)
+	}
+	delete(n.start.early, key)
+}
+
+// stepStart has those that are waited for sum up again, in turn. A summary or a share may have been lost, and would not be sent again unasked.
+func (n *notices) stepStart() {
+	s, at := &n.start, n.firstAwaited(n.Now)
 	if at < 0 {
-		n.askAwaitedAt = wire.Never
+		if s.askAt = wire.Never; n.Host.Level() {
+			s.awaited, s.earlyCount = nil, 0
+			clear(s.early)
+		}
 		return
 	}
 	next := n.Now + max(shareDelay/2, n.Host.Patience())
-	if n.askAwaitedAt = min(n.askAwaitedAt, next); n.Now >= n.askAwaitedAt {
-		n.broadcast(n.summary(n.awaited[at].from))
-		n.askAwaitedAt = next
+	if s.askAt = min(s.askAt, next); n.Now >= s.askAt {
+		asked := s.awaited[at]
+		n.broadcast(n.summary(asked.from))
+		s.awaited, s.askAt = append(slices.Delete(s.awaited, at, at+1), asked), next
 	}
-	n.WakeBy(n.askAwaitedAt)
-}
-
-func (n *notices) await(from item.DeviceID, s *share, sum uint16) {
-	if sum == 0 || n.Host.Level() {
-		return
-	}
-	n.awaited = slices.DeleteFunc(n.awaited, func(a awaitedShare) bool { return n.Now >= a.until })
-	if at := slices.IndexFunc(n.awaited, func(a awaitedShare) bool { return a.of == s && a.sum == sum }); at >= 0 {
-		n.awaited[at].until = n.Now + awaitedFor
-	} else if len(n.awaited) < maxAwaited {
-		n.awaited = append(n.awaited, awaitedShare{from: from, of: s, sum: sum, until: n.Now + awaitedFor})
-	}
-}
-
-// endWait follows a page of a share, or a sum that agrees. done says that this device now has all of that share.
-func (n *notices) endWait(from item.DeviceID, s *share, sum uint16, done bool) {
-	came := func(a awaitedShare) bool { return a.of == s && (a.from == from || a.sum == sum) }
-	for at, a := range n.awaited {
-		n.awaited[at].heard = a.heard || came(a)
-	}
-	n.awaited = slices.DeleteFunc(n.awaited, func(a awaitedShare) bool { return done && came(a) || a.sum == a.of.sum })
+	n.WakeBy(s.askAt)
 }

@@ -89,7 +89,10 @@ func (n *News) AppendState(now time.Duration, w *wire.Writer, to *FarEnd) {
 	awaitsAnother := slices.ContainsFunc(n.farEnds, func(f *FarEnd) bool { return f != to && f.levelAt < n.start.at })
 	n.order.write(w, n.digestBytes(now))
 	raised, cleared := n.alarm.toTell(now, n.mendedAt)
-	w.Uint(uint64(n.ages.count<<1 | b2i(n.start.level || n.Unvouched(now) && !awaitsAnother)))
+	settled, displaced := (n.start.level || n.Unvouched(now) && !awaitsAnother) && !n.Items.AwaitsDisplaced(), n.Items.DisplacedSum()
+	if w.Uint(uint64(n.ages.count<<2 | b2i(displaced != 0)<<1 | b2i(settled))); displaced != 0 {
+		w.Fixed(uint64(displaced), 4)
+	}
 	n.alarm.write(now, w, raised)
 	n.alarm.write(now, w, cleared&^n.doubtedNow(now))
 	writeQuotes(now, w, slices.DeleteFunc(n.quotes(now), func(q quote) bool { return to == nil || q.peer == to.peer }))
@@ -104,12 +107,16 @@ type FarState struct {
 // HearState takes a state from a far end that has owed this device news for so long. Its alarm
 // counts only if heeded: a far end that is itself owed old news may be in doubt for just that. Its quotes show whether it is.
 func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, owed time.Duration, heed bool) FarState {
-	theirs, head := readState(r), int(r.Uint(2*store.MaxEntries+1))
+	theirs, head := readState(r), int(r.Uint(4*store.MaxEntries+3))
+	if head&2 != 0 {
+		theirs.displaced = uint32(r.Fixed(4))
+	}
 	raised, cleared := readRenewals(sentAt, r), readRenewals(sentAt, r)
 	quotes := readQuotes(sentAt, r)
 	if !r.OK() {
 		return FarState{}
 	}
+	n.Items.HearDisplacedSum(f.peer, theirs.displaced, !n.start.level)
 	if f.levelAt = max(f.levelAt, sentAt-owed); f.theirsAt <= f.levelAt || sentAt > f.theirsAt+digestSpan {
 		f.theirs, f.theirsAt = theirs, sentAt
 	}
@@ -135,7 +142,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 		n.hearFarQuotes(now, f, quotes, heed)
 	}
 	n.planTelling(now)
-	return FarState{Settled: head&1 != 0, Surer: head>>1 < n.ages.count}
+	return FarState{Settled: head&1 != 0, Surer: head>>2 < n.ages.count}
 }
 
 // hearFarQuotes holds quotes against this catalog, since they have come with no alarm that counts here.

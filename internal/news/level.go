@@ -180,7 +180,7 @@ func (n *News) hearEcho(now time.Duration, from item.DeviceID, token uint32, the
 
 // catchingUp reports whether this device knows of news that is not just in flight, and so should not yet vouch for one that starts.
 func (n *News) catchingUp(now time.Duration) bool {
-	return slices.ContainsFunc(n.gaps.list, func(g *gap) bool {
+	return n.Items.AwaitsDisplaced() || slices.ContainsFunc(n.gaps.list, func(g *gap) bool {
 		l := n.Links.Link(g.peer)
 		if l == nil || l.OneWay() || l.Silent() || g.greeting || g.theirs.mass <= n.order.mass {
 			return false
@@ -192,7 +192,7 @@ func (n *News) catchingUp(now time.Duration) bool {
 // speaksFor reports whether a neighbour's echo makes this device's needless. More mass
 // is no proof that it has all that this device has, unless the two have been keeping level.
 func (n *News) speaksFor(neighbour item.DeviceID, theirs *state) bool {
-	if theirs.mass < n.start.echoMass {
+	if sum := n.Items.DisplacedSum(); theirs.mass < n.start.echoMass || sum != 0 && theirs.displaced != sum {
 		return false
 	}
 	return n.includes(theirs) || n.Links.Linked(n.self, neighbour) && n.gaps.byPeer[neighbour] == nil

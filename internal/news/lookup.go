@@ -32,9 +32,14 @@ const (
 	foundBits = iota
 )
 
-// Items is what the rest of a device knows of an item that is looked up.
+// Items is what the rest of a device knows of its items, and a starting device must learn too.
 type Items interface {
-	// Displaced reports whether its readers are told of a displaced version, and FollowUps returns the other items that they are told of.
+	// DisplacedSum stands for all that readers are told of displaced versions, or is 0. It goes in every state, so that none can
+	// vouch for a start without it. AwaitsDisplaced reports whether this device still lacks some of what such a sum stood for.
+	DisplacedSum() uint32
+	HearDisplacedSum(from item.DeviceID, sum uint32, vouches bool)
+	AwaitsDisplaced() bool
+	// Displaced reports whether an item's readers are told of a displaced version, and FollowUps returns the other items that they are told of.
 	Displaced(store.Index) bool
 	FollowUps(store.Index) []store.Index
 	// Holds reports whether this device would send its current version, and HeldBy notes that a neighbour would.

@@ -19,10 +19,13 @@ type items struct {
 	holders         []item.DeviceID
 }
 
-func (s *items) Displaced(store.Index) bool             { return s.displaced }
-func (s *items) FollowUps(store.Index) []store.Index    { return s.followUps }
-func (s *items) Holds(store.Index) bool                 { return s.held }
-func (s *items) HeldBy(id item.DeviceID, _ store.Index) { s.holders = append(s.holders, id) }
+func (s *items) Displaced(store.Index) bool                   { return s.displaced }
+func (s *items) DisplacedSum() uint32                         { return 0 }
+func (s *items) HearDisplacedSum(item.DeviceID, uint32, bool) {}
+func (s *items) AwaitsDisplaced() bool                        { return false }
+func (s *items) FollowUps(store.Index) []store.Index          { return s.followUps }
+func (s *items) Holds(store.Index) bool                       { return s.held }
+func (s *items) HeldBy(id item.DeviceID, _ store.Index)       { s.holders = append(s.holders, id) }
 
 // neverLevel starts a device with a part of the catalog beside the others, and keeps it from asking for the rest.
 func (a *air) neverLevel(alsoBlocked func(from, to int, kind wire.Kind) bool) *device {

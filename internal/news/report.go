@@ -22,6 +22,7 @@ const (
 	hasQuotes
 	hasTally
 	wantsTally
+	hasDisplaced
 	headBits = iota
 )
 
@@ -75,6 +76,9 @@ func (n *News) SendLevel(now time.Duration) {
 	if rides(hasTally, n.owesTally(now)) {
 		rides(wantsTally, n.verdict.wantsTally)
 		n.writeTally(now, &riders)
+	}
+	if sum := n.Items.DisplacedSum(); rides(hasDisplaced, sum != 0) {
+		riders.Fixed(uint64(sum), 4)
 	}
 	w, digestBytes := n.writer(), n.digestBytes(now)
 	if called || n.mayLag(now) {
@@ -134,11 +138,17 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if head&hasTally != 0 {
 		tallied = readTally(r)
 	}
+	if head&hasDisplaced != 0 {
+		theirs.displaced = uint32(r.Fixed(4))
+	}
 	if !r.OK() {
 		return false
 	}
 	for r.More() {
 		n.hearEcho(now, from, uint32(r.Fixed(4)), &theirs, head&isCatchingUp != 0)
+	}
+	if l := n.Links.Link(from); theirs.displaced != 0 && l != nil && !l.OneWay() { // or it could not be asked
+		n.Items.HearDisplacedSum(from, theirs.displaced, slices.Contains(n.start.echoers, from))
 	}
 	// Whatever this catalog has beyond the neighbour's is young, and so measured.
 	guessed := head >> headBits

@@ -4,16 +4,25 @@
 
 **Cause.** Notices of displaced versions are no part of the catalog, so levelling did not wait for them. Neighbours that agree sum them up only every 16 s.
 
-**Fix.** A device that has notices sums them up when it is greeted, or a link begins to work. A starting device's reads wait for the shares that differ, or 10 s if their sender has gone.
-In three starts by radio and three by a link, no answer then lacked the header. Where no version is displaced, nothing more is sent.
+**A first fix** had neighbours sum up their notices when they were greeted, and reads wait for the shares that differed. It left these gaps:
+
+- A device that heard an echo, but lost every summary, did not wait. A link drops a summary that is late.
+- Listings, readiness, exports and status did not say that they were behind.
+- The wait ended after 10 s though the neighbour was still there, and a read with a floor passed it after 2 s of silence.
+- A device that was still waiting vouched for the next, and its echo silenced those who had the notices.
+- The last page of a share stood for all its pages, and two shares passed for the same once in 32,768.
+
+**Fix.** Every state has the sum of its sender's notices, by radio and by link, so nothing can vouch for a start without it. That takes 4 bytes, and none where no version is displaced.
+The starting device is behind, and answers no read, until it has all that each such sum stands for or its sender has been silent for 18 s. It asks until then, and tells others that it is catching up.
+A notice whose item has not come yet is put aside, and taken with the item's news. A share's sum has 31 bits.
 
 | Other option, judged on paper | Against |
 | --- | --- |
-| Only sum up sooner | A notice of an item that has not come yet is dropped, so the race stays. |
 | Look up every item after a start | It takes air where nothing is displaced, and a link has no lookups. |
-| Put the notices' sum in the echo | It would close the gap below, but changes a frame that every start uses. |
+| Be level only with the notices | Writes would wait for them too, though their order does not rest on them. |
+| Wait until the two sums are equal | They are not while a large catalog comes, so no read would be answered meanwhile. |
 
-**Left.** A starting device that hears an echo, but loses every one of about five summaries, does not wait. Listings do not wait either.
+**Limit.** As for the catalog, a start waits at most 10 s for a neighbour that is itself catching up.
 
-**Test.** The end of `TestARepeatOnAWipedSpareIsInConflictWithAFindersLaterWrite`.
-With the prompt summaries but no wait, 3 of its 30 starts fail.
+**Tests.** `TestAStartIsBehindUntilItKnowsOfDisplacedVersions` passes on 20 seeds of 20. At 5e93438e three of its four cases fail on the first.
+The end of `TestARepeatOnAWipedSpareIsInConflictWithAFindersLaterWrite` has 30 more starts.
