@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
 )
@@ -16,6 +17,8 @@ const (
 	waitMemory = 10 * time.Second
 	// Where more than fewWaits miss in that time, the air only seems free: their searches would fill it.
 	fewWaits = 3
+	// Where neighbours have not told what they hold, their silence is a no only after fairTries.
+	fairTries = 3
 	// blindMargin is how far above the price a want with no known holder must be to get the air in time.
 	blindMargin = 2 * air.Octave
 )
@@ -98,6 +101,8 @@ func (x *Exchange) Outlook(now time.Duration, i store.Index) Outlook {
 	switch {
 	case x.Plain && !found:
 		return Searching // it has no inventories to go by
+	case !found && x.Air.Spare(now) && e.inVain < fairTries && x.mayBeNear(i):
+		return Searching // the want may still be waiting for its allowance
 	case !found && closed && !few:
 		return NoHolder
 	case !x.affordable(now, e, &w, from):
@@ -108,6 +113,14 @@ func (x *Exchange) Outlook(now time.Duration, i store.Index) Outlook {
 		return Searching
 	}
 	return Looking
+}
+
+// mayBeNear reports whether a neighbour with a usable link has yet to tell whether it holds an item.
+func (x *Exchange) mayBeNear(i store.Index) bool {
+	key := x.Store.Entry(i).Key
+	return slices.ContainsFunc(x.Links.Neighbours(), func(l *link.Link) bool {
+		return l.Quality() >= usableLink && !x.Inventory.Of(l.ID).Knows(key)
+	})
 }
 
 // affordable reports whether a want stands a chance of getting the air soon.

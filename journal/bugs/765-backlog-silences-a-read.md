@@ -13,6 +13,10 @@ While the air has a price, a want may not borrow from the allowance. At 400 kbit
 | Leave such periods out of the price, as for unhurried placing | 0 of 24 | 1 of 24 |
 | **Count them as free** | 0 of 36 | 0 of 36 |
 
-**Left.** With `-first 30`, before and after, one read ends `no-holder` after a second, though two neighbours had answered its lookup. Its want is not told either. The cause is not traced.
+**A second cause** showed with `-first 30`: the first read after the device got level ended `no-holder`. We had thought that two neighbours had answered its lookup, but those answers were for the read before.
+A level device looks nothing up, and inventories come only with the next beacons. So no holder was known, the allowance was in debt, and the 0.9 s of an early no passed before anybody had been asked.
 
-**Tests.** That story, and `TestABacklogHasAPriceUnlessItGivesWay`.
+**Its fix.** On spare air, while a neighbour with a usable link has not told what it holds, a read gets no early no until its want has been told three times.
+Going by members alone was not enough, since a device has none in its first seconds.
+
+**Tests.** That story, `TestABacklogHasAPriceUnlessItGivesWay`, and `TestAReadIsNotRefusedBeforeAnybodyHasBeenAsked`. The last failed on 4 seeds of 4 before, and passes on 30 of 30.

@@ -41,10 +41,12 @@ func (s story) expectOutdatedToGo(met, end time.Duration, edit *sim.Call, reader
 	}
 }
 
-func (s story) carriesNotices(frame medium.Delivery) bool {
+func (s story) carriesNotices(frame medium.Delivery) bool { return s.carriesKind(frame, wire.Notices) }
+
+func (s story) carriesKind(frame medium.Delivery, wanted wire.Kind) bool {
 	_, messages := s.open(frame.Bytes)
 	for kind := range wire.Messages(messages) {
-		if kind == wire.Notices {
+		if kind == wanted {
 			return true
 		}
 	}
