@@ -20,3 +20,4 @@ A level device looks nothing up, and inventories come only with the next beacons
 Going by members alone was not enough, since a device has none in its first seconds.
 
 **Tests.** That story, `TestABacklogHasAPriceUnlessItGivesWay`, and `TestAReadIsNotRefusedBeforeAnybodyHasBeenAsked`. The last failed on 4 seeds of 4 before, and passes on 30 of 30.
+It reads for 15 s. Its first form went on for longer, and found [bug 860](860-lone-group-backs-off-for-nobody.md), whose test it now is.
