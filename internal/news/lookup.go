@@ -1,6 +1,7 @@
 package news
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -56,7 +57,6 @@ type lookup struct {
 	answered    []item.DeviceID
 	highest     item.Version
 	displaced   bool
-	followUps   int             // the most that a neighbour lists
 	holders     []item.DeviceID // of the highest version
 	level       bool
 	confirmer   item.DeviceID
@@ -136,8 +136,7 @@ func (n *News) stepLookups(now time.Duration) time.Duration {
 // isSettled also leaves time for a notice from a neighbour that was not asked, but has a higher version.
 func (n *News) isSettled(now time.Duration, l *lookup) bool {
 	i, mine := n.find(l.key)
-	return now-n.round()/4 >= l.sureAt && mine >= max(l.highest, 1) &&
-		(!l.displaced || n.Items.Displaced(i)) && len(n.followUps(l.key)) >= l.followUps &&
+	return now-n.round()/4 >= l.sureAt && mine >= max(l.highest, 1) && (!l.displaced || n.Items.Displaced(i)) &&
 		!slices.ContainsFunc(n.start.echoers, func(id item.DeviceID) bool { return n.awaitsAnswer(now, l, id) })
 }
 
@@ -146,6 +145,15 @@ func (n *News) followUps(key item.Key) []store.Index {
 		return n.Items.FollowUps(i)
 	}
 	return nil
+}
+
+// followUpsSum stands for an item's follow-ups and their versions. It is 0 if there are none.
+func (n *News) followUpsSum(key item.Key) (sum uint64) {
+	for _, i := range n.followUps(key) {
+		e := n.Store.Entry(i)
+		sum += item.Scramble(uint64(e.Key) ^ item.Scramble(uint64(e.Version)))
+	}
+	return sum
 }
 
 // passOnHolders waits for the version's notice, which may come after an answer.
@@ -196,7 +204,7 @@ func (n *News) sendLookups(now time.Duration, open []*lookup) {
 		_, mine := n.find(l.key)
 		w.Fixed(uint64(l.key), 8)
 		w.Uint(uint64(mine))
-		w.Uint(uint64(len(n.followUps(l.key))))
+		w.Uint(n.followUpsSum(l.key))
 		l.due = now + n.round()/4
 	}
 	n.lookups.sentAt = now
@@ -212,7 +220,7 @@ func (n *News) hearLookup(now time.Duration, from item.DeviceID, r *wire.Reader)
 	}
 	for r.More() {
 		owed := owedLookup{token, item.Key(r.Fixed(8)), asked}
-		theirs, theirFollowUps := item.Version(r.Uint(uint64(item.MaxVersion))), int(r.Uint(store.MaxEntries))
+		theirs, theirFollowUps := item.Version(r.Uint(uint64(item.MaxVersion))), r.Uint(math.MaxUint64)
 		if !r.OK() {
 			return
 		}
@@ -220,8 +228,8 @@ func (n *News) hearLookup(now time.Duration, from item.DeviceID, r *wire.Reader)
 		if mine > theirs {
 			n.flood.addAsked(i, due, from, false, true)
 		}
-		if all := n.followUps(owed.key); len(all) > theirFollowUps {
-			for _, followUp := range all {
+		if n.followUpsSum(owed.key) != theirFollowUps {
+			for _, followUp := range n.followUps(owed.key) {
 				n.flood.addAsked(followUp, due, from, false, true)
 			}
 		}
@@ -252,7 +260,7 @@ func (n *News) answerLookups(now time.Duration) time.Duration {
 		w.Fixed(uint64(owed.token), 4)
 		w.Fixed(uint64(owed.key), 8)
 		w.Uint(uint64(mine)<<foundBits | uint64(flags))
-		w.Uint(uint64(len(n.followUps(owed.key))))
+		w.Uint(n.followUpsSum(owed.key))
 	}
 	ls.owed = nil
 	n.Out.Add(wire.Found, *w)
@@ -263,7 +271,7 @@ func (n *News) answerLookups(now time.Duration) time.Duration {
 func (n *News) hearFound(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	for r.More() {
 		token, key, found := uint32(r.Fixed(4)), item.Key(r.Fixed(8)), r.Uint(uint64(item.MaxVersion+1)<<foundBits-1)
-		version, followUps := item.Version(found>>foundBits), int(r.Uint(store.MaxEntries))
+		version, followUps := item.Version(found>>foundBits), r.Uint(math.MaxUint64)
 		if found&isHeld != 0 {
 			n.lookups.owed = slices.DeleteFunc(n.lookups.owed, func(owed owedLookup) bool { return owed == owedLookup{token, key, false} })
 		}
@@ -277,7 +285,10 @@ func (n *News) hearFound(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		if found&isHeld != 0 && version == l.highest && !slices.Contains(l.holders, from) {
 			l.holders = append(l.holders, from)
 		}
-		l.followUps, l.displaced = max(l.followUps, followUps), l.displaced || found&isDisplaced != 0
+		l.displaced = l.displaced || found&isDisplaced != 0
+		if followUps != 0 && followUps != n.followUpsSum(key) {
+			continue // they are on their way, and it is asked again
+		}
 		if found&isSure != 0 {
 			if l.sureAt = min(l.sureAt, now); askedAt > l.confirmedAt && n.mayConfirm(now, from) {
 				l.confirmer, l.confirmedAt = from, askedAt

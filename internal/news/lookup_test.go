@@ -94,6 +94,25 @@ func TestALookupBringsFollowUpsAndFindsAHolder(t *testing.T) {
 	})
 }
 
+// The starting device has as many follow-ups as its neighbours, but one of them has changed since.
+func TestAnItemIsLevelOnlyWithItsFollowUpsLatestVersions(t *testing.T) {
+	edit := listing(4, 2000)
+	for seed := range uint64(10) {
+		edited := append(catalogOf(1300), edit)
+		a := newAir(t, seed, edited, edited)
+		a.runFor(5 * time.Second)
+		a.loss = 0.3
+		d := a.neverLevel(nil)
+		for _, each := range a.devices {
+			each.items.followUps = []store.Index{4}
+		}
+		a.within(15*time.Second, "the item is level", func() bool { return d.LevelIn(a.now, thirdNote) })
+		if got := d.Store.Entry(4).Version; got != edit.Version || d.Level() {
+			t.Fatalf("seed %d: the follow-up has version %d and not %d, or all is level: %v", seed, got, edit.Version, d.Level())
+		}
+	}
+}
+
 func TestARecordedAnswerLevelsNothing(t *testing.T) {
 	a := newAir(t, 1, catalogOf(1300), catalogOf(1300))
 	a.runFor(5 * time.Second)
