@@ -87,4 +87,4 @@ No promise broke. So `harbor` gained nothing: what sharing by worth gains, the r
 
 One inventory for a group, and profiles of interest. The word that an item has arrived takes about 4 frames a second in each crew at a rally, and waiting reads 5 more, so requests are mostly the cost of frames and not of wants.
 
-The options that were not chosen are in [sharing-by-worth.patch](sharing-by-worth.patch), which applies to ef48dc99. It is a rig for measuring, not code to merge.
+None of the options that were not chosen showed a gain at full size, so their rig is no longer kept. `git show 5e93438e:journal/sharing-by-worth.patch` gives it, and it applies to ef48dc99.

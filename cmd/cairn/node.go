@@ -59,6 +59,7 @@ func init() {
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
+	// core.Config says what each of its switches gains, and why it is off.
 	flags.StringVar(&o.identityFile, "identity", "", "the device's identity `file`, from \"cairn enroll\"")
 	flags.StringVar(&o.config.DataDir, "data", "", "the device's data `folder`")
 	flags.StringVar(&o.iface, "interface", "", "the radio's network interface, such as wlan0")
@@ -95,7 +96,8 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 	if o.config.Identity, err = identity.Load(o.identityFile); err != nil {
 		return badInput(err)
 	}
-	// The lab cuts no power, so its folders stand for disks wherever they lie. Other tests say so of theirs.
+	// The lab cuts no power, so its folders stand for disks wherever they lie. CAIRN_TRUST_MEMORY lets other tests save on tmpfs too.
+	// Set it nowhere else: with it, switching two devices off can lose a saved write. See journal/bugs/411-data-folder-in-memory.md.
 	o.config.HeedsMemory = o.labRadio == "" && os.Getenv("CAIRN_TRUST_MEMORY") != "1"
 	o.config.Unwatched = o.labRadio == ""
 	var air radio.Radio

@@ -53,16 +53,22 @@ type Config struct {
 	Seed          [32]byte // fresh at every start
 	BudgetBytes   int64
 	BitsPerSecond int
-	Policy        string
-	Plain         bool   // only the asker keeps a transfer, and nobody yields
-	NoRadio       bool   // it has only links over IP
 	ClockStops    bool   // the wall clock may not run while the device is off
 	InMemory      bool   // the disk goes with the power, so the device takes no backups
 	Unwatched     bool   // nobody takes Output.Holdings, which would cost memory for every deleted name
 	Boot          string // names the machine's present boot, or is empty
 	// Stamp returns the times of a file, which tell it from a copy. It is nil if the disk has none.
 	Stamp func(name string) disk.Stamp
-	// WithholdPosition keeps the device's position off the air.
+
+	// Policy names a rival to the default choice of what to hold. With Plain it runs as published: only the asker keeps a transfer, and nobody yields.
+	// They show what Cairn's choice and its transport are each worth. Both miss more reads, so set them only to compare. See journal/rivals.md.
+	Policy string
+	Plain  bool
+	// NoRadio lets a device save over its links alone, with a far end as the second device. Set it on a base that has no radio.
+	// It is off so that a forgotten interface stays an error. See journal/links.md.
+	NoRadio bool
+	// WithholdPosition keeps the device's position off the air. Set it where a found device must not show where this one is. It is off since
+	// maps show crews by positions, and on waypoint groups change 3.6 times as often with no fix. See journal/tak.md and journal/groups.md.
 	WithholdPosition bool
 }
 
