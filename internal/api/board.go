@@ -89,7 +89,7 @@ func (g *gathering) savedRecord(t threads, l core.Listed) (_ schema.Record, isRe
 	if g.isBelowFloor(it.Owner, it.Name, it.Version) { // it may be another record by now, somewhere else
 		record.Place, it.FollowUps = nil, nil
 	}
-	g.judge(&record, schema.Claim{AgeMs: it.AgeMs, AgeAtLeast: it.AgeAtLeast, AgeGuessed: it.AgeGuessed}, it.FollowUps.All())
+	g.judge(&record, schema.Claim{AgeMs: it.AgeMs, AgeAtLeast: it.AgeAtLeast, AgeGuessed: it.AgeGuessed, Revoked: it.Revoked}, it.FollowUps.All())
 	return record, true
 }
 

@@ -189,6 +189,9 @@ func draw(body []byte, claimed bool, own map[string]any) (drawn whereabouts.Draw
 
 func describeRecord(marker, own map[string]any, record schema.Record) {
 	own["cairn_kind"], own["cairn_status"], own["cairn_disputed"] = record.Kind, record.Present.Status, len(record.Disputes) > 0
+	if record.Present.Revoked {
+		own["cairn_revoked"] = true
+	}
 	if fields := record.Fields; fields != nil {
 		maps.Copy(marker, map[string]any{"sector": fields.Sector, "people": fields.People, "triage": fields.Triage, "description": fields.Note})
 	}

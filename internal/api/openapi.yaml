@@ -716,6 +716,7 @@ components:
         age_at_least: *flag
         age_guessed: *flag
         before_edit: {type: boolean, description: The record may have an edit that its writer had not seen.}
+        revoked: {type: boolean, description: The item that says so is flagged as revoked.}
         waiting: {type: boolean, description: It is in this device's outbox.}
     Board:
       type: object

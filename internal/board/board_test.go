@@ -63,6 +63,20 @@ func TestStatus(t *testing.T) {
 	}
 }
 
+func TestAStatusThatALostDeviceGaveIsFlaggedUntilAnotherGivesOne(t *testing.T) {
+	word := func(label string, it schema.Item) schema.FollowUp {
+		return schema.FollowUp{Label: label, Bearing: schema.Bearing{Subject: schema.SubjectCurrent, Counts: true}, Item: &it}
+	}
+	thread := []schema.FollowUp{word("evacuated", schema.Item{Owner: "cy"}), word("evacuated", schema.Item{Owner: "bo", Revoked: true})}
+	for from, want := range []string{"", "status from a lost device"} {
+		r := schema.Record{Item: &schema.Item{Owner: "ada"}}
+		Judge(&r, victim, schema.Claim{Status: "found", By: "ada"}, thread[from:])
+		if got := strings.Join(Doubts(r), "; "); got != want {
+			t.Errorf("after the word of %s: %q, not %q", r.Present.By, got, want)
+		}
+	}
+}
+
 func TestWhoeverHasSeenADisputeCanSettleIt(t *testing.T) {
 	status := rapid.SampledFrom(victim.Statuses[:4])
 	rapid.Check(t, func(t *rapid.T) {

@@ -58,6 +58,7 @@ func Doubts(r schema.Record) (doubts []string) {
 	if r.Problem != nil {
 		doubts = append(doubts, "NOT READ: "+r.Problem.Detail)
 	}
+	lost := r.Item != nil && r.Item.Revoked
 	for _, doubt := range []struct {
 		holds bool
 		words string
@@ -66,7 +67,8 @@ func Doubts(r schema.Record) (doubts []string) {
 		{r.Present.AgeAtLeast || r.Present.AgeGuessed, "its age is not certain"},
 		{r.Present.Waiting || r.Queued != nil, "in the outbox"},
 		{r.Item != nil && r.Item.Conflict, "in conflict with another version"},
-		{r.Item != nil && r.Item.Revoked, "from a lost device"},
+		{lost, "from a lost device"},
+		{r.Present.Revoked && !lost, "status from a lost device"},
 	} {
 		if doubt.holds {
 			doubts = append(doubts, doubt.words)

@@ -94,6 +94,7 @@ func wordOf(f schema.FollowUp) (w word, stands bool) {
 	var contentType string
 	if it := f.Item; it != nil {
 		w.By, w.AgeMs, w.AgeAtLeast, w.AgeGuessed, contentType, stands = it.Owner, it.AgeMs, it.AgeAtLeast, it.AgeGuessed, it.Type, !it.Deleted
+		w.Revoked = it.Revoked
 		if it.SameAs != nil {
 			w.AgeMs += it.SameAs.EarlierMs
 		}

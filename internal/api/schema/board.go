@@ -34,6 +34,7 @@ type Claim struct {
 	AgeAtLeast bool   `json:"age_at_least,omitempty"`
 	AgeGuessed bool   `json:"age_guessed,omitempty"`
 	BeforeEdit bool   `json:"before_edit,omitempty"` // the record may have an edit that its writer had not seen
+	Revoked    bool   `json:"revoked,omitempty"`     // it may be the word of whoever found a lost device
 	Waiting    bool   `json:"waiting,omitempty"`     // in this device's outbox
 }
 

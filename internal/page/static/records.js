@@ -13,7 +13,7 @@ import { firstVersion } from "./threads.js";
 /** @import { View } from "./live.js" */
 
 /** @typedef {{name: string, statuses: string[], open: number, triages: string[]}} Kind */
-/** @typedef {Age & {status: string, by: string, before_edit?: boolean, waiting?: boolean}} Claim */
+/** @typedef {Age & {status: string, by: string, before_edit?: boolean, revoked?: boolean, waiting?: boolean}} Claim */
 /** @typedef {{status?: string, sector?: string, people?: number, triage?: string, note?: string}} RecordFields */
 /**
  * @typedef {{kind: string, id: string, owner: string, name: string, place: Place | null, usng: string, fields: RecordFields | null,
@@ -82,7 +82,7 @@ const statusTags = ({ present, disputes, open, problem, item, queued }) => [
   present.before_edit && tag("doubted", "Before the last edit"),
   problem && tag("doubted", { broken: "Broken", deleted: "Deleted by its owner" }[problem.reason] ?? "Details out of reach"),
   item?.conflict && tag("doubted", "In conflict"),
-  item?.revoked && tag("doubted", "From a lost device"),
+  item?.revoked ? tag("doubted", "From a lost device") : present.revoked && tag("doubted", "Status from a lost device"),
   (queued || present.waiting) && tag("queued", "In your outbox"),
 ];
 
