@@ -11,9 +11,8 @@ import (
 	"example.com/cairn/internal/archive"
 )
 
-// readCarried reads the exports that --since names. It returns nil if there are none.
-func readCarried(paths []string) (*archive.Carried, error) {
-	var files []string
+// exportsAmong puts each folder's exports in its place.
+func exportsAmong(paths []string) (files []string) {
 	for _, path := range paths {
 		entries, err := os.ReadDir(path)
 		if err != nil {
@@ -25,6 +24,12 @@ func readCarried(paths []string) (*archive.Carried, error) {
 			}
 		}
 	}
+	return files
+}
+
+// readCarried reads the exports that --since names. It returns nil if there are none.
+func readCarried(paths []string) (*archive.Carried, error) {
+	files := exportsAmong(paths)
 	if len(files) == 0 {
 		return nil, nil
 	}

@@ -20,35 +20,58 @@ import (
 func init() {
 	var stopped stoppedDevice
 	command := addClientCommand(&cobra.Command{
-		Use:   "import [FILE]",
-		Short: "Give the device the versions in an exported file, or a revocation",
+		Use:   "import [FILE | FOLDER]...",
+		Short: "Give the device the versions in exported files, or a revocation",
 		Long: `Checks the signature of each version in FILE, or standard input, and gives the
 device those that it lacks. Importing twice is harmless. It exits 1 if any is refused,
 or if they do not all fit.
 
+A FOLDER stands for its *.cairn files. Each file is imported and reported by itself,
+so on a small budget a later one can evict what an earlier one brought.
+
 FILE may also be one that "cairn revoke" wrote. The device then tells all that it meets.
 It exits 2 if a device that the file was to revoke has a replacement that stays trusted.`,
-		Example: "  cairn import maps.cairn\n  cairn import maps.cairn --identity ada.id --data cairn-data",
-		Args:    cobra.MaximumNArgs(1),
+		Example: "  cairn import maps.cairn\n  cairn import /media/stick\n  cairn import maps.cairn --identity ada.id --data cairn-data",
 	}, func(s *session, args []string) error {
-		imported, err := s.importFile(stopped, cmp.Or(strings.Join(args, ""), "-"))
-		if errors.Is(err, archive.ErrBadFile) {
-			return badInput(err)
-		} else if err != nil {
-			return err
+		files := exportsAmong(args)
+		switch {
+		case len(args) == 0:
+			return s.importAndReport(stopped, "-", "")
+		case len(files) == 0:
+			return badInput(fmt.Errorf("%s is a folder with no *.cairn file: \"cairn put NAME %[1]s\" saves its files, and \"cairn restore\" an unpacked export", args[0]))
+		case len(args) == 1 && files[0] == args[0]:
+			return s.importAndReport(stopped, files[0], "")
 		}
-		if len(imported.Revoked) > 0 && imported.Fresh == 0 {
-			return s.report(imported, "Nothing new: this device knew already that %s had been revoked. A replacement of any of them stays trusted.", strings.Join(imported.Revoked, ", "))
-		} else if len(imported.Revoked) > 0 {
-			return s.report(imported, "Revoked: %s. A replacement that the file's incident folder does not know of stays trusted. This device tells all that it meets; now delete the file.", strings.Join(imported.Revoked, ", "))
+		var failures []error
+		for _, path := range files { // a bad file must not keep out the news in the others
+			if err := s.importAndReport(stopped, path, path+": "); s.ctx.Err() != nil {
+				return cmp.Or(err, s.ctx.Err())
+			} else if err != nil {
+				failures = append(failures, fmt.Errorf("%s: %w", path, err))
+			}
 		}
-		err = s.report(imported, "Imported %s; %d already known, %d refused", formatCount(imported.Fresh, "new version"), imported.Known, imported.Refused)
-		if imported.Refused > 0 {
-			return refusedVersions(imported.Refused, imported.Reasons)
-		}
-		return err
+		return errors.Join(failures...)
 	})
 	stopped.addFlags(command)
+}
+
+func (s *session) importAndReport(stopped stoppedDevice, path, label string) error {
+	imported, err := s.importFile(stopped, path)
+	switch revoked := strings.Join(imported.Revoked, ", "); {
+	case errors.Is(err, archive.ErrBadFile):
+		return badInput(err)
+	case err != nil:
+		return err
+	case revoked != "" && imported.Fresh == 0:
+		return s.report(imported, "%sNothing new: this device knew already that %s had been revoked. A replacement of any of them stays trusted.", label, revoked)
+	case revoked != "":
+		return s.report(imported, "%sRevoked: %s. That does not cover a later replacement. This device tells all that it meets; now delete the file.", label, revoked)
+	}
+	err = s.report(imported, "%sImported %s; %d already known, %d refused", label, formatCount(imported.Fresh, "new version"), imported.Known, imported.Refused)
+	if imported.Refused > 0 {
+		return refusedVersions(imported.Refused, imported.Reasons)
+	}
+	return err
 }
 
 func (s *session) importFile(stopped stoppedDevice, path string) (imported client.Imported, err error) {
@@ -59,9 +82,6 @@ func (s *session) importFile(stopped stoppedDevice, path string) (imported clien
 			return imported, badInput(err)
 		}
 		defer file.Close()
-		if info, err := file.Stat(); err == nil && info.IsDir() {
-			return imported, badInput(fmt.Errorf("%s is a folder: \"cairn put NAME %[1]s\" saves its files, and \"cairn restore\" an unpacked export", path))
-		}
 		source = file
 	} else if isTerminal(s.in) {
 		return imported, badInput(errors.New("name a FILE that \"cairn export\" or \"cairn revoke\" wrote"))
