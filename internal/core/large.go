@@ -19,6 +19,9 @@ const (
 	aheadAtOnce = 8
 	// After stalledAfter with no piece of those, the next few are asked for. A holder in reach may have only some.
 	stalledAfter = 4 * time.Second
+	// A chunk crosses each link whole before it goes on, so a reader further on sees none of its pieces meanwhile.
+	// byLinkWithin lets a usual one cross two links of 32 kbit/s.
+	byLinkWithin = time.Minute
 	// wantedFor is how long the fetching goes on after a read has ended, so that its repeat finds more.
 	wantedFor = 10 * time.Second
 	// heldFor is how long the chunks of a read are safe from eviction and from newer versions, while its client takes each.
@@ -257,12 +260,21 @@ func (n *Node) wantChunks(w *waiter) {
 	}
 }
 
+// movedAt returns when a read's chunks were last on their way, as far as this device can tell.
+func (n *Node) movedAt(f *fetch) time.Duration {
+	cameFromAfar := n.now < f.cameAt+byLinkWithin && !n.presence.Near(n.store.Entry(f.item).OwnerID)
+	if n.now < min(f.wantedUntil, f.fedAt+byLinkWithin) && (cameFromAfar || n.uplinks.Expects(f.item)) {
+		return n.now
+	}
+	return f.cameAt
+}
+
 // awaitChunks has a read wait for its fetch, or refuses it.
 func (n *Node) awaitChunks(w *waiter) {
 	f, now := w.fetch, n.now
-	lacking := n.chunks.Count(f.parts).Lacking
+	lacking, movedAt := n.chunks.Count(f.parts).Lacking, n.movedAt(f)
 	if w.WhileMoving {
-		w.deadline = max(w.deadline, f.cameAt+w.Wait)
+		w.deadline = max(w.deadline, movedAt+w.Wait)
 	}
 	hopeful := now < w.deadline && (now < n.radio.heardAt+aloneAfter || n.uplinks.Working())
 	switch {
@@ -274,7 +286,7 @@ func (n *Node) awaitChunks(w *waiter) {
 		n.refuseForDisk(w, "The copy budget has no room for this body beside the backups and what is kept. Read it in ranges, or raise --copy-budget.")
 	case hopeful:
 		w.due = min(now+outlookPoll, w.deadline)
-	case now < f.cameAt+stalledAfter:
+	case now < movedAt+stalledAfter:
 		n.refuse(w, ChannelBusy)
 		last := &n.output.Reads[len(n.output.Reads)-1]
 		last.Moving, last.Detail = true, fmt.Sprintf("It is large, and %d more bytes are on their way; read again, or wait longer.", lacking)
