@@ -1,0 +1,41 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/longtest"
+)
+
+// This is the black box's audit, on half of its crowd. The notes that have to travel need about 7 s of the air.
+func TestEverybodyInACrowdGetsANoteFromTwoHopsAway(t *testing.T) {
+	t.Parallel()
+	longtest.Only(t, "it plays 312 devices")
+	const devices, columns, spacingM, tries = 312, 12, 15, 4
+	sc := crew(0)
+	var notes []int
+	for device := range devices {
+		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: float64(device % columns * spacingM), Y: float64(device / columns * spacingM)})...)
+		notes = append(notes, addItems(sc, device, "notes/", 1, 100+device*997%3900)...)
+		addItems(sc, device, "maps/", 4, 60_000)
+	}
+	s, readers := begin(t, sc), upTo(0, devices)
+	s.RunFor(15 * time.Second)
+	for range tries {
+		var reads [devices]*sim.Call
+		for _, device := range readers {
+			reads[device] = s.Read(device, device, notes[(device+devices/2)%devices])
+		}
+		s.RunFor(5 * time.Second)
+		readers = slices.DeleteFunc(readers, func(device int) bool { return s.Await(reads[device]).Outcome == record.OK })
+	}
+	if len(readers) > 0 {
+		knownbug.Expect(t, 161, `^\d\d? readers`).Errorf("%d readers were refused %d times", len(readers), tries)
+	}
+	s.End()
+}
