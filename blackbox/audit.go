@@ -54,6 +54,7 @@ func (a *author) survey() map[int]Entry {
 		for number, item := range a.record.Items {
 			if item.Owner == device && item.Exists {
 				x, body := a.insist(kindSurvey, device, number)
+				a.remember(x, body)
 				a.drafts.Lock()
 				first[number] = Entry{Item: number, Version: x.Version, Bytes: len(body), Type: x.Content.Type, Place: x.Content.Place}
 				if _, edited := a.bodies[number]; edited {

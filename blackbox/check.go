@@ -3,6 +3,7 @@ package blackbox
 import (
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 )
@@ -46,7 +47,7 @@ func Check(r *Record) Verdict {
 			c.checkDatedRepeats, c.checkSuperseded, c.checkRestoring, c.checkUndoing, c.checkDisplaced,
 			c.checkStatuses, c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkDeletions,
 			c.checkReleases, c.checkRepairs, c.checkEnding, c.checkHaste,
-			c.checkRanges, c.checkChunks, c.checkHandOver, c.checkMeetings, c.checkSettling,
+			c.checkRanges, c.checkChunks, c.checkErasure, c.checkHandOver, c.checkMeetings, c.checkSettling,
 		} {
 			check(s)
 		}
@@ -123,10 +124,14 @@ func (v Verdict) String() string {
 	return text.String()
 }
 
-// Summary counts the reads' and writes' answers, and the faults.
+// Summary counts the reads' and writes' answers, and the faults. It also times the polls, which need no air, and so show a machine that has stalled.
 func (r *Record) Summary() string {
 	counts := map[string]int{}
+	var polls []Millis
 	for _, x := range r.Exchanges {
+		if x.Kind == kindCopies && x.Status == http.StatusOK {
+			polls = append(polls, x.End-x.Sent)
+		}
 		if x.Kind == kindRead || x.Kind == kindWrite {
 			counts[strings.TrimSpace(fmt.Sprintln(x.Kind, x.Status, x.Reason))]++
 		}
@@ -137,6 +142,9 @@ func (r *Record) Summary() string {
 	var parts []string
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		parts = append(parts, fmt.Sprintf("%s: %d", name, counts[name]))
+	}
+	if slices.Sort(polls); len(polls) > 0 {
+		parts = append(parts, fmt.Sprintf("99%% of polls took up to %d ms", polls[len(polls)*99/100]))
 	}
 	return strings.Join(parts, "; ")
 }

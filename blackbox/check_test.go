@@ -258,7 +258,8 @@ var doctorings = map[string]func(s *sample){
 	"place-not-kept": func(s *sample) { s.named["edit"].KeepsPlace, s.named["fresh"].Content.Place = true, "" },
 
 	"blend":              func(s *sample) { s.readPart() },
-	"chunks-left":        func(s *sample) { s.Items[closed].Bytes, s.LargeOn = maxBodyBytes+1, [][2]int{{cy, closed}} },
+	"chunks-left":        func(s *sample) { s.Items[closed].Bytes, s.BytesOn = maxBodyBytes+1, [][2]int{{cy, closed}} },
+	"bytes-left":         func(s *sample) { s.Sought, s.BytesOn = []int{closed}, [][2]int{{cy, closed}} },
 	"not-handed-over":    func(s *sample) { s.runLow(ada) },
 	"only-in-crew":       func(s *sample) { s.Meetings = []Meeting{{[]int{ada, bob}, 140 * second, 200 * second}} },
 	"conflict-unsettled": func(s *sample) { s.settle().Conflict = true },

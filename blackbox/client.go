@@ -30,7 +30,7 @@ type client struct {
 	record   *Record
 	incident string
 	floors   map[[2]int]int64 // by client and item
-	large    []largeBody
+	sought   []soughtBody
 }
 
 func newClient(r *Record, urls []string, zeroUnixMs int64) *client {
@@ -135,10 +135,8 @@ func (c *client) write(x *Exchange, body []byte) {
 	if x.Queue {
 		query += "&queue=ok"
 	}
-	if len(body) > maxBodyBytes && x.WantRefusal == 0 {
-		c.mu.Lock()
-		c.large = append(c.large, largeBody{x.Item, x.Content.Digest, body})
-		c.mu.Unlock()
+	if x.WantRefusal == 0 {
+		c.remember(x, body)
 	}
 	answer, _ := c.send(x, "/v1/items/"+c.itemPath(x.Item)+query, header, body)
 	if x.saved() {

@@ -34,7 +34,8 @@ type Record struct {
 	Exchanges   []*Exchange
 	Watches     []Watch
 	Files       []File   // the bodies in the data folders at the audit
-	LargeOn     [][2]int // the devices whose folders then had bytes of a large item, each with that item
+	Sought      []int    // the items whose bytes were then looked for in every file
+	BytesOn     [][2]int // the devices that had some, each with that item
 }
 
 // Item is a name that the run uses.

@@ -252,3 +252,20 @@ func TestEdgesOfUndoneRepeats(t *testing.T) {
 		}},
 	})
 }
+
+// repeatBoth has ada refuse writes 9 and 10 a second apart, and then save their repeats in the given order.
+func (s *sample) repeatBoth(writes ...int) {
+	firstTry := func(write int) Millis { return 141 + Millis(write) }
+	for i, write := range writes {
+		at := 170 + 10*Millis(i)
+		s.put("", firstTry(write), closed, write, Exchange{Status: http.StatusServiceUnavailable, First: true})
+		s.put("", at, closed, write, Exchange{Version: 61 + int64(i), RepeatAfter: (at - firstTry(write)) * second})
+	}
+}
+
+func TestRefusedWritesKeepTheirOrder(t *testing.T) {
+	checkEdges(t, []edge{
+		{"the later goes above the earlier's repeat", "dated-overwrote", kept, func(s *sample) { s.repeatBoth(9, 10) }},
+		{"the earlier may not pass the later's", "dated-overwrote", broken, func(s *sample) { s.repeatBoth(10, 9) }},
+	})
+}

@@ -20,6 +20,18 @@ func (c *checker) checkChunks(s *story) {
 		return
 	}
 	for device := range c.Devices {
-		c.hold("chunks-left", !slices.Contains(c.LargeOn, [2]int{device, s.number}), "device", device, "has bytes from before", s.top)
+		c.hold("chunks-left", !slices.Contains(c.BytesOn, [2]int{device, s.number}), "device", device, "has bytes from before", s.top)
+	}
+}
+
+// checkErasure: nor has any file those of a deleted small body, unless that device keeps a displaced version, which not-erased judges.
+func (c *checker) checkErasure(s *story) {
+	if s.Bytes > maxBodyBytes || s.top == nil || !s.top.deleted || !slices.Contains(c.Sought, s.number) {
+		return
+	}
+	for device := range c.Devices {
+		if !slices.ContainsFunc(c.Files, func(f File) bool { return f.Device == device && f.Item == s.number && f.Role == "displaced" }) {
+			c.hold("bytes-left", !slices.Contains(c.BytesOn, [2]int{device, s.number}), "device", device, "has bytes from before", s.top)
+		}
 	}
 }

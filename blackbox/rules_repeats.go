@@ -225,7 +225,13 @@ func (c *checker) guards(s *story, w *write, x *Exchange, edit *version) bool {
 	}
 	o := edit.write
 	return dated && o != nil && o != w && o.began != never && o.began > max(at.to, w.tries[0].Sent)+ageTolerance(x.End-o.began) &&
-		c.ownerKnew(s, edit.number, x)
+		c.ownerKnew(s, edit.number, x) && !c.refusedInTurn(o, w, x.End)
+}
+
+// refusedInTurn reports whether one disk refused two writes one after the other, and lasted until a time. That fixes their order, whichever is repeated first.
+func (c *checker) refusedInTurn(earlier, later *write, until Millis) bool {
+	a, b := earlier.tries[0], later.tries[0]
+	return a.notSaved() && b.notSaved() && a.End < b.Sent && !c.lostDisk(a.Device, a.Sent, until)
 }
 
 // signedAbove reports whether a write has a version above edit that only x, or a repeat as guarded as x, can have made.

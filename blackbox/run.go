@@ -129,8 +129,8 @@ func (p *plan) play(lab cluster) error {
 	}
 	open.Wait()
 	err := p.listFiles(folders)
-	if len(c.large) > 0 {
-		c.findLarge(folders)
+	if len(c.sought) > 0 {
+		c.findBytes(folders)
 	}
 	c.audit(p, first)
 	return err

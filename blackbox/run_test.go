@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"cmp"
 	"flag"
 	"maps"
 	"os"
@@ -18,7 +19,7 @@ import (
 var (
 	crews    = flag.Int("crews", 4, "crews of 16 devices; harbor has 40")
 	load     = flag.Duration("load", 160*time.Second, "how long requests and faults last, before the calm")
-	seeds    = flag.String("seed", "1,2,3", "`seeds` of the scenario, the faults and the requests, played side by side")
+	seeds    = flag.String("seed", "", "`seeds` of the scenario, the faults and the requests, played side by side; by default each plan has its own")
 	budget   = flag.Int64("budget", 10_000_000, "each device's copy budget in bytes, small so that a short run evicts; harbor has 50000000")
 	district = flag.Bool("district", false, "give the whole district the writes and faults of 64 devices; with 40 crews that is harbor's own load")
 	out      = flag.String("out", "", "keep the scenario, the logs and record.jsonl.gz in this new `folder`; with several plans, in one below it for each")
@@ -40,7 +41,7 @@ var rare = []string{
 var drilled = []string{"bound-too-high", "place-not-kept", "keep-astray", "empty-success"}
 
 // sited rules are sure to apply only at the linked sites.
-var sited = []string{"blend", "chunks-left", "not-handed-over", "only-in-crew", "conflict-unsettled"}
+var sited = []string{"blend", "chunks-left", "bytes-left", "not-handed-over", "only-in-crew", "conflict-unsettled"}
 
 func TestPromises(t *testing.T) {
 	if os.Getenv("CAIRN_LONG") != "1" {
@@ -52,7 +53,7 @@ func TestPromises(t *testing.T) {
 		judge(t, replayed(t), required)
 		return
 	}
-	list := strings.Split(*seeds, ",")
+	list := strings.Split(cmp.Or(*seeds, "1,2,3"), ",")
 	for _, text := range list {
 		c := Config{Binary: *binary, Folder: *out, Crews: *crews, Seed: parseSeed(t, text), Load: *load, BudgetBytes: *budget, District: *district}
 		if len(list) > 1 {
@@ -79,11 +80,11 @@ func TestLargePlans(t *testing.T) {
 		t.Skip("takes 30 minutes and 25 GB of disk; add -args -large")
 	}
 	t.Run("harbor", func(t *testing.T) {
-		c := Config{Binary: *binary, Folder: below(*out, "harbor"), Crews: 40, Seed: 21, Load: 10 * time.Minute, BudgetBytes: 50_000_000, District: true}
+		c := Config{Binary: *binary, Folder: below(*out, "harbor"), Crews: 40, Seed: parseSeed(t, cmp.Or(*seeds, "21")), Load: 10 * time.Minute, BudgetBytes: 50_000_000, District: true}
 		judge(knownbug.Expect(t, 161, "^broken: (unreadable-at-end.*|not-kept)$"), record(t, c), nil)
 	})
 	t.Run("overload", func(t *testing.T) {
-		c := Config{Binary: *binary, Folder: below(*out, "overload"), Crews: 40, Seed: 7, Load: 6 * time.Minute, BudgetBytes: 50_000_000}
+		c := Config{Binary: *binary, Folder: below(*out, "overload"), Crews: 40, Seed: parseSeed(t, cmp.Or(*seeds, "7")), Load: 6 * time.Minute, BudgetBytes: 50_000_000}
 		judge(knownbug.Expect(t, 42, "^broken: (slow-repair, .*|still-serving|phantom-version|displaced-lost|latest-not-on-top|wrong-age)$"), record(t, c), nil)
 	})
 }
@@ -97,7 +98,7 @@ func TestLinkedSites(t *testing.T) {
 		judge(t, replayed(t), required)
 		return
 	}
-	for text := range strings.SplitSeq(*seeds, ",") {
+	for text := range strings.SplitSeq(cmp.Or(*seeds, "1,2,3"), ",") {
 		t.Run("seed-"+text, func(t *testing.T) {
 			t.Parallel()
 			judge(t, record(t, Sites(*binary, below(*out, text), parseSeed(t, text))), required)

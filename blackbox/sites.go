@@ -20,6 +20,7 @@ const (
 	siteGapM               = 20_000
 	largeWait              = 30 * second
 	bundledItems           = 270 // enough for an owner's disk to pack them into bundles
+	deletedItems           = 20  // of those
 )
 
 var (
@@ -78,6 +79,10 @@ func (p *plan) addSites() {
 	p.large(13, 14*second, 40*second, 120*second)
 	p.wipe(13, p.between(70*second, 80*second))
 	p.large(16, 20*second, 50*second)
+	for _, item := range p.random.Perm(2 * bundledItems)[:deletedItems] {
+		p.Sought = append(p.Sought, item)
+		p.write(p.between(30*second, p.stop), item, 0).request.Method = http.MethodDelete
+	}
 
 	for _, device := range fadingCrew {
 		p.Faults = append(p.Faults, Fault{60 * second, "low-battery", device, 75})
@@ -91,6 +96,7 @@ func (p *plan) addSites() {
 func (p *plan) large(owner int, times ...Millis) (item int) {
 	size := int(p.between(400_000, 700_000))
 	item = p.newItem(owner, "large/", size)
+	p.Sought = append(p.Sought, item)
 	for i, at := range times {
 		changed := size
 		if i > 1 && p.chance(0.5) {
