@@ -200,9 +200,6 @@ func CommitOf(s *item.Sealed) *item.Commit {
 	return &c
 }
 
-// HadAtStart reports whether a body was on the disk when this run began.
-func (s *Shelf) HadAtStart(b store.Body) bool { return s.record(b).atStart }
-
 // Timing returns the best that this device knows of when a body's write was handed over.
 func (s *Shelf) Timing(b store.Body) history.Timing {
 	r, e := s.record(b), s.Store.Entry(b.Index)

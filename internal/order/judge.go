@@ -15,9 +15,9 @@ type Tip struct {
 	Commit  *item.Commit // nil if it is not at hand
 	Ticket  *Ticket      // of its write, if this disk has signed that or is about to
 
-	At      time.Duration // when its age says that it was written
-	Guess   time.Duration // how much later that may be, since no clock ran. If not 0, it may also be any amount earlier
-	AtStart bool          // it was on this disk when the run began
+	At     time.Duration // when its age says that it was written
+	Guess  time.Duration // how much later that may be, since no clock ran. If not 0, it may also be any amount earlier
+	Latest time.Duration // as in Saved
 }
 
 // isOtherThan reports whether a restore would write over content that came after its export.
@@ -110,8 +110,8 @@ func place(run Run, w Write, tip Tip) placing {
 	from, to := tip.written(run)
 	switch {
 	case tip.Ticket == nil && t.IsNewIn(run) && from <= t.Sent+lag: // only a twin's version can be later
-		if tip.Guess != 0 && !tip.AtStart && !tip.Same.Restored {
-			from = tip.At + tip.Guess // it cannot be told from a lost disk's, so both are kept
+		if tip.Guess != 0 && !tip.Same.Restored {
+			from = tip.Latest
 		}
 		if !t.cameAfter(run, from-lag) { // news tells an age no better
 			return unproven

@@ -25,7 +25,7 @@ func TestANewWriteErasesNoTwinsVersionThatSeemsLater(t *testing.T) {
 		{10 * s, -5 * time.Hour, time.Hour, order.Over},
 	} {
 		ticket := order.Admit(run, order.Try{Arrived: c.sent}, order.Tip{}, order.Ticket{})
-		tip := order.Tip{Version: 8, Commit: &item.Commit{Version: 8, Mark: 2}, At: c.tipAt, Guess: c.guess}
+		tip := order.Tip{Version: 8, Commit: &item.Commit{Version: 8, Mark: 2}, At: c.tipAt, Guess: c.guess, Latest: c.tipAt + c.guess}
 		if got := order.Judge(run, order.Write{Mark: 1, Ticket: ticket, Since: order.Unknown}, tip); got != c.want {
 			t.Errorf("%+v: the verdict is %d", c, got)
 		}
@@ -35,7 +35,7 @@ func TestANewWriteErasesNoTwinsVersionThatSeemsLater(t *testing.T) {
 func TestAVersionThatWasOnTheDiskAtTheStartIsNoTwins(t *testing.T) {
 	run := order.Run{ID: 1}
 	ticket := order.Admit(run, order.Try{Arrived: 10 * time.Second}, order.Tip{}, order.Ticket{})
-	tip := order.Tip{Version: 8, Commit: &item.Commit{Version: 8, Mark: 2}, Guess: time.Hour, AtStart: true}
+	tip := order.Tip{Version: 8, Commit: &item.Commit{Version: 8, Mark: 2}, Guess: time.Hour, Latest: run.Began}
 	if got := order.Judge(run, order.Write{Mark: 1, Ticket: ticket, Since: order.Unknown}, tip); got != order.Over {
 		t.Errorf("the verdict is %d", got)
 	}

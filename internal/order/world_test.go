@@ -142,7 +142,7 @@ func (w *world) tip() order.Tip {
 		return order.Tip{}
 	}
 	c, b := w.commits[v], w.bodies[v]
-	tip := order.Tip{Version: c.Version, Deleted: c.Deleted, Same: item.SameAsOf(c.Type), Ticket: b.ticket, At: b.At, Guess: b.guess}
+	tip := order.Tip{Version: c.Version, Deleted: c.Deleted, Same: item.SameAsOf(c.Type), Ticket: b.ticket, At: b.At, Guess: b.guess, Latest: b.At + b.guess}
 	if !w.newsOnly || w.disk.signed.has(v) {
 		tip.Commit = c
 	}

@@ -34,8 +34,9 @@ func (wr *Writer) tip(key item.Key) (t tip) {
 		Version: e.Version, Deleted: e.Deleted, Same: item.SameAsOf(wr.Store.Type(i)),
 		At: e.SavedAt, Guess: time.Duration(min(wr.Store.Guess(i), longestGuess)) * time.Millisecond,
 	}
+	t.Latest = t.At + t.Guess
 	if held := wr.HeldOf(key); held.Version == t.Version {
-		t.AtStart = wr.shelf.HadAtStart(held)
+		t.Latest = wr.shelf.Latest(held)
 	}
 	t.exists, t.receipt = !e.Deleted, wr.receipts.byVersion[holding.VersionID{Key: key, Version: e.Version}]
 	if head := wr.head(key); head != nil && head.Version == t.Version {
