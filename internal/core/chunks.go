@@ -28,7 +28,7 @@ func (n *Node) startChunks() {
 			}
 		},
 	})
-	n.fetching.worth = map[store.Index]float32{}
+	n.fetching.worth, n.fetching.filling = map[store.Index]float32{}, map[store.Index]bool{}
 }
 
 // Claim holds a request's chunks until Release. For one that has no body yet, AddChunk brings them.

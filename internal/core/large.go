@@ -54,9 +54,10 @@ type fetch struct {
 
 // fetching is the large versions that are being read or completed.
 type fetching struct {
-	list  []*fetch
-	worth map[store.Index]float32 // of the chunks that are asked for ahead
-	due   bool
+	list    []*fetch
+	worth   map[store.Index]float32 // of the chunks that are asked for ahead
+	filling map[store.Index]bool    // those of them that only complete a base
+	due     bool
 }
 
 // fetchOf finds or begins a fetch.
@@ -163,6 +164,7 @@ func (n *Node) stepFetches() {
 	}
 	fs.due = false
 	clear(fs.worth)
+	clear(fs.filling)
 	room := -1
 	for _, f := range fs.list {
 		t := n.chunks.Count(f.parts)
@@ -197,6 +199,8 @@ func (n *Node) askForChunks(f *fetch, lacking int) {
 	}
 	n.uplinks.Stir()
 	_, group, own := n.cache.Worth(f.item)
+	held, _ := n.store.Held(f.item)
+	filling := held.Role == store.Copy && !n.cache.Kept(f.item) && n.uplinks.IsBase()
 	for _, at := range window {
 		i, err := n.store.LearnChunk(n.store.Owner(f.item), n.store.Entry(f.item).Key, f.parts[at].Chunk)
 		if err != nil {
@@ -205,6 +209,7 @@ func (n *Node) askForChunks(f *fetch, lacking int) {
 		n.noteNewItems()
 		if share := float32(f.parts[at].Size()) / float32(lacking); f.ahead {
 			n.fetching.worth[i] = max(min(group+own, mostAheadReads)*share, leastChunkReads)
+			n.fetching.filling[i] = filling
 			n.exchange.Pursue(n.now, i)
 		} else {
 			n.exchange.AwaitChunk(n.now, i, share*float32(int(1)<<f.doublings), n.now+wantedFor)

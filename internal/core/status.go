@@ -46,7 +46,7 @@ func (n *Node) Status(clock Clock) Status {
 	}
 	s.Risks = append(s.Risks, n.newsRisks()...)
 	s.Uplinks = n.uplinks.Statuses(now)
-	s.Base, s.BaseLacks = n.uplinks.Base()
+	s.Base, s.BaseLacks = n.uplinks.Base(n.holdsWhole)
 	for _, id := range n.view.Members {
 		s.Group = append(s.Group, n.nameOf(id))
 	}

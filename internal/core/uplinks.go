@@ -152,6 +152,8 @@ func (n uplinkHost) Wants(pressing bool, yield func(uplink.Want) bool) {
 			w.Class = uplink.Urgent
 		} else if n.now < lack.Deadline {
 			w.Class = uplink.Awaited
+		} else if n.fetching.filling[lack.Index] && lack.Reads <= n.fetching.worth[lack.Index] { // or another device wants it too
+			w.Class = uplink.Filling
 		}
 		return yield(w)
 	})

@@ -18,7 +18,8 @@ type Class uint8
 
 // The classes.
 const (
-	AtRisk  Class = iota // a base lacks it
+	Filling Class = iota // it is a chunk, and a base lacks it
+	AtRisk               // a base lacks it
 	Wanted               // it is kept, outdated or likely to be read
 	Awaited              // a read waits for it
 	Urgent
@@ -117,7 +118,6 @@ func (a *asking) learned(i store.Index) {
 	if int(i) < len(a.via) {
 		a.via[i] = 0
 	}
-	a.base.learned(i)
 }
 
 func (a *asking) cameBy(i store.Index, farEnd item.DeviceID) {

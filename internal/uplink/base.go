@@ -27,17 +27,33 @@ type base struct {
 	lacking  []store.Index // still to ask for in this pass, the next last
 	passedAt time.Duration
 	pause    time.Duration
-	lacked   int // when it began
+	lacked   int   // when it began
+	spare    int64 // at least so much of the budget is left by the catalog
 }
 
-func (b *base) learned(i store.Index) {
-	if b.is && len(b.lacking) < maxLacking {
+func (b *base) learned(i store.Index, bytes int64) {
+	if b.spare -= bytes; b.is && len(b.lacking) < maxLacking {
 		b.lacking = append(b.lacking, i)
 	}
 }
 
 // IsBase reports whether the budget was last found to hold the whole catalog.
 func (u *Uplinks) IsBase() bool { return u.asking.base.is }
+
+// reviewBase runs in an outage too. A base evicts no chunks, so one that is outgrown would have no room for its own reads.
+func (u *Uplinks) reviewBase() {
+	if b := &u.asking.base; b.is && b.spare < 0 {
+		u.decideBase(func(store.Index) {})
+	}
+}
+
+func (u *Uplinks) decideBase(each func(store.Index)) {
+	b := &u.asking.base
+	b.spare = u.survey(each)
+	if b.is = b.spare >= 0; !b.is {
+		b.lacking = nil
+	}
+}
 
 func (u *Uplinks) lacks(i store.Index) bool {
 	held, _ := u.Store.Held(i)
@@ -63,9 +79,11 @@ func (u *Uplinks) fillBase() {
 
 func (u *Uplinks) beginPass() {
 	b := &u.asking.base
-	if b.is = u.survey(func(i store.Index) { b.lacking = append(b.lacking, i) }); !b.is {
-		b.lacking = nil
-	}
+	u.decideBase(func(i store.Index) {
+		if u.lacks(i) {
+			b.lacking = append(b.lacking, i)
+		}
+	})
 	slices.SortStableFunc(b.lacking, func(p, q store.Index) int { return cmp.Compare(u.Store.Entry(p).SavedAt, u.Store.Entry(q).SavedAt) })
 	if b.pause = min(max(2*b.pause, passEvery), longestRest); len(b.lacking) != b.lacked || len(u.partials) > 0 || !b.is {
 		b.pause = passEvery
@@ -73,22 +91,28 @@ func (u *Uplinks) beginPass() {
 	b.passedAt, b.lacked = u.now, len(b.lacking)
 }
 
-// survey reports whether the budget holds the whole catalog. It yields what is lacking, until it finds that it does not.
-func (u *Uplinks) survey(lacking func(store.Index)) bool {
-	var bytes int64
+// survey returns what the whole catalog leaves of the budget. It yields each item, until that is negative.
+func (u *Uplinks) survey(each func(store.Index)) (spare int64) {
+	spare = u.BudgetBytes
 	for i := range store.Index(u.Store.Len()) {
 		if e := u.Store.Entry(i); e.Version == 0 || e.Deleted || u.Store.IsChunk(i) {
 			continue
-		} else if e.OwnerID != u.Identity.DeviceID {
-			if bytes += u.bytesOf(i); e.Size > item.MaxBodyBytes {
-				bytes += int64(e.Size)
-			}
 		}
-		if bytes > u.BudgetBytes {
-			return false
-		} else if u.lacks(i) {
-			lacking(i)
+		if spare -= u.roomFor(i); spare < 0 {
+			break
 		}
+		each(i)
 	}
-	return true
+	return spare
+}
+
+// roomFor is how much of the budget an item takes, with its chunks.
+func (u *Uplinks) roomFor(i store.Index) int64 {
+	switch e := u.Store.Entry(i); {
+	case e.OwnerID == u.Identity.DeviceID:
+		return 0
+	case e.Size > item.MaxBodyBytes:
+		return u.bytesOf(i) + int64(e.Size)
+	}
+	return u.bytesOf(i)
 }

@@ -107,8 +107,8 @@ func (u *Uplinks) fill(l *link, d *draft) {
 	u.serve(l, d, Awaited)
 	u.tellNews(l, d, ages)
 	u.tellWords(l, d)
-	u.tellWants(l, d, AtRisk)
-	u.serve(l, d, AtRisk)
+	u.tellWants(l, d, Filling)
+	u.serve(l, d, Filling)
 }
 
 func (u *Uplinks) tellWords(l *link, d *draft) {

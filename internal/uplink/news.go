@@ -151,6 +151,7 @@ func (u *Uplinks) Learned(now time.Duration, i store.Index, urgent bool) {
 		b.add(now, i, to)
 	}
 	u.asking.learned(i)
+	u.asking.base.learned(i, u.roomFor(i))
 	u.Stir()
 }
 
@@ -228,6 +229,7 @@ func (s *standing) dueAt(l *link) time.Duration {
 
 // Tick has an alarm told without delay, and so the news that a starting device waits for. It is called about once a second.
 func (u *Uplinks) Tick(now time.Duration) {
+	u.reviewBase()
 	for l := range u.working {
 		l.standing.alarmed = u.News.Alarmed(now) || now < l.openedAt+levelWithin
 	}

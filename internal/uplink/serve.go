@@ -163,7 +163,7 @@ func (q *request) before(now time.Duration, other *request) bool {
 	case (q.data == nil) != (other.data == nil):
 		return q.data != nil
 	}
-	return q.class != AtRisk && q.perByte > other.perByte
+	return q.class > AtRisk && q.perByte > other.perByte
 }
 
 // canSend holds back a version in doubt, unless it is for a new backup.

@@ -47,8 +47,13 @@ func (u *Uplinks) Statuses(now time.Duration) (links []Status) {
 }
 
 // Base reports whether the device fetches everything over its links, and how many versions it still lacks.
-func (u *Uplinks) Base() (is bool, lacking int) {
-	if len(u.open)+len(u.resting) == 0 || !u.Provident || !u.survey(func(store.Index) { lacking++ }) {
+func (u *Uplinks) Base(holdsWhole func(store.Index) bool) (is bool, lacking int) {
+	count := func(i store.Index) {
+		if !holdsWhole(i) {
+			lacking++
+		}
+	}
+	if len(u.open)+len(u.resting) == 0 || !u.Provident || u.survey(count) < 0 {
 		return false, 0
 	}
 	return true, lacking

@@ -5,9 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/noise"
 )
 
@@ -64,4 +68,74 @@ func TestALargeReadBesideALinkEndsOnceNothingCanCome(t *testing.T) {
 			}
 		})
 	}
+}
+
+const photoBytes = 400_000
+
+// photosInAnOutage has a crew save its first items as photos, while its van has lost the link to a base. One more item is still to be written.
+func photosInAnOutage(t *testing.T, photos int, vanBudget int64) (_ story, base int) {
+	t.Parallel()
+	sc := simtest.Row(3, 10, notes(photos+1, 20_000)...)
+	sc.Seed = seed
+	for i := range sc.Items {
+		sc.Items[i].Exists = false
+	}
+	sc.Specials = []scenario.Special{{Device: colleague, CopyBudgetBytes: vanBudget}}
+	base = addBase(sc, colleague)
+	s := begin(t, sc)
+	s.awaitLinks()
+	s.RunFor(20 * time.Second)
+	s.Play(colleague, scenario.Unlink)
+	for photo := range photos {
+		c, err := s.WriteLarge(owner, owner, photo, noise.Bytes(largeBytes)[photo*1000:][:photoBytes], district.WriteWait, time.Minute)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Expect(c, record.Saved)
+	}
+	return s, base
+}
+
+func (s story) holdsWhole(device, number int) bool {
+	return s.Node(device).Has(item.KeyOf(s.Identities[owner].Device, s.Items[number].Name), item.Version(s.listedAt(owner, number)))
+}
+
+func TestABaseLacksAPhotoUntilItHasEveryChunk(t *testing.T) {
+	const photos = 3
+	s, base := photosInAnOutage(t, photos, core.DefaultBudgetBytes)
+	s.Play(colleague, scenario.Relink)
+	s.Within(2*time.Minute, "the base lacks nothing", func() bool { return s.listedAt(base, photos-1) > 0 && s.Status(base).BaseLacks == 0 })
+	for photo := range photos {
+		if !s.holdsWhole(base, photo) {
+			t.Errorf("it says so without photo %d", photo)
+		}
+	}
+	s.End()
+}
+
+func TestANewMapReachesTheBaseAheadOfABacklogOfPhotos(t *testing.T) {
+	const photos = 40 // more chunks than a link has places for wants of one class
+	s, base := photosInAnOutage(t, photos, core.DefaultBudgetBytes)
+	s.Play(colleague, scenario.Relink)
+	s.RunFor(30 * time.Second)
+	s.Expect(s.Write(owner, owner, photos, 20_000), record.Saved)
+	s.Within(20*time.Second, "the base has the map", func() bool { return s.holdsWhole(base, photos) })
+	s.End()
+}
+
+func TestAVanThatIsOutgrownInAnOutageGoesOnReadingPhotos(t *testing.T) {
+	const photos = 45
+	s, _ := photosInAnOutage(t, photos, 40*photoBytes)
+	var lacking []int
+	for photo := range photos {
+		if !s.holdsWhole(colleague, photo) {
+			lacking = append(lacking, photo)
+		}
+	}
+	for _, photo := range lacking[:5] {
+		read := s.Read(owner, colleague, photo)
+		read.ReadRequest.Wait = time.Minute
+		s.Expect(read, record.OK)
+	}
+	s.End()
 }
