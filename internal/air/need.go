@@ -12,6 +12,8 @@ const (
 	retriedFrames = 10
 	// ownerFrames is as much of one owner's backlog as delays another's write, since owners take turns.
 	ownerFrames = 100
+	// So many owners may be ahead by chance, and are no overload: they are done within two seconds.
+	ownersAhead = 2
 	// However late the repairs are, large writes are admitted for one part in newWritePart of the channel,
 	// and those that are signed already get one in signedPart.
 	newWritePart, signedPart = 32, 10
@@ -121,7 +123,7 @@ func (s *Scheduler) Admits(now time.Duration, pieces int, wait time.Duration) bo
 	}
 	ahead := s.ahead(now, grade)
 	air := 2 * time.Duration(ahead+pieces) * s.frameTime // handshakes, losses and strangers take as much again
-	if ahead > ownerFrames && (Need{Since: now, By: now + wait}).overHalf(now, air) {
+	if ahead > ownersAhead*ownerFrames && (Need{Since: now, By: now + wait}).overHalf(now, air) {
 		return false
 	}
 	if grade < Note { // a note goes ahead of this device's other writes, and delays no repair

@@ -30,13 +30,13 @@ type shun struct {
 	write bool // only that was refused, and a repair has more claim
 }
 
-const leaverRank, unwillingRank, lowRank, bestRank = 1, 2, 3, 6
+const leaverRank, unwillingRank, lowRank, poorRank, bestRank = 1, 2, 3, 4, 6
 
 // rank prefers a member, who will stay in reach for audits and later edits.
 func (p Peer) rank() int {
 	switch {
 	case p.Quality < GoodLink:
-		return bestRank - 2
+		return poorRank
 	case p.Member:
 		return bestRank
 	}
@@ -55,7 +55,7 @@ func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bo
 		if slices.Contains(p.tried, peer.ID) || p.suits != nil && !p.suits(peer) || unwilling && !p.Awaited {
 			continue
 		}
-		rank := peer.rank()
+		rank, share := peer.rank(), pl.share(p, peer.ID)
 		switch place := slices.Index(p.Preferred, peer.ID); {
 		case p.isRepair() && pl.partners.isLeaving(peer.ID):
 			rank = leaverRank
@@ -63,14 +63,21 @@ func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bo
 			rank = lowRank
 		case unwilling || shunned, p.Motive == ForWrite && place < 0 && pl.isPastShare(peer.ID, p.Size):
 			rank = unwillingRank
+		case p.Awaited && peer.Shaky && (place < 0 || !pl.needsDelta(p, peers)):
+			rank, share = poorRank, 0 // so the best link is taken, which comes first
 		case place >= 0 && (peer.Quality >= GoodLink || p.Motive != ForWrite):
 			rank = bestRank + len(p.Preferred) - place
 		}
-		if share := pl.share(p, peer.ID); rank > best || rank == best && share < lightest {
+		if rank > best || rank == best && share < lightest {
 			id, best, lightest = peer.ID, rank, share
 		}
 	}
 	return id, best > 0
+}
+
+// needsDelta reports whether an edit is best sent to its backup even over a shaky link: its whole body would take long, or no link is firm.
+func (pl *Placer) needsDelta(p *Placement, peers []Peer) bool {
+	return pl.airtime(p.Size) > time.Second || !slices.ContainsFunc(peers, func(peer Peer) bool { return !peer.Shaky && peer.Quality >= GoodLink })
 }
 
 // isPastShare reports whether a peer has said, or shown, that so many bytes would not fit the backups' share of its budget.

@@ -85,6 +85,7 @@ type Peer struct {
 	ID      item.DeviceID
 	Quality float64 // the chance that a frame gets across, as a share of that on the closest links
 	Member  bool    // of this device's group
+	Shaky   bool    // its link may fail for seconds at any time
 }
 
 // Config is what a Holder works with.

@@ -257,11 +257,11 @@ func (m motive) patience() time.Duration {
 // repeatAt returns when a placement sends its request again.
 func (pl *Placer) repeatAt(p *Placement) time.Duration {
 	retry := p.Motive.retry()
-	slowest := SlowestRetry
-	if p.Awaited && pl.Now < p.Began+retriesPerAge*SlowestRetry {
-		slowest /= 2 // its few seconds must hold several tries
+	slowest, byAge := SlowestRetry, (pl.Now-p.Began)/retriesPerAge
+	if p.Awaited && byAge < SlowestRetry {
+		slowest, byAge = slowest/2, min(byAge, 2*UrgentRetry) // its few seconds must hold several tries, and a second peer
 	}
-	retry = max(retry, (pl.Now-p.Began)/retriesPerAge)
+	retry = max(retry, byAge)
 	if retry = min(max(retry, pl.Host.Patience()), slowest); retry < calmRetry {
 		return pl.After(retry)
 	}

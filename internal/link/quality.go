@@ -71,6 +71,15 @@ func (t *Table) Steady(l *Link) bool {
 	return !l.Silent() && (l.Located && l.Distance < coveredReach*t.curve.reach || d.usualHeard/(d.usualTrials+1) >= t.par*poorQuality)
 }
 
+// Shaky reports whether the neighbour stands near the edge of reach, and loses frames. A fade, or any sender beyond it, can then silence the link for seconds.
+func (t *Table) Shaky(l *Link) bool {
+	const sureQuality, nearPar = 0.95, 0.9
+	if !l.Located {
+		return l.Quality() < nearPar*t.par
+	}
+	return l.Distance >= coveredReach*t.curve.reach && l.Quality() < sureQuality
+}
+
 // Late reports whether a beacon of the neighbour's is overdue, and nothing else has come instead.
 func (l *Link) Late() bool { return l.delivery.overdue > 0 }
 
