@@ -87,10 +87,11 @@ type HoldingState byte
 
 // The states of a holding.
 const (
-	Serving HoldingState = iota + 1 // it would serve and send this version
-	Retired                         // it knows of a newer one
-	Evicted                         // the bytes made room for others
-	Dropped                         // the bytes were deleted, displaced or damaged
+	Serving  HoldingState = iota + 1 // it would serve and send this version
+	Retired                          // it knows of a newer one
+	Evicted                          // the bytes made room for others
+	Dropped                          // the bytes were deleted, displaced or damaged
+	Withheld                         // it keeps them pinned, but neither serves nor sends them while it lacks news
 )
 
 // Holding reports a change in what the device holds. After a start, every body is reported once.

@@ -53,6 +53,8 @@ func (n *Node) holding(i store.Index) Holding {
 		h.State = Retired
 	case n.withholds(i):
 		return Holding{}
+	case n.keeper.Withholds(held):
+		h.State = Withheld
 	}
 	return h
 }

@@ -21,7 +21,7 @@ func (j *judge) checkConverged() {
 	var flagged *timeline.Span
 	for _, e := range j.it.Exposures {
 		s := e.Span
-		if s == flagged || s.Retired && !deleted {
+		if s == flagged || !s.OnOffer() && !deleted {
 			continue
 		}
 		first := e.From + convergeMs/1000 - 1
@@ -30,8 +30,8 @@ func (j *judge) checkConverged() {
 		}
 		for second := first; second < e.To; second++ {
 			at := record.Ms(second * 1000)
-			if holder, found := j.overdue(s.Device, s.Version, at, s.Retired); found {
-				if flagged = s; s.Retired {
+			if holder, found := j.overdue(s.Device, s.Version, at, !s.OnOffer()); found {
+				if flagged = s; !s.OnOffer() {
 					j.flag(notErased, at, s.Device, "still has the bytes of version %d after 60 s in one island with device %d, which holds a deletion", s.Version, holder)
 				} else {
 					j.flag(stillServing, at, s.Device, "would serve version %d after 60 s in one island with device %d, which holds a newer one", s.Version, holder)

@@ -44,7 +44,7 @@ func (j *judge) checkServed(op *record.Op) {
 		if s.From > until {
 			break
 		}
-		if s.Version == op.Version && !s.Retired {
+		if s.Version == op.Version && s.OnOffer() {
 			return // checkConverged judges the span
 		}
 	}
@@ -52,6 +52,8 @@ func (j *judge) checkServed(op *record.Op) {
 	d := &j.t.Device[op.Device]
 	if s := j.steady(op); s != nil && s.Retired && s.Version >= op.Version {
 		j.flag(servedSuperseded, op.End, op.Device, "served version %d, which it knew to be superseded", op.Version)
+	} else if s != nil && s.Withheld && s.Version == op.Version {
+		j.flag(unreportedCopy, op.End, op.Device, "served version %d, which it had reported as withheld", op.Version)
 	} else if op.Kind == record.Probe && op.Outcome == record.OK && min(d.Session(op.Sent).To, j.t.End) > until {
 		j.flag(unreportedCopy, op.End, op.Device, "answered a spot check with version %d, which it had not reported", op.Version)
 	}

@@ -52,6 +52,29 @@ func TestConverged(t *testing.T) {
 			s.save(10_000, 11)
 			s.report(20_000, reader, 10, record.Retired)
 		}},
+		{name: "withholding is enough", play: func(s *script) {
+			s.hold(500, reader, 10)
+			s.save(10_000, 11)
+			s.report(60_000, reader, 10, record.Withheld)
+		}},
+		{name: "withholding begins too late", broken: breaks(stillServing), play: func(s *script) {
+			s.hold(500, reader, 10)
+			s.save(10_000, 11)
+			s.report(71_100, reader, 10, record.Withheld)
+		}},
+		{name: "withholding ends too soon", broken: breaks(stillServing), play: func(s *script) {
+			s.hold(500, reader, 10)
+			s.save(10_000, 11)
+			s.report(60_000, reader, 10, record.Withheld)
+			s.hold(90_000, reader, 10)
+			s.hold(92_000, reader, 11)
+		}},
+		{name: "a withheld version is served", broken: breaks(stillServing, unreportedCopy), play: func(s *script) {
+			s.hold(500, reader, 10)
+			s.save(10_000, 11)
+			s.report(60_000, reader, 10, record.Withheld)
+			s.read(100_000, reader, 10, 0)
+		}},
 		{name: "an old version is taken in long after", broken: breaks(stillServing), play: func(s *script) {
 			s.save(10_000, 11)
 			s.hold(100_500, reader, 10)

@@ -140,7 +140,7 @@ func (m *Map) Holds(device, item int, h core.Holding) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	it := m.item(item)
-	if h.State == core.Serving || h.State == core.Retired {
+	if h.State != core.Evicted && h.State != core.Dropped {
 		if it.holders == nil {
 			it.holders = map[int32]holding{}
 		}

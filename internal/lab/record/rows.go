@@ -117,13 +117,14 @@ type State uint8
 
 // The states of a holding, numbered as the node numbers them.
 const (
-	Serving State = iota + 1 // also of a deletion
-	Retired                  // it has the bytes and knows of a newer version
-	Evicted                  // the bytes made room for others
-	Dropped                  // the bytes were deleted, displaced or damaged
+	Serving  State = iota + 1 // also of a deletion
+	Retired                   // it has the bytes and knows of a newer version
+	Evicted                   // the bytes made room for others
+	Dropped                   // the bytes were deleted, displaced or damaged
+	Withheld                  // it keeps them pinned, but neither serves nor sends them while it lacks news
 )
 
-var stateNames = []string{"", "serving", "retired", "evicted", "dropped"}
+var stateNames = []string{"", "serving", "retired", "evicted", "dropped", "withheld"}
 
 // Holding is a device's report of a change in what it holds. A device's reports
 // must be recorded in order. After a start it reports every body again.

@@ -23,7 +23,7 @@ func (c *copyTally) visit(it *timeline.Item) {
 	c.countOneGroup(it)
 	c.survival.visit(c.t, it)
 	for _, e := range it.Exposures {
-		if !e.Span.Retired && record.Ms(e.To*1000) > c.t.MeasureFrom {
+		if e.Span.OnOffer() && record.Ms(e.To*1000) > c.t.MeasureFrom {
 			c.longestOutdated = max(c.longestOutdated, e.To-e.From)
 		}
 	}

@@ -77,7 +77,7 @@ func (it *Item) findVersions() {
 		}
 	}
 	for _, h := range it.rows {
-		if h.State == record.Serving || h.State == record.Retired {
+		if h.State != record.Evicted && h.State != record.Dropped {
 			see(h.Version, h.At)
 		}
 	}

@@ -34,8 +34,12 @@ type Span struct {
 	Damaged                  record.Ms // when damage first may have hit them, or Never
 	Device                   int32
 	Retired, Pinned, Fetched bool
+	Withheld                 bool // it is in doubt, and so not on offer
 	End                      Cause
 }
+
+// OnOffer reports whether the device would serve or send the version.
+func (s *Span) OnOffer() bool { return !s.Retired && !s.Withheld }
 
 func (it *Item) findSpans() {
 	for _, device := range it.Holders {
@@ -100,12 +104,12 @@ func (f *follower) read(h record.Holding) {
 		return
 	}
 	span := Span{Version: h.Version, Period: Period{h.At, Never}, Since: h.At, Device: h.Device,
-		Retired: h.State == record.Retired, Pinned: h.Pinned, Fetched: h.Fetched}
+		Retired: h.State == record.Retired, Pinned: h.Pinned, Fetched: h.Fetched, Withheld: h.State == record.Withheld}
 	switch was := f.open; {
 	case was == nil:
 	case was.Version != h.Version:
 		f.close(h.At, Replaced)
-	case was.Retired == span.Retired && was.Pinned == span.Pinned && !h.Fetched:
+	case was.Retired == span.Retired && was.Pinned == span.Pinned && was.Withheld == span.Withheld && !h.Fetched:
 		return
 	default:
 		if !h.Fetched {
