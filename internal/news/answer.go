@@ -124,6 +124,9 @@ func (n *News) answer(now time.Duration, q question, items []store.Index, low bo
 	for _, i := range items {
 		n.flood.addAsked(i, now, q.from, a.backlog, i >= unnamed)
 	}
+	if !q.starting && (len(items) >= fruitfulAnswer || n.order.items() > q.items+sketchItems) {
+		n.feedingAt = now
+	}
 	a.message.Fixed(uint64(q.from), 4)
 	n.order.write(&a.message, min(max(n.digestBytes(now), askDigestBytes)+len(items)/8, maxDigestBytes))
 	a.message.Uint(uint64(len(items)))

@@ -55,9 +55,10 @@ type comparison struct {
 	unnamed    []lacked // notices of the answer that were of no use without their names
 	sketchMass uint64
 
-	high     bound // where the next filter begins; after the bottom, that is the top
-	filtered bool  // the filters of this comparison have reached the bottom
+	pass
+	filtered bool // the filters of this comparison have reached the bottom
 	highAt   time.Duration
+	farAt    time.Duration // when a peer was last found to be far ahead
 	fedAt    time.Duration // when a backlog last brought something
 }
 
@@ -76,7 +77,11 @@ func (n *News) beginComparison(now time.Duration, with *gap) {
 	}
 	c.turnToDigest(detail(b2i(!n.start.level || n.late()) + 2*b2i(n.busy(now))))
 	if now > c.highAt+resumeWithin {
-		c.high = bottom
+		c.pass = pass{}
+	}
+	// To be told again that it needs filters would take two more frames, over what may be a poor link.
+	if n.awaitsBacklog(now, with) {
+		c.beginFilters(now)
 	}
 }
 
@@ -91,7 +96,9 @@ func (n *News) endComparison(now time.Duration) {
 	c.due, c.lacked = wire.Never, nil
 }
 
-func (n *News) maxTries() int { return usualTries * n.tellings }
+func (n *News) maxTries(pressing bool) int {
+	return usualTries * max(n.tellings, pressingPace*b2i(pressing))
+}
 
 // stepComparison asks the next question if it is due.
 func (n *News) stepComparison(now time.Duration) {
@@ -102,11 +109,12 @@ func (n *News) stepComparison(now time.Duration) {
 	if open := n.gaps.byPeer[c.peer]; open != nil && n.review(now, open) {
 		return
 	}
-	if c.tries++; c.tries > n.maxTries() || c.tries > 1 && n.outdone(now, c.peer) {
+	pressing := n.awaitsBacklog(now, n.gaps.byPeer[c.peer]) && n.jam == 0
+	if c.tries++; c.tries > n.maxTries(pressing) || c.tries > 1 && n.outdone(now, c.peer) {
 		n.endComparison(now)
 		return
 	}
-	if c.method == byHashes && c.tries == n.maxTries() {
+	if c.method == byHashes && c.tries == n.maxTries(pressing) {
 		c.turnToDigest(0) // they may have been superseded meanwhile
 	}
 	if c.method == byDigest && c.blurred {
@@ -117,8 +125,11 @@ func (n *News) stepComparison(now time.Duration) {
 		}
 	}
 	c.due, c.count, c.missed = now+n.patience(), n.count, c.missed || c.tries > 1
+	switch {
+	case pressing:
+		c.due = now + n.patience()/pressingPace
 	// Just after a start no link is known to be good yet, so a lost question is no sign of hidden senders.
-	if n.drowning() && (n.start.level || now > n.start.at+silentAfter) {
+	case n.drowning() && (n.start.level || now > n.start.at+silentAfter):
 		c.due = n.Air.NextHush(now) // tries at other times would be used up before an answer could come
 	}
 	switch c.method {
@@ -127,7 +138,10 @@ func (n *News) stepComparison(now time.Duration) {
 	case byHashes:
 		n.sendWant(now, c.peer, c.lacked)
 	case byFilter:
-		n.sendFilter(now, c.peer, cmp.Or(c.high, aboveAll), false)
+		low := n.sendFilter(now, c.peer, cmp.Or(c.high, aboveAll), false)
+		for more := 1; pressing && c.tries > 1 && more < filtersOnRetry && low != bottom; more++ {
+			low = n.sendFilter(now, c.peer, low, false)
+		}
 	}
 }
 
@@ -192,6 +206,8 @@ func (n *News) turnToFilters(now time.Duration, mass uint64) {
 			return
 		}
 		g.siftedAt = now
+	} else {
+		c.farAt = now
 	}
 	c.beginFilters(now)
 }
@@ -203,7 +219,7 @@ func (c *comparison) beginFilters(now time.Duration) {
 // askBack turns to a neighbour whose own question has shown that it has much that this device lacks.
 func (n *News) askBack(now time.Duration, peer item.DeviceID) {
 	if c := &n.compare; c.due == wire.Never || c.method != byFilter {
-		c.peer, c.high, c.lacked = peer, bottom, nil
+		c.peer, c.pass, c.lacked = peer, pass{}, nil
 		c.beginFilters(now)
 	}
 }
@@ -274,11 +290,13 @@ func (n *News) hearAnswered(now time.Duration, from item.DeviceID, r *wire.Reade
 			c.tries = 0
 		}
 	case low == bottom && n.Store.Refusal() != nil:
-		c.high = bottom
+		c.pass = pass{}
 		n.endComparison(now) // the catalog is full
 	default:
 		c.filtered = low == bottom
-		if c.high, c.highAt, c.due, c.tries = low, now, now, 0; !far && (low == bottom || sent < fruitfulAnswer) {
+		c.advance(low, sent > 0)
+		// In a busy flood a sketch is blurred by what is in flight, and a filter is not.
+		if c.highAt, c.due, c.tries = now, now, 0; !far && (low == bottom || sent == 0 || sent < fruitfulAnswer && !n.busy(now)) {
 			c.turnToDigest(1)
 		}
 		if low == bottom && theirs.mass < n.order.mass && far {

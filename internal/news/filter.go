@@ -48,8 +48,8 @@ func (f filter) has(id uint64) bool {
 
 func (n *News) idIn(s slot) uint64 { return item.VersionHash(n.Store.Entry(s.index).Key, s.version) }
 
-// sendFilter says which versions this device has, from high down to as far as one frame reaches.
-func (n *News) sendFilter(now time.Duration, to item.DeviceID, high bound, probe bool) {
+// sendFilter says which versions this device has, from high down to as far as one frame reaches, and returns how far that is.
+func (n *News) sendFilter(now time.Duration, to item.DeviceID, high bound, probe bool) bound {
 	items, low := n.order.between(bottom, high), bottom
 	if beyond := len(items) - maxFiltered; beyond > 0 {
 		items = items[beyond:]
@@ -67,6 +67,7 @@ func (n *News) sendFilter(now time.Duration, to item.DeviceID, high bound, probe
 	w.Raw(f.bits)
 	n.noteFilter(now, !n.start.level)
 	n.ask(now, wire.Filter, w, 0)
+	return low
 }
 
 // hearFilter answers with the versions that the filter lacks, newest first.

@@ -161,7 +161,7 @@ func (n *News) dropGap(now time.Duration, peer item.DeviceID) {
 		delete(gs.byPeer, peer)
 	}
 	if c := &n.compare; c.peer == peer && c.due != wire.Never {
-		c.high = bottom
+		c.pass = pass{}
 		n.endComparison(now)
 	}
 }

@@ -103,6 +103,7 @@ type News struct {
 
 	levelDue    time.Duration // when the state is told ahead of the next beacon
 	mendedAt    time.Duration // when a version last came that was long overdue
+	feedingAt   time.Duration // when a level neighbour last asked for part of a backlog
 	recital     recital
 	jam         float64         // as of the last Tick
 	tellings    int             // the same
@@ -118,13 +119,14 @@ func New(c Config, now time.Duration) *News {
 	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store), bases: map[int]*basis{}}
 	n.flood, n.gaps, n.alarm = newFlood(), newGaps(), newAlarm()
 	n.order.copied = n.order.items() == 0
-	n.compare.due, n.compare.fedAt, n.levelDue = wire.Never, wire.LongAgo, wire.Never
+	n.compare, n.levelDue = comparison{due: wire.Never, fedAt: wire.LongAgo, farAt: wire.LongAgo}, wire.Never
 	n.start, n.calls.due = newStart(now, c.Rand), wire.Never
 	n.lateness = lateness{arrivals: map[store.Index]arrival{}, copy: arrival{wire.LongAgo, wire.Never}, last: arrival{wire.LongAgo, wire.LongAgo}}
 	n.tallies = tallies{askedAt: wire.LongAgo, sentAt: wire.LongAgo}
 	n.ages.awaited = map[store.Guess]time.Duration{}
 	n.lifelines, n.tellings = map[item.DeviceID]*lifeline{}, 1
 	n.filling = filling{askedAt: wire.LongAgo, mergingAt: wire.LongAgo}
+	n.feedingAt = wire.LongAgo
 	n.noteGuesses()
 	return n
 }
@@ -281,6 +283,9 @@ func (n *News) Owed(now time.Duration) (frames int, since time.Duration) {
 	if at := slices.IndexFunc(n.gaps.list, needsAir); at >= 0 {
 		// A question and its answer. The senders that drown the answer may hear only this device.
 		frames, since = frames+2, min(since, n.gaps.list[at].since)
+	}
+	if began := n.backlogSince(now); began != wire.Never {
+		frames, since = frames+backlogFrames, min(since, began)
 	}
 	return frames + len(n.sketches), since
 }

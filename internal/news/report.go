@@ -37,9 +37,12 @@ func (n *News) digestBytes(now time.Duration) int {
 // mayLag reports whether this catalog may be further behind than a digest of the usual length can show.
 // Its neighbours would then take it for one with other news. That length follows what has come, so it shrinks just when nothing does.
 func (n *News) mayLag(now time.Duration) bool {
-	return now < n.tallies.askedAt+silentAfter || slices.ContainsFunc(n.gaps.list, func(g *gap) bool {
-		return g.lead > n.order.mass && now > g.leadAt+behindAfter
-	})
+	return now < n.tallies.askedAt+silentAfter || slices.ContainsFunc(n.gaps.list, func(g *gap) bool { return g.leads(now, n.order.mass) })
+}
+
+// leads reports whether the neighbour has had more than a mass for longer than the flood takes.
+func (g *gap) leads(now time.Duration, mass uint64) bool {
+	return g.lead > mass && now > g.leadAt+behindAfter
 }
 
 // SendLevel says what state the catalog is in, and echoes the greetings heard.

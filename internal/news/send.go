@@ -112,7 +112,6 @@ func (n *News) sendBacklog(now time.Duration, frames int, idle bool) {
 			return
 		}
 		n.sendFrame(now, &f.backlog, true, func(q *queued, _ int) bool { return dueOf(q) <= now })
-		idle = false
 	}
 }
 
