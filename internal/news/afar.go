@@ -71,6 +71,7 @@ func (n *News) weighFarEnds(now time.Duration, v *verdict) {
 	for _, f := range n.farEnds {
 		if f.theirsAt > f.levelAt && n.includes(&f.theirs) {
 			f.levelAt = f.theirsAt
+			n.takeAcquittals(&f.theirs)
 		}
 		if behind := f.Behind(now); behind > 0 {
 			n.raise(now, v.add(now, now-behind, nil), renewalLasts)
@@ -96,6 +97,7 @@ func (n *News) AppendState(now time.Duration, w *wire.Writer, to *FarEnd) {
 	n.alarm.write(now, w, raised)
 	n.alarm.write(now, w, cleared&^n.doubtedNow(now))
 	writeQuotes(now, w, slices.DeleteFunc(n.quotes(now), func(q quote) bool { return to == nil || q.peer == to.peer }))
+	writeAcquittals(now, w, n.recentAcquittals(now))
 }
 
 // FarState is what a far end's state says of it.
@@ -113,6 +115,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 	}
 	raised, cleared := readRenewals(sentAt, r), readRenewals(sentAt, r)
 	quotes := readQuotes(sentAt, r)
+	theirs.acquittals = readAcquittals(sentAt, r)
 	if !r.OK() {
 		return FarState{}
 	}
@@ -120,7 +123,10 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 	if f.levelAt = max(f.levelAt, sentAt-owed); f.theirsAt <= f.levelAt || sentAt > f.theirsAt+digestSpan {
 		f.theirs, f.theirsAt = theirs, sentAt
 	}
-	if owed == 0 {
+	if n.includes(&theirs) {
+		n.takeAcquittals(&theirs)
+	}
+	if n.answerQuotes(now, quotes); owed == 0 {
 		n.alarm.clear(sentAt, n.alarm.answeredBy(cleared))
 		for _, h := range n.gaps.hearsays {
 			if h.via == f.peer {

@@ -44,7 +44,8 @@ func (n *News) backlogSince(now time.Duration) time.Duration {
 }
 
 // pass is the filters' way down from the highest version. What a split or a lost frame leaves lacking is near the top, and a large
-// catalog has hundreds of ranges below that. So a pass that finds no more begins again. If it has found nothing, the next goes twice as far.
+// catalog has hundreds of ranges below that. So a pass that finds no more begins again.
+// Each goes further than the last, and twice as far if that has found nothing.
 type pass struct {
 	high         bound // where the next filter begins; after the bottom, that is the top
 	depth, limit int   // in filters
@@ -57,6 +58,6 @@ func (p *pass) advance(low bound, found bool) {
 	}
 	p.fruitful = p.fruitful || found && p.depth > 1 // the first range has what is in flight
 	if low == bottom || p.depth >= p.limit {
-		*p = pass{limit: p.depth * (2 - b2i(p.fruitful))}
+		*p = pass{limit: p.depth*(2-b2i(p.fruitful)) + 1}
 	}
 }

@@ -47,7 +47,8 @@ type state struct {
 	copied bool
 	// undoubted are the owners that its device is known to have had no doubt of, and cleared those for which it gave the all-clear.
 	undoubted, cleared owners
-	displaced          uint32 // its device's DisplacedSum
+	acquittals         *[]acquittal // that came with it, if any
+	displaced          uint32       // its device's DisplacedSum
 }
 
 // reach is how many changes back a catalog can be compared with this state.

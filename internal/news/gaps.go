@@ -49,22 +49,24 @@ type gap struct {
 
 // gaps are the open ones, oldest first.
 type gaps struct {
-	list     []*gap
-	byPeer   map[item.DeviceID]*gap
-	due      time.Duration
-	included map[item.DeviceID]inclusion
-	hearsays []*hearsay
-	copierAt time.Duration // when a neighbour was last heard to be filling an empty catalog
+	list       []*gap
+	byPeer     map[item.DeviceID]*gap
+	due        time.Duration
+	included   map[item.DeviceID]inclusion
+	hearsays   []*hearsay
+	acquittals []acquittal
+	quotedAt   time.Duration // when this device last heard its own state quoted
+	copierAt   time.Duration // when a neighbour was last heard to be filling an empty catalog
 }
 
 // inclusion is a neighbour's last state that this catalog included, so that one which stands still needs no new proof.
 type inclusion struct {
-	fingerprint uint64
-	at          time.Duration // when it was heard
+	fingerprint, mass uint64
+	at                time.Duration // when it was heard
 }
 
 func newGaps() gaps {
-	return gaps{byPeer: map[item.DeviceID]*gap{}, included: map[item.DeviceID]inclusion{}, due: wire.Never, copierAt: wire.LongAgo}
+	return gaps{byPeer: map[item.DeviceID]*gap{}, included: map[item.DeviceID]inclusion{}, due: wire.Never, copierAt: wire.LongAgo, quotedAt: wire.LongAgo}
 }
 
 // fingerprint is what all digests of one state have in common.
@@ -133,7 +135,8 @@ func (n *News) askDelay(now time.Duration, g *gap) time.Duration {
 
 // include notes that this catalog includes a neighbour's state. It then has no cause to doubt on that neighbour's word what that does not.
 func (n *News) include(now time.Duration, peer item.DeviceID, theirs *state, heardAt time.Duration) {
-	n.gaps.included[peer] = inclusion{theirs.fingerprint(), heardAt}
+	n.gaps.included[peer] = inclusion{theirs.fingerprint(), theirs.mass, heardAt}
+	n.takeAcquittals(theirs)
 	n.alarm.clear(heardAt, theirs.cleared)
 	if t := &n.lateness; t.via == peer && t.warnedAt <= heardAt {
 		t.owners &^= theirs.undoubted

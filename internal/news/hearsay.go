@@ -86,7 +86,9 @@ func (n *News) quotes(now time.Duration) (quotes []quote) {
 		elsewhere := func(other *hearsay) bool { return other.via != h.via && other.via != 0 && !other.carried }
 		told := slices.ContainsFunc(quotes, func(q quote) bool { return q.sameAs(&h.theirs) })
 		needed := n.alarm.standing(now)|n.verdict.overdue|n.verdict.doubted != 0 || !h.carried && slices.ContainsFunc(n.gaps.hearsays, elsewhere)
-		if h.clearAt < h.heardAt && now < h.heardAt+alarmLasts && h.owners != 0 && !told && needed {
+		// Its next hearer counts all the time since as time without the news, which only a renewal shows.
+		renewed := now < min(h.heardAt+alarmLasts, h.heldAt+silentAfter*time.Duration(n.tellings))
+		if h.clearAt < h.heardAt && renewed && h.owners != 0 && !told && needed {
 			quotes = append(quotes, h.quote)
 		}
 	}
@@ -237,7 +239,7 @@ func (n *News) hearsayOf(peer item.DeviceID) *hearsay {
 }
 
 func (n *News) reviewHearsay(h *hearsay) {
-	if h.clearAt < h.heardAt && n.includes(&h.theirs) {
+	if h.clearAt < h.heardAt && (n.acquits(&h.quote) || n.includes(&h.theirs)) {
 		h.clearAt, h.trail = h.heardAt, nil
 	}
 }

@@ -22,9 +22,13 @@ const (
 	hasQuotes
 	hasTally
 	wantsTally
+	hasAcquittals
 	hasDisplaced
 	headBits = iota
 )
+
+// riderRoom is what the longest digest, its mass and flags, and the most echoes leave of a message.
+const riderRoom = wire.MaxMessageBytes - maxDigestBytes - 32 - 4*maxEchoes
 
 // digestSpan is how far back the changes that a beacon's digest can explain should reach.
 const digestSpan = 10 * time.Second
@@ -80,12 +84,18 @@ func (n *News) SendLevel(now time.Duration) {
 		rides(wantsTally, n.verdict.wantsTally)
 		n.writeTally(now, &riders)
 	}
+	if due := n.dueAcquittals(now, riderRoom-len(riders)); rides(hasAcquittals, len(due) > 0) {
+		writeAcquittals(now, &riders, due)
+	}
 	if sum := n.Items.DisplacedSum(); rides(hasDisplaced, sum != 0) {
 		riders.Fixed(uint64(sum), 4)
 	}
 	w, digestBytes := n.writer(), n.digestBytes(now)
 	if called || n.mayLag(now) {
 		digestBytes = min(max(2*digestBytes, askDigestBytes), maxDigestBytes)
+	}
+	if now < n.gaps.quotedAt+silentAfter && n.busy(now) && n.jam == 0 { // those who hear the quote may have had many more changes
+		digestBytes = maxDigestBytes
 	}
 	n.order.write(w, digestBytes)
 	w.Uint(uint64(head))
@@ -141,6 +151,11 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if head&hasTally != 0 {
 		tallied = readTally(r)
 	}
+	if head&hasAcquittals != 0 {
+		if told := readAcquittals(now, r); n.Proven(from) { // a recording's would seem newer than they are
+			theirs.acquittals = told
+		}
+	}
 	if head&hasDisplaced != 0 {
 		theirs.displaced = uint32(r.Fixed(4))
 	}
@@ -175,6 +190,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 			g.witness = lateVersion{late, max(now-late.waited, n.metAt(now, from))}
 		}
 	}
+	n.answerQuotes(now, quotes)
 	n.noteUnproven(now, from, head&(hasAlarm|hasQuotes|hasWitness) != 0)
 	switch {
 	case head&(hasAlarm|hasQuotes) == 0 || !n.Proven(from):

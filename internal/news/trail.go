@@ -76,7 +76,7 @@ func (n *News) reviewTrails(now time.Duration) {
 
 // catchUp notes that whatever is still lacking reached the neighbour after a state. If it was late by then, a witness says so.
 func (g *gap) catchUp(n *News, p pastState) {
-	n.gaps.included[g.peer] = inclusion{p.fingerprint(), p.heardAt}
+	n.gaps.included[g.peer] = inclusion{p.fingerprint(), p.mass, p.heardAt}
 	g.from = max(g.from, p.heardAt)
 	g.trail.dropUpTo(p.heardAt)
 }
