@@ -15,8 +15,8 @@ Each file records one decision: the problem, the options with their numbers, and
 | Backups and repairs | [holding](holding.md), [repairs](repairs.md), [repairs-on-the-air](repairs-on-the-air.md), [failing-together](failing-together.md) |
 | The disk | [store](store.md), [disk-work](disk-work.md), [damaged-cards](damaged-cards.md), [bundles](bundles.md), [packed-bodies](packed-bodies.md), [large-bodies](large-bodies.md) |
 | Growth and several sites | [growth](growth.md), [large-catalogs](large-catalogs.md), [flat-catalog](flat-catalog.md), [links](links.md), [region](region.md) |
-| The API, commands and page | [api-answers](api-answers.md), [held-false](held-false.md), [kept-manual](kept-manual.md), [page](page.md), [follow-ups](follow-ups.md), [places-from-files](places-from-files.md), [extents](extents.md), [common-picture](common-picture.md), [tak](tak.md) |
+| The API, commands and page | [api-answers](api-answers.md), [held-false](held-false.md), [kept-manual](kept-manual.md), [newcomer](newcomer.md), [page](page.md), [follow-ups](follow-ups.md), [places-from-files](places-from-files.md), [extents](extents.md), [common-picture](common-picture.md), [tak](tak.md) |
 | Running devices | [driver](driver.md), [staying-up](staying-up.md), [revocation](revocation.md), [restore](restore.md) |
 | The lab | [simulator](simulator.md), [process-lab](process-lab.md), [scenarios](scenarios.md), [lab-figures](lab-figures.md), [paired-gains](paired-gains.md), [one-command-for-figures](one-command-for-figures.md), [earlier-figures](earlier-figures.md) |
-| Checking the promises | [checker](checker.md), [order-model](order-model.md), [wider-checks](wider-checks.md), [outside-check](outside-check.md), [outside-excuses](outside-excuses.md), [outside-floors](outside-floors.md), [fault-scripts](fault-scripts.md) |
+| Checking the promises | [checker](checker.md), [promises-and-limits](promises-and-limits.md), [order-model](order-model.md), [wider-checks](wider-checks.md), [outside-check](outside-check.md), [outside-excuses](outside-excuses.md), [outside-floors](outside-floors.md), [fault-scripts](fault-scripts.md) |
 | The tests themselves | [changed-tests](changed-tests.md), [eased-stories](eased-stories.md), [strict-stories](strict-stories.md), [quicker-ci](quicker-ci.md) |
