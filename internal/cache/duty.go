@@ -13,14 +13,15 @@ type Duty byte
 
 // The duties.
 const (
-	NoDuty Duty = iota
-	Small       // a new version that costs about as little as its notice
-	Scarce      // its owner is gone and few others hold it, so it may be the last
+	NoDuty    Duty = iota
+	Small          // a new version that costs about as little as its notice
+	Overheard      // it is being repaired, and its taker may fail
+	Scarce         // its owner is gone and few others hold it, so it may be the last
 	Urgent
 	duties
 )
 
-// dutyPart is the part of the budget that Scarce copies, and Urgent ones, can each keep from eviction.
+// dutyPart is the part of the budget that each duty from Overheard up can keep from eviction.
 const dutyPart = 10
 
 // dangerPart is the part of the budget that may be evicted before the next ranking.
@@ -52,7 +53,7 @@ func (c *Cache) dutiful(i store.Index) bool {
 	if d == NoDuty || d != Urgent && (c.declined.Has(int(i)) || c.evictedLately(i)) {
 		return false // it would come and go for ever
 	}
-	return c.need(i) <= c.free() || d >= Scarce && c.need(i) <= c.dutyRoom(d)
+	return c.need(i) <= c.free() || d >= Overheard && c.need(i) <= c.dutyRoom(d)
 }
 
 func (c *Cache) dutyRoom(d Duty) int64 { return c.view.BudgetBytes/dutyPart - c.dutyBytes[d] }
@@ -60,7 +61,7 @@ func (c *Cache) dutyRoom(d Duty) int64 { return c.view.BudgetBytes/dutyPart - c.
 // protect lifts a copy above all ranks, if it has a duty that still has room.
 func (c *Cache) protect(r *ranked) {
 	d, bytes := c.Duty(r.index), int64(transfer.WholeBytes(c.store.Entry(r.index)))
-	if d >= Scarce && bytes <= c.dutyRoom(d) {
+	if d >= Overheard && bytes <= c.dutyRoom(d) {
 		c.dutyBytes[d] += bytes
 		r.rank = protectedRank(d)
 	}
@@ -68,10 +69,10 @@ func (c *Cache) protect(r *ranked) {
 
 // protectLate does so for a victim that the last ranking did not see in danger, and reports whether it could.
 func (c *Cache) protectLate(r ranked) bool {
-	if r.rank >= protectedRank(Scarce) {
+	if r.rank >= protectedRank(Overheard) {
 		return false
 	}
-	if c.protect(&r); r.rank < protectedRank(Scarce) {
+	if c.protect(&r); r.rank < protectedRank(Overheard) {
 		return false
 	}
 	c.enlist(r)

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -16,7 +17,7 @@ func (n transferHost) Aired(now time.Duration, a transfer.Airing) { n.exchange.A
 
 func (n transferHost) Unsolved(rider store.Index) { n.inventory.Disown(rider) }
 
-func (n transferHost) Wants(ref transfer.Ref, forMe bool) bool {
+func (n transferHost) Wants(ref transfer.Ref, forMe bool, grade air.Grade) bool {
 	if n.exchange.Collecting(ref) {
 		return true
 	}
@@ -30,6 +31,7 @@ func (n transferHost) Wants(ref transfer.Ref, forMe bool) bool {
 	if ref.Version > n.store.Entry(i).Version && n.group.Contains(n.store.Entry(i).OwnerID) {
 		return true // this device may be asked to be its third holder
 	}
+	n.overhear(i, grade)
 	return forMe || n.exchange.Wanted(n.now, i) || n.chunks.Standing(ref.Key) >= chunks.Kept || n.cache.Welcomes(i)
 }
 
@@ -117,6 +119,7 @@ func (n *Node) learned(now time.Duration, i store.Index) {
 	n.noteNewItems()
 	n.noteVersion(i)
 	delete(n.doubted, i) // that was of the version before
+	n.overheardUntil.Delete(int(i))
 	n.output.News = true
 	n.uplinks.Learned(now, i, n.urgent(i))
 	n.exchange.Learned(now, i)

@@ -48,7 +48,9 @@ func (n *Node) duty(i store.Index) cache.Duty {
 			return cache.Scarce
 		}
 	}
-	if !holds && n.isNew(i) && transfer.WholeBytes(e) <= transfer.PieceBytes {
+	if n.keepsOverheard(i) {
+		return cache.Overheard
+	} else if !holds && n.isNew(i) && transfer.WholeBytes(e) <= transfer.PieceBytes {
 		return cache.Small
 	}
 	return cache.NoDuty

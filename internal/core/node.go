@@ -24,6 +24,7 @@ import (
 	"example.com/cairn/internal/news"
 	"example.com/cairn/internal/policy"
 	"example.com/cairn/internal/presence"
+	"example.com/cairn/internal/sparse"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/wire"
@@ -97,6 +98,7 @@ type Node struct {
 	view                 *policy.View
 	observer             policy.Observer // nil for most policies
 	ungrouped, provident bool
+	overheardUntil       sparse.Table[time.Duration]   // see overheard.go
 	doubted              map[store.Index]bool          // nil while the news raises no doubt
 	signedAt             map[store.Index]time.Duration // in doubt, the times of the versions that are signed but not known to be saved
 	remounts             int                           // of the disk, as of the last tick

@@ -148,6 +148,9 @@ func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
 		// With air to spare it would have come by now, so a frame was lost, or else nobody has it.
 		again = e.toldAt + min(x.Air.Period()*2<<min(e.inVain, 10), longestPause)
 	}
+	if x.telling.floorAt == now {
+		again = now // it would lapse before the next such list, and a floor that is missed costs half a minute
+	}
 	switch {
 	case now >= again || told.spent || told.empty() || told.is(passed) && now >= told.until:
 		return w.until > now+wantLife/6 && (w.until > told.until || told.spent || spare)

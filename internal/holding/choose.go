@@ -15,6 +15,9 @@ const (
 	// About this many answer a call to anyone. A whole crowd's answers would drown each other.
 	Volunteers = 8
 
+	// A pressing transfer pays for every lost piece. So it prefers a firm link to an even spread, and leaves a poorLink.
+	poorLink = 0.5
+
 	GoodLink   = 0.7
 	usableLink = 0.3
 
@@ -55,7 +58,7 @@ func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bo
 		if slices.Contains(p.tried, peer.ID) || p.suits != nil && !p.suits(peer) || unwilling && !p.Awaited {
 			continue
 		}
-		rank, share := peer.rank(), pl.share(p, peer.ID)
+		rank, share := peer.rank(), pl.share(p, peer)
 		switch place := slices.Index(p.Preferred, peer.ID); {
 		case p.isRepair() && pl.partners.isLeaving(peer.ID):
 			rank = leaverRank
@@ -88,9 +91,11 @@ func (pl *Placer) isPastShare(id item.DeviceID, bytes int) bool {
 
 // share is how burdened a peer counts. A large one takes all that is not a new backup, and those too once the others are a quarter full.
 // Until then they are spread, since its loss would leave so much to repair.
-func (pl *Placer) share(p *Placement, id item.DeviceID) int {
-	share := pl.burdens.pinned(id) / shareStep
-	if !pl.burdens.isLarge(id) {
+func (pl *Placer) share(p *Placement, peer Peer) int {
+	share := pl.burdens.pinned(peer.ID) / shareStep
+	if p.need.Pace >= aim.Soon && peer.Shaky {
+		return share + int(pl.budget/shareStep)
+	} else if !pl.burdens.isLarge(peer.ID) {
 		return share
 	} else if p.Motive == forThird || p.Motive == forRelief {
 		return -1
@@ -110,3 +115,15 @@ func (pl *Placer) isCrowded(id item.DeviceID) bool { return pl.Now < pl.crowded[
 func (pl *Placer) noteShort(id item.DeviceID) { SetBounded(pl.short, id, pl.Now+auditEvery) }
 
 func (pl *Placer) isShort(id item.DeviceID) bool { return pl.Now < pl.short[id] || pl.isCrowded(id) }
+
+// leavePoorLinks turns a pressing transfer to another peer, if its first has walked off while it waited for the air.
+func (s *spread) leavePoorLinks(peers []Peer) {
+	for _, p := range s.underWay {
+		if p.need.Pace < aim.Soon || !p.working || len(p.tried) > 1 || findPeer(peers, p.peer).Quality >= poorLink || s.Host.Channel() == Jammed {
+			continue
+		}
+		if id, found := s.placer.choose(p, peers); found && findPeer(peers, id).Quality >= GoodLink {
+			p.engaged, p.sendAt = false, s.Now
+		}
+	}
+}

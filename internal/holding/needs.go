@@ -50,8 +50,8 @@ func (h *Holder) Placings() iter.Seq[Placing] {
 				placing.Risk, placing.Since, placing.By = max(p.need.Burden, leastRisk), p.Began, p.Began // the loss may show at any moment
 			} else if p.need.Pace == aim.Fair {
 				placing.Reads = fairReads
-			} else {
-				placing.Idle = p.Motive == forThird && p.need.Pace == aim.Idle && !p.ifHeard
+			} else if p.Motive == forThird {
+				placing.Idle = p.need.Pace == aim.Idle && !p.ifHeard || h.spread.taken && !p.need.AtRisk
 			}
 			if !yield(h.Stretch(placing, p)) {
 				return

@@ -63,6 +63,7 @@ type spread struct {
 	pinAt      time.Duration             // when copies may next be pinned as thirds
 	abroadAt   time.Duration             // when another crew may next be tried
 	fairAt     time.Duration             // when the last transfer at that pace has been paid for
+	taken      bool                      // repairs and writes had all the air at the last review. What little they leave is then for reads
 	settled    bool                      // see Holder.HandedOver
 }
 
@@ -110,7 +111,7 @@ func (s *spread) review() {
 	s.surveys.forgetOld()
 	s.weigh()
 	channel := s.Host.Channel()
-	if channel != Spare {
+	if s.taken = channel == Taken; channel != Spare {
 		s.busyAt = s.Now
 	}
 	s.reconsider(channel)
@@ -130,6 +131,7 @@ func (s *spread) begin(jobs []job) {
 	peers := s.peers
 	s.survey(jobs, peers)
 	s.redirect(peers)
+	s.leavePoorLinks(peers)
 	before := len(s.underWay)
 	for _, j := range jobs {
 		_, resting := s.resting[s.attemptAt(j.Body, j.Need)]
@@ -248,7 +250,10 @@ func (s *spread) take(j job, peers []Peer) {
 	case len(peers) == 0 || s.of(s.idOf(b)) != nil:
 		return
 	}
-	p := &Placement{Size: b.Bytes, Motive: forSafety, Preferred: []item.DeviceID{found.holder, s.Store.Entry(b.Index).OwnerID}, need: j.Need}
+	p := &Placement{Size: b.Bytes, Motive: forSafety, Preferred: []item.DeviceID{found.holder}, need: j.Need}
+	if owner := s.Store.Entry(b.Index).OwnerID; findPeer(peers, owner).Quality >= GoodLink || !s.shelf.current(b) {
+		p.Preferred = append(p.Preferred, owner)
+	}
 	switch {
 	case j.Abroad:
 		s.aimAbroad(p, j)
@@ -290,6 +295,9 @@ func (s *spread) aimAtThird(p *Placement, j job) {
 // redirect turns a repair that drags on to a neighbour who has got a copy since it began.
 func (s *spread) redirect(peers []Peer) {
 	for _, p := range s.underWay {
+		if id := s.Host.Holder(p.body.Index); id != 0 && p.need.Pace >= aim.Soon && p.Motive != forDisplaced && !slices.Contains(p.Preferred, id) {
+			p.Preferred = slices.Insert(p.Preferred, 0, id) // it has overheard the transfer, and is next if the peer fails
+		}
 		holder := s.surveys.findings[s.idOf(p.body)].holder
 		if holder == 0 || p.Motive == forRelief || p.Motive == forThird || s.Now < p.Began+RedirectAfter || slices.Contains(p.tried, holder) {
 			continue

@@ -73,7 +73,7 @@ func (t *Transfers) wants(h pieceHeader) bool {
 		c := t.deltas.find(h.Ref)
 		return c == nil || c.size(c.steps) < h.bytes || forMe
 	}
-	return (forMe || !t.Passing(h.Ref)) && t.Host.Wants(h.Ref, forMe)
+	return (forMe || !t.Passing(h.Ref)) && t.Host.Wants(h.Ref, forMe, h.Grade)
 }
 
 func (t *Transfers) complete(now time.Duration, whole *partial, data []byte) {

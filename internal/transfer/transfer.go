@@ -36,7 +36,7 @@ type Host interface {
 	// Aired tells of a piece that a neighbour has sent, once this device has taken it if it could.
 	Aired(now time.Duration, a Airing)
 	// Wants reports whether to gather a version. forMe says that its sender has this device in mind.
-	Wants(ref Ref, forMe bool) bool
+	Wants(ref Ref, forMe bool, grade air.Grade) bool
 	// Welcomes reports whether a version that is not held would be stored now.
 	Welcomes(ref Ref) bool
 	// FixedBytes is the part of the budget that cannot be evicted.

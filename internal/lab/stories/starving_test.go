@@ -47,7 +47,19 @@ func TestAWipedDeviceSoonHasAKeptItemThatIsEditedEverySecond(t *testing.T) {
 // Repairs set a price that no copy can pay, but copies have a floor, and their wants must be there when its period comes.
 func TestTheWorthiestReadIsAnsweredWhileRepairsFillTheAirForMinutes(t *testing.T) {
 	t.Parallel()
+	readBesideRepairs(t, crew(0))
+}
+
+// Those who overhear a repair then lack some of its pieces, and pull them to become its third holder.
+func TestThirdsLeaveTheFloorToAReadOnLossyAir(t *testing.T) { // bug 749
+	t.Parallel()
+	longtest.Slow(t)
 	sc := crew(0)
+	sc.Radio.Loss = 0.1
+	readBesideRepairs(t, sc)
+}
+
+func readBesideRepairs(t *testing.T, sc *scenario.Scenario) {
 	members := addCrew(sc, 6, camp)
 	reader := addCrew(sc, 1, hill)[0]
 	board := addItems(sc, members[3], "board/", 1, 60_000)[0]
