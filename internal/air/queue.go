@@ -20,13 +20,15 @@ type queue struct {
 	left    int           // at movedAt
 	pace    time.Duration // the usual time for one frame to leave
 	fastest time.Duration
+	// The airtime of the pieces that were heard since movedAt, and the part of pace that such pieces explain.
+	heard, explained time.Duration
 }
 
 // Queue counts a frame into the radio, and reports whether there is room for it. Beacons count as news.
 func (s *Scheduler) Queue(now time.Duration, news bool) bool {
 	q := &s.queue
 	if q.frames == 0 || now > q.movedAt+stuckAfter {
-		q.frames, q.news, q.movedAt = 0, 0, now
+		q.frames, q.news, q.heard, q.movedAt = 0, 0, 0, now
 	}
 	if q.frames == wire.QueueFrames || !news && q.frames >= wire.QueueFrames-newsPlaces {
 		return false
@@ -52,6 +54,8 @@ func (s *Scheduler) Left(now time.Duration, frames int) {
 	}
 	q.news = max(q.news-frames, 0)
 	q.pace += (each - q.pace) / 4
+	q.explained += (min(q.heard/time.Duration(frames), max(each-s.frameTime, 0)) - q.explained) / 4
+	q.heard = 0
 	q.frames, q.left, q.movedAt = max(q.frames-frames, 0), frames, now
 }
 

@@ -53,7 +53,11 @@ func (s *Scheduler) leavesAir(now time.Duration, grade Grade) bool {
 		return false
 	}
 	if number := s.clock.number(now); number != sh.drawnIn {
-		if sh.drawnIn, sh.least = number, 0; s.Pace(now) > s.frameTime*3/2 && !s.inEarshot() {
+		pace := s.Pace(now)
+		if s.apart { // members that answer a read together keep each other waiting, with nobody else in need of the air
+			pace -= s.queue.explained
+		}
+		if sh.drawnIn, sh.least = number, 0; pace > s.frameTime*3/2 && !s.inEarshot() {
 			sh.least = s.rand.Float64()
 		}
 	}

@@ -7,9 +7,12 @@ In the one that was traced, all three heard the want three times, and sent nothi
 
 | | Reads that missed, of 3,000 | Seeds with a read of over 2.5 s, of 30 |
 | --- | --- | --- |
-| As it is | 7 | 25 |
+| Before | 7 | 25 |
 | Without that rule for a group on its own | 0 | 4 |
+| **Such a group counts only the wait that the pieces it heard do not explain** | 0 | 3 |
 
-**Open.** That rule leaves air to other crews, and no whole run has priced a change of it. A narrower fix would count no wait during which a member's pieces were heard.
+**Fix.** The last row. It still leaves the air to crews out of earshot. `harbor --crews 12 --seconds 700 --measure-from 250 --seed 1` misses 21.56% with it and without. No whole run priced it by itself.
 
-**Test.** `TestAGroupOnItsOwnLeavesNoReadWaitingOnIdleAir`, marked as a known bug.
+**Open.** In the three seeds left, one read took 2.6 to 3.5 s. In two, the reader had spent its allowance for wants on the reads before, and asked 2 s late. In the third it had just started, and its first want went unanswered.
+
+**Test.** `TestAGroupOnItsOwnLeavesNoReadWaitingOnIdleAir` fails if a read misses, or if the holders sit on a want for 2.5 s. Without the fix it fails on 17 seeds of 30, and with it on none of 60. A slow read is still marked as a known bug, and showed on seed 2.
