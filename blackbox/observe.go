@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -107,9 +108,18 @@ func (c *client) watch(stream context.Context, device int, cursor string, hear f
 		return
 	}
 	defer answer.Body.Close()
+	readEvents(answer.Body, hear)
+}
+
+// readEvents leaves out a last line that the stream's end has cut short.
+func readEvents(stream io.Reader, hear func(event string, data []byte)) {
 	event := ""
-	for lines := bufio.NewScanner(answer.Body); lines.Scan(); {
-		switch field, value, _ := strings.Cut(lines.Text(), ": "); field {
+	for lines := bufio.NewReader(stream); ; {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			return
+		}
+		switch field, value, _ := strings.Cut(strings.TrimRight(line, "\r\n"), ": "); field {
 		case "event":
 			event = value
 		case "data":
