@@ -16,8 +16,10 @@ func TestEdgesOfForks(t *testing.T) {
 	}
 	checkEdges(t, []edge{
 		{"a body that was saved again before the edit has been seen", "displaced-lost", kept, lostAfter(58, 5, 75)},
+		{"also under a lower number", "displaced-lost", kept, lostAfter(58, 5, 3)},
 		{"not if its repeat only got the old number", "displaced-lost", broken, lostAfter(58, 5, 70)},
 		{"nor if it was saved again after the edit", "displaced-lost", broken, lostAfter(63, 5, 85)},
+		{"even under a lower number", "displaced-lost", broken, lostAfter(63, 5, 3)},
 		{"nor if that was before the wipe", "displaced-lost", broken, lostAfter(45, 5, 75)},
 		{"nor if another write was saved", "displaced-lost", broken, lostAfter(58, 9, 75)},
 		{"nor if its repeat was refused", "displaced-lost", broken, func(s *sample) { s.dropDisplaced(); s.refuseRepeat(0) }},

@@ -15,14 +15,18 @@ func (c *checker) checkForks() {
 				unseen = v
 			}
 		}
-		var last int64
+		var last *Exchange
 		for _, w := range s.savedWrites() {
-			if w.began > f.WipeAt && w.ack.End < f.BackAt {
-				last = max(last, w.ack.Version)
+			if w.began > f.WipeAt && w.ack.End < f.BackAt && (last == nil || w.ack.Version > last.Version) {
+				last = w.ack
 			}
 		}
 		// An owner that saved the same write again, as a repeat, had seen the body when it wrote over that.
-		if unseen == nil || last == 0 || slices.ContainsFunc(unseen.write.versions, func(v *version) bool { return unseen.number < v.number && v.number < last && v.first.End > f.WipeAt }) {
+		// A repeat is numbered just above its base, so it can be below its first save.
+		seenAgain := func(v *version) bool {
+			return v.first.End > f.WipeAt && v.number < last.Version && (v.number > unseen.number || v.first.End < last.Sent)
+		}
+		if unseen == nil || last == nil || slices.ContainsFunc(unseen.write.versions, seenAgain) {
 			continue
 		}
 		// A later write that was cut short by the wipe may be the one that stands.
