@@ -111,7 +111,9 @@ func (c *checker) place(w *write) {
 	w.began, w.placed, w.replaced = never, never, never
 	for _, x := range w.tries {
 		// A superseded repeat does nothing, though an owner that has lost a disk may find that out only after signing.
-		if x.refused() || c.cannotRefuseYet(x) || x != w.tries[0] && x.superseded() && !c.lostDisk(x.Device, 0, x.End) {
+		// Nor does one whose order a pause has hidden.
+		turnedAway := x.superseded() || x.Reason == "order-unknown" && c.pauseOver(w.tries[0]) >= 0
+		if x.refused() || c.cannotRefuseYet(x) || x != w.tries[0] && turnedAway && !c.lostDisk(x.Device, 0, x.End) {
 			continue
 		}
 		w.began = min(w.began, x.Sent)

@@ -269,3 +269,19 @@ func TestRefusedWritesKeepTheirOrder(t *testing.T) {
 		{"the earlier may not pass the later's", "dated-overwrote", broken, func(s *sample) { s.repeatBoth(10, 9) }},
 	})
 }
+
+func TestAPauseCanHideARepeatsOrder(t *testing.T) {
+	turnAway := func(s *sample) { s.supersedeRepeat(150); s.named[""].Reason = "order-unknown" }
+	afterPause := func(s *sample) {
+		turnAway(s)
+		s.Faults = append(s.Faults, Fault{140 * second, "pause", ada, 0}, Fault{150 * second, "resume", ada, 0})
+	}
+	checkEdges(t, []edge{
+		{"then nothing is signed", "unconfirmed-dropped", kept, afterPause},
+		{"so it must never appear", "refused-appeared", broken, func(s *sample) {
+			afterPause(s)
+			s.get("", 160, ada, hazard, Exchange{Version: 25, Content: sampleBody(9)})
+		}},
+		{"without one the order is known", "unconfirmed-dropped", broken, turnAway},
+	})
+}
