@@ -86,9 +86,9 @@ func (n *News) quotes(now time.Duration) (quotes []quote) {
 		elsewhere := func(other *hearsay) bool { return other.via != h.via && other.via != 0 && !other.carried }
 		told := slices.ContainsFunc(quotes, func(q quote) bool { return q.sameAs(&h.theirs) })
 		needed := n.alarm.standing(now)|n.verdict.overdue|n.verdict.doubted != 0 || !h.carried && slices.ContainsFunc(n.gaps.hearsays, elsewhere)
-		// Its next hearer counts all the time since as time without the news, which only a renewal shows.
-		renewed := now < min(h.heardAt+alarmLasts, h.heldAt+silentAfter*time.Duration(n.tellings))
-		if h.clearAt < h.heardAt && renewed && h.owners != 0 && !told && needed {
+		// One that was too young for doubt and has not been renewed would come of age only by lying here.
+		lapsed := h.heldAt <= h.since+doubtAfter && now >= h.heldAt+silentAfter*time.Duration(n.tellings)
+		if h.clearAt < h.heardAt && now < h.heardAt+alarmLasts && !lapsed && h.owners != 0 && !told && needed {
 			quotes = append(quotes, h.quote)
 		}
 	}
