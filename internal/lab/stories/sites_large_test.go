@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -101,5 +102,51 @@ func TestStragglerAtOneSiteStopsNoReadsAtAnother(t *testing.T) {
 		if read := s.Await(s.Read(colleague, colleague, edits)); !read.Served() {
 			t.Fatalf("at %v the other site's read ended %v", s.Now(), read.Outcome)
 		}
+	}
+}
+
+// With under 8 writes a second, tallies confine this doubt to a 32nd of the owners.
+func TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	const edited, westMap, eastNote, straggler = 10, 10, 11, eastReader
+	for name, editsPerSecond := range map[string]int{"few": 1, "many": edited} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sc := twoSites(simtest.Together, notes(edited+2, 200)...)
+			for number := range edited {
+				sc.Items[number].Owner = backup
+			}
+			sc.Items[eastNote].Owner = straggler
+			s := onDemand(t, sc)
+			s.Expect(s.ReadPatiently(colleague, westMap), record.OK)
+			s.Play(owner, scenario.Kill) // or it would vouch for its item
+			s.Drop = func(frame medium.Delivery, to int) bool {
+				return frame.From == eastMate && to != straggler && s.bringsNews(frame)
+			}
+			s.walk(simtest.Away, straggler, eastMate)
+			s.Save(straggler, eastNote)
+			s.Play(straggler, scenario.Kill)
+			s.Play(eastMate, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
+			s.RunFor(time.Minute)
+			s.walk(siteAt(1), eastMate)
+			refused := 0
+			for end := s.Now() + time.Minute; s.Now() < end; s.RunFor(time.Second) {
+				for number := range editsPerSecond {
+					s.Edit(backup, number)
+				}
+				if !s.Await(s.Read(colleague, colleague, westMap)).Served() {
+					refused++
+				}
+			}
+			s.Expect(s.Read(colleague, colleague, eastNote), record.CatchingUp)
+			var judge testing.TB = t
+			if editsPerSecond == edited {
+				judge = knownbug.Expect(t, 773, "were refused")
+			}
+			if refused > 0 {
+				judge.Errorf("%d of the other site's reads of its own item were refused", refused)
+			}
+		})
 	}
 }
