@@ -147,6 +147,8 @@ func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
 	if spare && e.toldAt > x.audience.changedAt && !x.encouraged(e) {
 		// With air to spare it would have come by now, so a frame was lost, or else nobody has it.
 		again = e.toldAt + min(x.Air.Period()*2<<min(e.inVain, 10), longestPause)
+	} else if spare && x.encouraged(e) {
+		again = min(again, x.telling.metAt+listPeriods*x.Air.Period()) // what it waited behind has come, and it has not followed
 	}
 	if x.telling.floorAt == now {
 		again = now // it would lapse before the next such list, and a floor that is missed costs half a minute
