@@ -46,8 +46,8 @@ func (t *trail) dropUpTo(at time.Duration) {
 func (n *News) reviewTrails(now time.Duration) {
 	for range looksPerTick {
 		var next *pastState
-		var included func(*News, pastState)
-		offer := func(t trail, then func(*News, pastState)) {
+		var included func(*News, time.Duration, pastState)
+		offer := func(t trail, then func(*News, time.Duration, pastState)) {
 			for at := range t {
 				p := &t[at]
 				if p.mass <= n.order.mass && p.count != n.count && now >= p.lookedAt+trailStep && (next == nil || p.lookedAt < next.lookedAt) {
@@ -56,7 +56,8 @@ func (n *News) reviewTrails(now time.Duration) {
 			}
 		}
 		for _, g := range n.gaps.list {
-			if g.counts && now > g.from+overdueAfter {
+			if g.counts && (now > g.from+overdueAfter || g.smothered) {
+				g.trail.add(g.heardAt, &g.theirs) // a neighbour that is seldom heard may never send another
 				offer(g.trail, g.catchUp)
 			}
 		}
@@ -69,20 +70,24 @@ func (n *News) reviewTrails(now time.Duration) {
 			return
 		}
 		if next.lookedAt, next.count = now, n.count; n.includes(&next.state) || n.includesPast(&next.state) {
-			included(n, *next)
+			included(n, now, *next)
 		}
 	}
 }
 
 // catchUp notes that whatever is still lacking reached the neighbour after a state. If it was late by then, a witness says so.
-func (g *gap) catchUp(n *News, p pastState) {
+func (g *gap) catchUp(n *News, now time.Duration, p pastState) {
+	if p.fingerprint() == g.theirs.fingerprint() {
+		n.include(now, g.peer, &g.theirs, g.heardAt)
+		return
+	}
 	n.gaps.included[g.peer] = inclusion{p.fingerprint(), p.mass, p.heardAt}
 	g.from = max(g.from, p.heardAt)
 	g.trail.dropUpTo(p.heardAt)
 }
 
 // catchUp has the clock run as if a quote had been explained before the next came.
-func (h *hearsay) catchUp(n *News, p pastState) {
+func (h *hearsay) catchUp(_ *News, _ time.Duration, p pastState) {
 	if h.clearAt = p.heardAt; p.heardAt >= h.lateAt {
 		h.since = max(h.since, p.heardAt)
 	}

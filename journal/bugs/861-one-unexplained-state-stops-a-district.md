@@ -1,0 +1,33 @@
+# 861. One state that nobody could explain stopped a district for 50 s
+
+**Found** in `cairn lab sim storms --seed 7101` at 46c14088, which refused 1.7% of reads as `catching-up`. Nearly all of them came between 1,004 and 1,070 s.
+
+**The trace.** We played that run again with a print of every old gap, and of what its device really lacked.
+
+| Second | What happened |
+| --- | --- |
+| 1,001 | A device hears a state of another crew's member, 112 m away, over a link that is 58 s old. That has one version more, which it got a second before. The digest reaches 24 changes |
+| 1,010 | The version comes by another way. By now the state lacks a change that is 31 back, so it cannot be explained |
+| 1,014 | The neighbour is close and hardly heard, so the gap is dated back to its first frame, 71 s ago. The alarm goes out |
+| 1,020 | The gap has closed. But all 640 devices are in doubt, and most hold a quote of that state, which they cannot explain either |
+| 1,064 | The last quotes lapse |
+
+Of the 15 gaps that counted for over 16 s in those 1,054 s, none lacked anything at its end. Thirteen had a state beyond its digest's reach. Two had a version that the device had skipped.
+
+**Fix.** Two rules.
+
+- A gap's last state is looked for among all remembered changes, as [its earlier ones are](773-one-straggler-stops-all-sites.md), and closes the gap when it is found. Before, a neighbour's only state was never kept for that.
+- A first frame dates an alarm no further back than the last included state of a device that stands beside that neighbour and lists it as good. Older news had not crossed that good link either, so that device's own clock answers for it. The device that makes the guess still doubts as early as before.
+
+The first alone would not do: such gaps really lacked a version for up to 11 s, and the alarm came at 12.
+
+| Other option, judged on paper | Against |
+| --- | --- |
+| Longer digests | Every beacon pays, and some news is always later |
+| A stricter meaning of *close*: fades stretch the measured range from 150 m to 190 | It is a threshold, and the guard against hidden senders rests on it |
+| Never date an alarm back to a first frame | The reader's crew would serve an old copy past the minute |
+| Notices name the version before, so that none is skipped | About 4 bytes a notice, for gaps that unanswered calls ended in time |
+
+**Wrong guess.** The doubt lasted about as long as 21 calls, so we took the neighbour for one marked as drowned. It was called twice.
+
+**Tests.** `TestASilentNeighboursOnlyStateIsExplainedOnceItsNewsHasCome` and `TestAnAlarmCountsFromAFirstFrameOnlyIfTheNewsMayBeAsOld`. Both fail without the fix.
