@@ -44,18 +44,40 @@ func (n *News) noteAcquittal(a acquittal) *acquittal {
 	return known
 }
 
-// acquits reports whether a quoted state is known to be included, and has that told in the next state.
-func (n *News) acquits(q *quote) bool {
+// acquittalOf returns one that shows a state to be included, if there is any.
+func (n *News) acquittalOf(q *quote) (a acquittal, ok bool) {
 	last := n.gaps.included[q.peer]
-	a := acquittal{peer: q.peer, at: last.at, mass: last.mass}
+	a = acquittal{peer: q.peer, at: last.at, mass: last.mass}
 	if at := n.acquittalAt(q.peer); at >= 0 && !a.covers(q) {
 		a = n.gaps.acquittals[at]
 	}
-	if !a.covers(q) || n.lacks(q.witness.witness) {
+	return a, a.covers(q) && !n.lacks(q.witness.witness)
+}
+
+// acquits reports whether a quoted state is known to be included, and has that told in the next state.
+func (n *News) acquits(q *quote) bool {
+	a, ok := n.acquittalOf(q)
+	if ok {
+		n.noteAcquittal(a).tellings = n.tellings
+	}
+	return ok
+}
+
+// answerFor follows a call to another device. The caller may have all its news, but have skipped a version that
+// its last state had, so that no digest can show it. Whoever is still level with that device can.
+func (n *News) answerFor(now time.Duration, called item.DeviceID) {
+	if last, known := n.gaps.included[called]; known && now < last.at+silentAfter {
+		n.noteAcquittal(acquittal{peer: called, at: last.at, mass: last.mass}).tellings = n.tellings
+	}
+}
+
+// acquitted reports whether a gap's last state is included on another's word.
+func (n *News) acquitted(g *gap) bool {
+	if g.peer == n.self || n.acquittalAt(g.peer) < 0 {
 		return false
 	}
-	n.noteAcquittal(a).tellings = n.tellings
-	return true
+	_, ok := n.acquittalOf(&quote{peer: g.peer, theirs: g.theirs, heardAt: g.heardAt, witness: g.witness})
+	return ok
 }
 
 // answerQuotes follows all quotes that are heard, whether or not they count here.

@@ -131,18 +131,19 @@ func writeHails(w *wire.Writer, hails []hail) {
 	}
 }
 
-// readHails returns the entry for one device, if there is any.
-func readHails(r *wire.Reader, self item.DeviceID) (mine hail) {
+func readHails(r *wire.Reader) (hails []hail) {
 	for range r.Uint(2 * maxNamed) {
-		if to, bits := item.DeviceID(r.Fixed(4)), r.Byte(); to == self {
-			mine = hail{to, bits&1 != 0, bits&2 != 0, min(time.Duration(bits>>2)*time.Second, maxClaim)}
-		}
+		to, bits := item.DeviceID(r.Fixed(4)), r.Byte()
+		hails = append(hails, hail{to, bits&1 != 0, bits&2 != 0, min(time.Duration(bits>>2)*time.Second, maxClaim)})
 	}
-	return mine
+	return hails
 }
 
 // hearHail follows the state that it came with.
 func (n *News) hearHail(now time.Duration, from item.DeviceID, h hail) {
+	if h.call && h.to != n.self {
+		n.answerFor(now, h.to)
+	}
 	l := n.Links.Link(from)
 	if h.to != n.self || l == nil {
 		return

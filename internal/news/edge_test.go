@@ -28,6 +28,27 @@ func TestASilentNeighboursOnlyStateIsExplainedOnceItsNewsHasCome(t *testing.T) {
 	}
 }
 
+// The holder's only state has a version that the reader never gets. The third device hears both.
+func TestAGapToASilentNeighbourClosesOnTheWordOfOneWhoIsLevelWithIt(t *testing.T) {
+	for _, superseded := range []bool{true, false} {
+		a := settled(t, 3, catalogOf(10), nil)
+		holder, reader := a.devices[0], a.devices[1]
+		unheard := func(_, to int, kind wire.Kind) bool { return to == 1 && kind != wire.Beacon && kind != wire.Level }
+		a.blocked, a.noisy = unheard, true
+		a.announce(0, listing(3, 600))
+		a.within(5*time.Second, "a state has crossed", func() bool { return reader.gaps.byPeer[holder.self] != nil })
+		a.blocked = func(from, to int, kind wire.Kind) bool {
+			return unheard(from, to, kind) || from == 0 && to == 1 && kind == wire.Level
+		}
+		if superseded {
+			a.announce(1, listing(3, 601))
+		}
+		if a.runFor(30 * time.Second); reader.gaps.byPeer[holder.self] == nil != superseded {
+			t.Errorf("the reader has a later version: %v, and its gap is open: %[1]v", superseded)
+		}
+	}
+}
+
 // alarmsAcrossAPoorLink has a reader hear bare frames of a close holder for 30 s, and then its states. Until then it hears the states of the holder's mate.
 // No notice reaches the reader. It reports whether the device behind the reader is in doubt as the minute ends.
 func alarmsAcrossAPoorLink(t *testing.T, seed uint64, editedAfter int, mateIsTold bool) bool {

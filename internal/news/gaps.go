@@ -171,7 +171,7 @@ func (n *News) dropGap(now time.Duration, peer item.DeviceID) {
 
 // review closes a gap if the news that has come since is enough, and reports whether it was.
 func (n *News) review(now time.Duration, g *gap) bool {
-	if n.count == g.count || !n.includes(&g.theirs) {
+	if !n.acquitted(g) && (n.count == g.count || !n.includes(&g.theirs)) {
 		return false
 	}
 	n.include(now, g.peer, &g.theirs, g.heardAt)

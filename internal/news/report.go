@@ -121,14 +121,14 @@ func (n *News) SendLevel(now time.Duration) {
 func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) (includes bool) {
 	theirs, head := readState(r), int(r.Uint((store.MaxEntries+1)<<headBits-1))
 	var (
-		hailed  hail
+		hails   []hail
 		late    witness
 		raised  renewals
 		quotes  []quote
 		tallied *tally
 	)
 	if head&hasHails != 0 {
-		hailed = readHails(r, n.self)
+		hails = readHails(r)
 	}
 	if head&hasWitness != 0 {
 		late = readWitness(r)
@@ -182,7 +182,9 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if head&wantsTally != 0 && theirs.fingerprint() != n.order.fingerprint() {
 		n.tallies.askedAt = now
 	}
-	n.hearHail(now, from, hailed)
+	for _, h := range hails {
+		n.hearHail(now, from, h)
+	}
 	n.hearWitness(now, from, late)
 	n.hearTally(now, from, tallied)
 	if g := n.gaps.byPeer[from]; g != nil && n.Proven(from) {

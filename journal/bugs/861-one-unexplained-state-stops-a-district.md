@@ -14,20 +14,23 @@
 
 Of the 15 gaps that counted for over 16 s in those 1,054 s, none lacked anything at its end. Thirteen had a state beyond its digest's reach. Two had a version that the device had skipped.
 
-**Fix.** Two rules.
+**Fix.** Three rules.
 
 - A gap's last state is looked for among all remembered changes, as [its earlier ones are](773-one-straggler-stops-all-sites.md), and closes the gap when it is found. Before, a neighbour's only state was never kept for that.
 - A first frame dates an alarm no further back than the last included state of a device that stands beside that neighbour and lists it as good. Older news had not crossed that good link either, so that device's own clock answers for it. The device that makes the guess still doubts as early as before.
+- Whoever hears a call, and has lately included a state of the device that is called, says so with an acquittal. That closes the caller's gap once it includes the teller's state. No digest can explain a state with a skipped version, but this is as exact.
 
-The first alone would not do: such gaps really lacked a version for up to 11 s, and the alarm came at 12.
+The first alone would not do: gaps to such neighbours really lacked a version for up to 11 s, and the alarm comes after 12.
+With the first two, 289 s of that seed had six gaps that counted for 13 s or more. All had a skipped version, and one raised an alarm after 50 s of silence, which cost about 900 device-seconds of doubt.
 
 | Other option, judged on paper | Against |
 | --- | --- |
 | Longer digests | Every beacon pays, and some news is always later |
 | A stricter meaning of *close*: fades stretch the measured range from 150 m to 190 | It is a threshold, and the guard against hidden senders rests on it |
 | Never date an alarm back to a first frame | The reader's crew would serve an old copy past the minute |
-| Notices name the version before, so that none is skipped | About 4 bytes a notice, for gaps that unanswered calls ended in time |
+| Notices name the version before, so that none is skipped | About 4 bytes a notice, and two versions can be skipped |
 
-**Wrong guess.** The doubt lasted about as long as 21 calls, so we took the neighbour for one marked as drowned. It was called twice.
+**Wrong guesses.** We thought that unanswered calls end a gap before its alarm. In `storms`, seven can take over 50 s.
+The doubt lasted about as long as 21 calls, so we took the neighbour for one marked as drowned. It was called twice.
 
-**Tests.** `TestASilentNeighboursOnlyStateIsExplainedOnceItsNewsHasCome` and `TestAnAlarmCountsFromAFirstFrameOnlyIfTheNewsMayBeAsOld`. Both fail without the fix.
+**Tests.** `TestASilentNeighboursOnlyStateIsExplainedOnceItsNewsHasCome`, `TestAGapToASilentNeighbourClosesOnTheWordOfOneWhoIsLevelWithIt` and `TestAnAlarmCountsFromAFirstFrameOnlyIfTheNewsMayBeAsOld`. Each fails without its rule.
