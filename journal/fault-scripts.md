@@ -25,3 +25,14 @@ Since [bug 411](bugs/411-data-folder-in-memory.md), `full_list_stalls_writes` ne
 
 **At 4799939e,** 113 hold as they stand. The other 13 are the 12 above but for `outbox_ignores_evictable_copies`, and `ready_counts_torn_copy` and `check_reads_memory`. Those two damage a block of a body that now packs into less than one.
 Nine were played again and held: those two with random bodies, `full_list_stalls_writes`, `outbox_read_error_overwrites_edit`, and the first five of the table. The other four were not.
+
+**Those four hold too**, on real processes, once each. The first two were played at 5e93438e, and the others at 64d39eff.
+
+| Script | Changed in the copy | Seen |
+| --- | --- | --- |
+| `watch_silent_behind_proxy` | names nginx's user | The hazard is told through nginx's default buffering |
+| `large_catalog_stops_filling` | has a new program that signs 140,000 notes | The keep gets 100 of 100 |
+| `discard_leaves_bodies` | makes its 100 displaced versions by wiping the owner, who writes 100 items again among strangers | 0.9 s after the discard no device lists one, and no file has their text |
+| `alike_hash_hides_edit` | aims the other way: after the edit, it searches a third owner's version with the same hash, and imports that on both sides | The reader has the edit at its first read, 10 s after its return |
+
+**At 929612e8,** 23 of the 28 scripts of order hold as they stand. The other five stop in their set-up, as in the first table, and their copies hold.

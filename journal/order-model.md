@@ -59,3 +59,12 @@ It gained one excuse: a deletion that may have been resent [leaves a conflict](.
 
 Each row ran on a later build. The last one's failures are bugs 462 to 466. Between the last two, seeds 1 to 2,000 caught bugs 460 and 461, which another fix had just brought in.
 On the first 4,000 seeds from 42000000, the checker excused an earlier write on top in 5 runs of the old core, and in 1 of the new.
+
+**At ddbd016b,** 20,000 new seeds from 89100000 ended with no earlier write on top unflagged, and so did 1,000 with `--wide` from 89200000. Four of the 20,000 fail for other reasons, and all but 89114794 do at 5e93438e too.
+We take none for a broken promise, and have left the checker as strict as it is.
+
+| Seed | Rule | What the records show |
+| --- | --- | --- |
+| 89109458, 89114794 | `let-go-early` | The backup's disk was lost without anybody knowing, and the same machine then pinned the version under another name and let it go. In the first seed a trace shows that it was a third, which may give way. The checker counts holders by machine, and so misses the lost one |
+| 89114546 | `unreadable-at-end` | One device of three is gone for good. The reader holds 45,180 bytes of bodies in a budget of 57,287, and the item has 18,349 |
+| 89115011 | `wrong-age` | An image was put back while the clock went from 1970 to the present. An age was 35 s short, which is more than the checker allows for that change, and was right within 25 s of the start |

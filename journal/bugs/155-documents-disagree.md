@@ -10,11 +10,7 @@
 and convergence no longer says that the air carries all news. Seven pairs, on dated repeats, stalled cards, `restore`, discards, partners, long lists of writes and final 504s,
 no longer disagree since other fixes rewrote one side. Only the passages were compared, not the behaviour.
 
-**Still open.** Two promises say more than can hold. None is weaker than it was in the last release.
-
-| Promise | Why no fix was found |
-| --- | --- |
-| A fault never costs a right answer | It holds of one fault. When every disk that knew an order is lost, nothing is left to tell it. |
+**That a fault never costs a right answer** holds of one fault. When every disk that knew an order is lost, nothing is left to tell it. The promises now name [what no device can know](../promises-and-limits.md).
 
 **The page's floors** cannot follow it to an address that is typed afresh, so that is now a stated limit. Take two people who open bo's page while bo is cut off, one of whom has read a newer version at ada's.
 The browser gives both the same empty storage and sends the same request, so neither bo nor its page can tell them apart. The test checks that no floor is there.
