@@ -71,4 +71,4 @@ So 25 needs syncs that change no metadata: a log that is written into blocks tha
 That had been priced at a quarter and left, since a buffer that is reused too early is a wrong answer. So only a body that was read from the card for that one request is given back, and every other caller leaves its own to the collector.
 Of what is left, the socket takes a quarter, reading the file another, and the checksum a ninth. Sending the file unseen would save the last two, and serve a damaged body.
 
-[Small writes](small-writes.md) has the folder of 1 KB files, and `notes`.
+[Small writes](small-writes.md) has the folder of 1 KB files, and `notes`. [Later sums](speed-limits.md) correct those of the card and the read.

@@ -48,4 +48,4 @@ A backup now asks for a write's last pieces at once. At full size, over the firs
 In the three runs of 8 crews above, 11, 3 and 7 of 180 writes were late, which is too few to rank them.
 
 Of the seven writes at full size that took over 4 s, five had one cause. The chosen backup fell silent, and the owner repeated itself ever more slowly for 3.5 to 4.4 s. In four of them the next backup was done within a second.
-So the next thing to try is giving a backup up after a time of silence, and not after a number of repeats.
+So the next thing to try is giving a backup up after a time of silence, and not after a number of repeats. [Firm links](firm-links.md) has what came of that.
