@@ -83,7 +83,7 @@ func (s *Shelf) Bodies() []store.Body {
 	if s.fresh {
 		return s.kept
 	}
-	s.fresh, s.kept, s.replaced, s.shared = true, nil, nil, map[item.DeviceID]int{}
+	s.fresh, s.kept, s.replaced, s.shared = true, make([]store.Body, 0, len(s.kept)+1), nil, map[item.DeviceID]int{}
 	for b := range s.Store.Bodies() {
 		if b.Role == store.Copy {
 			continue

@@ -41,6 +41,9 @@ func (s *Shelf) maySpare(b store.Body) bool {
 // dropThirds turns at least so many bytes of thirds into copies, and reports whether there were any.
 // Those of a partner that has not been heard of lately go last, since it may be lost.
 func (s *Shelf) dropThirds(bytes int64) (some bool) {
+	if bytes <= 0 { // as for most backups, each of which would have all bodies listed anew
+		return false
+	}
 	for _, since := range []time.Duration{s.Now - nearlyInReach, wire.LongAgo} {
 		for _, b := range slices.Backward(s.Bodies()) {
 			if bytes <= 0 {
