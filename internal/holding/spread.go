@@ -133,13 +133,19 @@ func (s *spread) begin(jobs []job) {
 	s.redirect(peers)
 	s.leavePoorLinks(peers)
 	before := len(s.underWay)
+	loads := map[attempt]float64{} // by kind of step, since thousands may wait for the same places
 	for _, j := range jobs {
 		_, resting := s.resting[s.attemptAt(j.Body, j.Need)]
 		if resting || s.Now < s.surveys.findings[s.idOf(j.Body)].waitUntil {
 			continue
 		}
-		if load := s.load(j.Need); load <= 0.5 || load < 1 && len(s.underWay) > before {
+		kind := attempt{Step: j.Step, Pace: j.Pace, free: j.Free()}
+		if _, known := loads[kind]; !known {
+			loads[kind] = s.load(j.Need)
+		}
+		if load := loads[kind]; load <= 0.5 || load < 1 && len(s.underWay) > before {
 			s.take(j, peers)
+			clear(loads)
 		}
 	}
 }
