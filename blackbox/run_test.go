@@ -75,18 +75,47 @@ func below(folder, plan string) string {
 	return filepath.Join(folder, plan)
 }
 
+func harbor(t *testing.T) Config {
+	return Config{Binary: *binary, Folder: below(*out, "harbor"), Crews: 40, Seed: parseSeed(t, cmp.Or(*seeds, "21")), Load: 10 * time.Minute, BudgetBytes: 50_000_000, District: true}
+}
+
+func overload(t *testing.T) Config {
+	return Config{Binary: *binary, Folder: below(*out, "overload"), Crews: 40, Seed: parseSeed(t, cmp.Or(*seeds, "7")), Load: 6 * time.Minute, BudgetBytes: 50_000_000}
+}
+
 func TestLargePlans(t *testing.T) {
 	if !*large {
 		t.Skip("takes 30 minutes and 25 GB of disk; add -args -large")
 	}
 	t.Run("harbor", func(t *testing.T) {
-		c := Config{Binary: *binary, Folder: below(*out, "harbor"), Crews: 40, Seed: parseSeed(t, cmp.Or(*seeds, "21")), Load: 10 * time.Minute, BudgetBytes: 50_000_000, District: true}
-		judge(knownbug.Expect(t, 161, "^broken: (unreadable-at-end.*|not-kept)$"), record(t, c), nil)
+		judge(knownbug.Expect(t, 161, "^broken: (unreadable-at-end.*|not-kept)$"), record(t, harbor(t)), nil)
 	})
 	t.Run("overload", func(t *testing.T) {
-		c := Config{Binary: *binary, Folder: below(*out, "overload"), Crews: 40, Seed: parseSeed(t, cmp.Or(*seeds, "7")), Load: 6 * time.Minute, BudgetBytes: 50_000_000}
-		judge(knownbug.Expect(t, 42, "^broken: (slow-repair, .*|still-serving|phantom-version|displaced-lost|latest-not-on-top|wrong-age)$"), record(t, c), nil)
+		judge(knownbug.Expect(t, 42, "^broken: (slow-repair, .*|still-serving|phantom-version|displaced-lost|latest-not-on-top|wrong-age)$"), record(t, overload(t)), nil)
 	})
+}
+
+func TestInVirtualTime(t *testing.T) {
+	if !*large {
+		t.Skip("takes 25 minutes of 8 cores; add -args -large")
+	}
+	t.Run("harbor", func(t *testing.T) { simulate(t, harbor(t)) })
+	t.Run("overload", func(t *testing.T) { simulate(knownbug.Expect(t, 42, "^broken: (converged|survives),"), overload(t)) })
+}
+
+func simulate(t testing.TB, c Config) {
+	s, err := Simulate(prepared(t, c))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if t.Log(s.Output); s.Reads == 0 || s.Writes == 0 || len(s.Violations) == 0 {
+		t.Error("nothing was played or judged")
+	}
+	for _, promise := range slices.Sorted(maps.Keys(s.Violations)) {
+		if times := s.Violations[promise]; times > 0 {
+			t.Errorf("broken: %s, %d times", promise, times)
+		}
+	}
 }
 
 func TestLinkedSites(t *testing.T) {
@@ -158,7 +187,8 @@ func replayed(t *testing.T) *Record {
 	return r
 }
 
-func record(t *testing.T, c Config) *Record {
+// prepared gives a plan a folder and a binary, if the flags have not.
+func prepared(t testing.TB, c Config) Config {
 	if c.Folder == "" {
 		c.Folder = t.TempDir()
 	}
@@ -168,6 +198,11 @@ func record(t *testing.T, c Config) *Record {
 			t.Fatalf("go build: %v\n%s", err, said)
 		}
 	}
+	return c
+}
+
+func record(t *testing.T, c Config) *Record {
+	c = prepared(t, c)
 	r, err := Run(c)
 	if err != nil {
 		t.Fatal(err)
