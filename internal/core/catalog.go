@@ -30,9 +30,7 @@ func (n *Node) listed(i store.Index) Listed {
 	return l
 }
 
-func (n *Node) behind() bool {
-	return !n.news.Level() || n.keeper.AwaitsNotices(n.now) || n.news.Behind() || n.uplinks.Behind()
-}
+func (n *Node) behind() bool { return !n.news.Level() || n.news.Behind() || n.uplinks.Behind() }
 
 // selects reports whether a canonical selection picks an item.
 func (n *Node) selects(s Selection, i store.Index) bool {

@@ -18,6 +18,8 @@ func (n lookedUp) HearDisplacedSum(from item.DeviceID, sum uint32, vouches bool)
 	n.keeper.HearNoticesSum(n.now, from, sum, vouches)
 }
 
+func (n lookedUp) ForgoDisplaced(of func(item.DeviceID) bool) { n.keeper.ForgoNotices(of) }
+
 func (n lookedUp) AwaitsDisplaced() bool { return n.keeper.AwaitsNotices(n.now) }
 
 func (n lookedUp) FollowUps(i store.Index) []store.Index {

@@ -9,7 +9,7 @@ import (
 )
 
 // Every reader must be told of a displaced version, and a disk that starts may be old. So the very message by which
-// a device vouches for another's start has the sum of its notices, and that one is behind until it has all that the sum stands for.
+// a device vouches for another's start has the sum of its notices, and that one is not level until it has all that the sum stands for.
 const (
 	// greetedWithin leaves time for several summaries while the greetings last.
 	greetedWithin = 150 * time.Millisecond
@@ -77,6 +77,13 @@ func (h *Holder) HearNoticesSum(now time.Duration, from item.DeviceID, sum uint3
 
 // AwaitsNotices reports whether another device had notices at the start that this one may still lack.
 func (h *Holder) AwaitsNotices(now time.Duration) bool { return h.Notices.firstAwaited(now) >= 0 }
+
+// ForgoNotices ends the wait for some devices' notices, provided that all of another's have come.
+func (h *Holder) ForgoNotices(of func(item.DeviceID) bool) {
+	if s := &h.Notices.start; slices.ContainsFunc(s.awaited, (*awaited).done) {
+		s.awaited = slices.DeleteFunc(s.awaited, func(a *awaited) bool { return !a.done() && of(a.from) })
+	}
+}
 
 func (n *notices) firstAwaited(now time.Duration) int {
 	return slices.IndexFunc(n.start.awaited, func(a *awaited) bool { return a.open(now) })

@@ -162,7 +162,7 @@ func (n *News) hearFarQuotes(now time.Duration, f *FarEnd, quotes []quote, heed 
 
 // LevelWith ends the levelling of a start that has found no neighbour, once a far end's news has come.
 func (n *News) LevelWith(now time.Duration, f *FarEnd) {
-	if s := &n.start; f.levelAt >= s.at && !s.level && (n.NoRadio || n.Unvouched(now)) {
+	if s := &n.start; f.levelAt >= s.at && !s.level && (n.NoRadio || n.Unvouched(now)) && !n.Items.AwaitsDisplaced() {
 		n.becomeLevel(now)
 	}
 }

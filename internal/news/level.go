@@ -89,7 +89,11 @@ func (n *News) stepStart(now time.Duration) {
 		return
 	}
 	n.compare.pause = 0
-	if s.matched > s.target && now >= s.gatherUntil && !n.awaitsOthers(now) {
+	if now-othersFor > s.gatherUntil {
+		n.Items.ForgoDisplaced(func(id item.DeviceID) bool { return n.mayBeOutOfReach(now, id) })
+	}
+	told := !n.Items.AwaitsDisplaced()
+	if s.matched > s.target && now >= s.gatherUntil && !n.awaitsOthers(now) && told {
 		n.becomeLevel(now)
 		return
 	}
@@ -98,7 +102,7 @@ func (n *News) stepStart(now time.Duration) {
 	}
 	s.helloDue = now + max(helloInterval, n.turn(0, 0.15))
 	// It greets again before a lull between beacons could pass for being alone.
-	if now > s.gatherUntil && (s.matched > s.target || now < min(s.echoAt+ListenFor, s.heardAt+ListenFor/2)) {
+	if now > s.gatherUntil && (s.matched > s.target && told || now < min(s.echoAt+ListenFor, s.heardAt+ListenFor/2)) {
 		return
 	}
 	if n.Unvouched(now) {
@@ -135,6 +139,13 @@ func (n *News) awaitedFor(now time.Duration, g *gap) time.Duration {
 		return deafAfter
 	}
 	return othersFor
+}
+
+// mayBeOutOfReach reports whether a device is no far end, and is heard only poorly or no longer.
+func (n *News) mayBeOutOfReach(now time.Duration, id item.DeviceID) bool {
+	_, linked := n.metAfar(now, id)
+	l := n.Links.Link(id)
+	return !linked && (l == nil || !n.Links.Steady(l) || now > l.HeardAt()+deafAfter/2)
 }
 
 func (n *News) hearHello(now time.Duration, from item.DeviceID, r *wire.Reader) {

@@ -40,6 +40,8 @@ type Items interface {
 	DisplacedSum() uint32
 	HearDisplacedSum(from item.DeviceID, sum uint32, vouches bool)
 	AwaitsDisplaced() bool
+	// ForgoDisplaced ends the wait for some devices, provided that this one has all of another's.
+	ForgoDisplaced(of func(item.DeviceID) bool)
 	// Displaced reports whether an item's readers are told of a displaced version, and FollowUps returns the other items that they are told of.
 	Displaced(store.Index) bool
 	FollowUps(store.Index) []store.Index

@@ -22,6 +22,7 @@ type items struct {
 func (s *items) Displaced(store.Index) bool                   { return s.displaced }
 func (s *items) DisplacedSum() uint32                         { return 0 }
 func (s *items) HearDisplacedSum(item.DeviceID, uint32, bool) {}
+func (s *items) ForgoDisplaced(func(item.DeviceID) bool)      {}
 func (s *items) AwaitsDisplaced() bool                        { return false }
 func (s *items) FollowUps(store.Index) []store.Index          { return s.followUps }
 func (s *items) Holds(store.Index) bool                       { return s.held }

@@ -13,13 +13,14 @@
 - The last page of a share stood for all its pages, and two shares passed for the same once in 32,768.
 
 **Fix.** Every state has the sum of its sender's notices, by radio and by link, so nothing can vouch for a start without it. That takes 4 bytes, and none where no version is displaced.
-The starting device is behind, and answers no read, until it has all that each such sum stands for or its sender has been silent for 18 s. It asks until then, and tells others that it is catching up.
+The starting device is not level, and answers no read, until it has all that each such sum stands for or its sender has been silent for 18 s. It asks until then, and tells others that it is catching up.
+As with the catalog, once it has all of one neighbour's it gives 3 s to those that may be out of reach.
 A notice whose item has not come yet is put aside, and taken with the item's news. A share's sum has 31 bits.
 
-| Other option, judged on paper | Against |
+| Other option | Against |
 | --- | --- |
 | Look up every item after a start | It takes air where nothing is displaced, and a link has no lookups. |
-| Be level only with the notices | Writes would wait for them too, though their order does not rest on them. |
+| Let only reads and listings wait (built first) | In a run of the black box, a device saved a write and then refused reads for 7 s, which breaks `needless-doubt`. We take this wait for the cause, but did not trace it. |
 | Wait until the two sums are equal | They are not while a large catalog comes, so no read would be answered meanwhile. |
 
 **Limit.** As for the catalog, a start waits at most 10 s for a neighbour that is itself catching up.

@@ -40,6 +40,9 @@ func (s story) expectToBeTold(within time.Duration, devices ...int) {
 			if !page.Behind && page.Items[0].Displaced == 0 {
 				s.T.Fatalf("at %v, device %d lists no displaced version, and is not behind", s.Now(), device)
 			}
+			if s.Status(device).Level && page.Items[0].Displaced == 0 {
+				s.T.Fatalf("at %v, device %d would save writes, though its reads must wait", s.Now(), device)
+			}
 			all = all && !page.Behind
 		}
 		return all
