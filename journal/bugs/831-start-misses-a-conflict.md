@@ -23,6 +23,8 @@ A notice whose item has not come yet is put aside, and taken with the item's new
 | Let only reads and listings wait (built first) | In a run of the black box, a device saved a write and then refused reads for 7 s, which breaks `needless-doubt`. We take this wait for the cause, but did not trace it. |
 | Wait until the two sums are equal | They are not while a large catalog comes, so no read would be answered meanwhile. |
 
+**Cost.** Writes wait too. On the black box's seed 1, with 46 starts, 18 of 592 writes got `catching-up`, and 6 of 591 when only reads waited. Each is one run, on a busy machine.
+
 **Limit.** As for the catalog, a start waits at most 10 s for a neighbour that is itself catching up.
 
 **Tests.** `TestAStartIsBehindUntilItKnowsOfDisplacedVersions` passes on 20 seeds of 20. At 5e93438e three of its four cases fail on the first.
