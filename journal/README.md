@@ -7,12 +7,12 @@ Each file records one decision: the problem, the options with their numbers, and
 | --- | --- |
 | Where it began | [job-and-number](job-and-number.md), [baseline](baseline.md), [rivals](rivals.md) |
 | What to hold | [groups](groups.md), [demand](demand.md), [allocation](allocation.md), [plans](plans.md), [crew](crew.md), [archives](archives.md) |
-| Moving copies | [exchange](exchange.md), [finding-holders](finding-holders.md), [a-rallys-transfers](a-rallys-transfers.md), [whole-inventories](whole-inventories.md), [routes](routes.md), [slowest-requests](slowest-requests.md), [stopped-reads](stopped-reads.md) |
+| Moving copies | [exchange](exchange.md), [finding-holders](finding-holders.md), [a-rallys-transfers](a-rallys-transfers.md), [whole-inventories](whole-inventories.md), [routes](routes.md), [slowest-requests](slowest-requests.md), [speed-limits](speed-limits.md), [stopped-reads](stopped-reads.md) |
 | Sharing the channel | [air](air.md), [scheduler](scheduler.md), [needs](needs.md), [sharing-by-worth](sharing-by-worth.md), [talk](talk.md), [jams](jams.md), [real-radio](real-radio.md) |
 | The catalog, and knowing that it is behind | [news](news.md), [news-share](news-share.md), [doubt](doubt.md), [silence](silence.md), [greeting](greeting.md), [vouching](vouching.md) |
-| Writes and their order | [custody](custody.md), [writing-and-holding](writing-and-holding.md), [history](history.md), [order](order.md), [forgotten-writes](forgotten-writes.md), [outbox](outbox.md), [small-writes](small-writes.md), [write-refusals](write-refusals.md) |
+| Writes and their order | [custody](custody.md), [writing-and-holding](writing-and-holding.md), [history](history.md), [order](order.md), [forgotten-writes](forgotten-writes.md), [outbox](outbox.md), [small-writes](small-writes.md), [firm-links](firm-links.md), [write-refusals](write-refusals.md) |
 | Ages | [ages](ages.md), [lower-bounds](lower-bounds.md) |
-| Backups and repairs | [holding](holding.md), [repairs](repairs.md), [repairs-on-the-air](repairs-on-the-air.md), [failing-together](failing-together.md) |
+| Backups and repairs | [holding](holding.md), [repairs](repairs.md), [repairs-on-the-air](repairs-on-the-air.md), [failing-together](failing-together.md), [many-backups](many-backups.md) |
 | The disk | [store](store.md), [disk-work](disk-work.md), [damaged-cards](damaged-cards.md), [bundles](bundles.md), [packed-bodies](packed-bodies.md), [large-bodies](large-bodies.md) |
 | Growth and several sites | [growth](growth.md), [large-catalogs](large-catalogs.md), [flat-catalog](flat-catalog.md), [links](links.md), [region](region.md) |
 | The API, commands and page | [api-answers](api-answers.md), [held-false](held-false.md), [kept-manual](kept-manual.md), [newcomer](newcomer.md), [page](page.md), [follow-ups](follow-ups.md), [places-from-files](places-from-files.md), [extents](extents.md), [common-picture](common-picture.md), [tak](tak.md) |
