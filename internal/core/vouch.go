@@ -14,6 +14,8 @@ const (
 	// holdersAwaitedFor is how long after a start a holder that is not heard of may still bring what the disk has forgotten. Then it counts as lost.
 	holdersAwaitedFor = 30 * time.Minute
 	memoryNote        = "memory"
+	// confirmedWithin spares the word of an owner that is always writing. With vouchedFor it stays within the promised minute.
+	confirmedWithin = time.Second
 )
 
 // memory says which of its own versions an owner has written itself, as new writes, and so knows every successor of.
@@ -84,6 +86,21 @@ func (n *Node) vouching() presence.Vouching {
 	v := presence.Vouching{Sum: n.store.Sum(n.self), Disk: n.memory.inherited + 1, Run: n.memory.earlier + 1}
 	if !n.news.Level() || len(n.memory.unheard) > 0 {
 		v.Disk = v.Run
+	}
+	return v
+}
+
+// vouchingToOthers is void while a write is unconfirmed. A neighbour may have saved it, and the others cannot tell which item that outdates.
+func (n *Node) vouchingToOthers() presence.Vouching {
+	v := n.vouching()
+	for b := range n.store.Bodies() {
+		if b.Role != store.Pending || n.now <= b.SavedAt+confirmedWithin {
+			continue
+		}
+		if e := n.store.Entry(b.Index); e.OwnerID == n.self && b.Version > e.Version {
+			v.Sum = ^v.Sum // which no catalog has had
+			break
+		}
 	}
 	return v
 }
