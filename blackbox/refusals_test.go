@@ -60,23 +60,3 @@ func TestADeletionThatIsSignedAgainReleasesWhatItGoesAbove(t *testing.T) {
 		{"it came too late", "backup-dropped", broken, deleteLow(160, 25)},
 	})
 }
-
-func TestReadsMayWaitForDisplacedVersionsAfterTheFirstSave(t *testing.T) {
-	refuse := func(s *sample, at Millis) {
-		s.get("", at, ada, hazard, Exchange{OlderOK: true, Status: http.StatusServiceUnavailable, Reason: "catching-up"})
-	}
-	saveAfterStart := func(s *sample) {
-		s.restart(150, ada)
-		s.put("", 156, closed, 9, Exchange{Version: 61, First: true})
-	}
-	checkEdges(t, []edge{
-		{"for a while", "needless-doubt", kept, func(s *sample) { saveAfterStart(s); refuse(s, 158) }},
-		{"but not for good", "needless-doubt", broken, func(s *sample) { saveAfterStart(s); refuse(s, 180) }},
-		{"nor once one is answered", "needless-doubt", broken, func(s *sample) {
-			saveAfterStart(s)
-			s.get("", 157, ada, later, Exchange{Status: http.StatusServiceUnavailable, Reason: "no-holder"})
-			refuse(s, 158)
-		}},
-		{"nor if nothing can be displaced", "needless-doubt", broken, func(s *sample) { refuse(s, 11) }},
-	})
-}

@@ -2,7 +2,6 @@ package blackbox
 
 import (
 	"cmp"
-	"net/http"
 	"slices"
 )
 
@@ -11,9 +10,6 @@ const trustedNews = 50 * second
 
 // holdersAwaited is how long after its start an owner may wait for the news of a holder.
 const holdersAwaited = 30 * 60 * second
-
-// displacedAwaited is how long after it has got level a device may wait for word of displaced versions from a neighbour that has fallen silent.
-const displacedAwaited = 20 * second
 
 // checkDoubt: the air carries all news in 60 s, so after the calm no device is catching up or in doubt.
 func (c *checker) checkDoubt(x *Exchange) {
@@ -37,7 +33,6 @@ func (c *checker) checkDoubtedItems() {
 		owner int
 	}
 	level, served := map[process]*Exchange{}, map[source][]*Exchange{}
-	answered := map[process][]*Exchange{} // its reads that did not get catching-up
 	for _, x := range c.Exchanges {
 		if x.Item == noItem || x.Status == noAnswer || overlaps(c.lives[x.Device].paused, span{x.Sent, x.End}) {
 			continue
@@ -52,9 +47,6 @@ func (c *checker) checkDoubtedItems() {
 			if x.Reason == "catching-up" && !x.OlderOK && (own && (c.mayBeSavedUnknown(served[from], x) || c.mayAwaitHolders(served[from], x)) || c.mayBeOfAnyAge(served[from], x)) {
 				continue
 			}
-			if x.Reason == "catching-up" && c.mayAwaitDisplaced(proof, answered[from.process], x) {
-				continue
-			}
 			if x.OlderOK || own && c.diskKnowsLatest(x) {
 				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", proof)
 			} else if last := c.vouching(served[from], x); last != nil {
@@ -67,22 +59,10 @@ func (c *checker) checkDoubtedItems() {
 		if level[from.process] == nil && c.showsLevel(x) {
 			level[from.process] = x
 		}
-		if x.Kind == kindRead && x.Method == http.MethodGet && x.Reason != "catching-up" {
-			answered[from.process] = append(answered[from.process], x)
-		}
 		if x.servedVersion() && x.SupersededBy == 0 {
 			served[from] = append(served[from], x)
 		}
 	}
-}
-
-// mayAwaitDisplaced reports whether a process that only a save shows to be level may still lack word of displaced versions, for which its reads wait too.
-func (c *checker) mayAwaitDisplaced(proof *Exchange, answered []*Exchange, x *Exchange) bool {
-	since := func(read *Exchange) bool { return proof.End < read.End && read.End < x.Sent }
-	displaces := func(f Fault) bool {
-		return f.At < x.End && (f.Kind == "wipe" || f.Kind == "rollback" || f.Kind == "pause")
-	}
-	return proof.saved() && x.Sent < proof.End+displacedAwaited && !slices.ContainsFunc(answered, since) && slices.ContainsFunc(c.Faults, displaces)
 }
 
 // diskKnowsLatest reports whether no disk that an owner has lost can have edited the item that x reads. That is so
