@@ -53,6 +53,20 @@ Three of that run's 27 writes were late, against none. One death is not enough, 
 **The aim of 15% needs a warning.** The run's placements carry 260 KB/s, in about 1.3 channels. We replayed its deaths and holdings against a scheduler with that rate, no overhead and no knowledge of who dies next, which takes the most risk per byte first.
 It loses 14% at best if it begins as the relief arrives, 5 s before any death. From 60 s, when the first crew can know of two, it loses 20 to 22%.
 
+### What the handover costs in reads
+
+Miss rose to 30% because the empty relief cannot fetch what it reads while the handover has the air. So we let those transfers rank among copies, as if a lost version cost so many reads.
+That is one more case in `Placings`, for thirds of an ending shift on a device that is not low.
+
+| `relief`: lost, miss, in % | Seed 51 | Seed 71, which is new |
+| --- | --- | --- |
+| ahead of all copies (kept) | 24.3, 30.4 | 16.5, 24.2 |
+| 2,560 reads | 25.7, 24.9 | 18.1, 21.7 |
+| 640 | | 18.0, 21.4 |
+| 160 | | 19.8, 20.7 |
+
+Four points of miss for five minutes would cost about 30 saved versions for good, so the handover keeps the air. A warning avoids the choice: `batteries` on the new seed 73 lost none of 1,997 versions, and missed 23.8%.
+
 ## A holder in another crew
 
 The old export was a copy that nobody confirmed, worth 5 reads. A third abroad replaces it.

@@ -74,3 +74,50 @@ Plan 2 gives most of the kept gain, and seeds 4 to 9 gained nothing even from th
 The last row shows why levelling fails: a crew has several disks of nearly equal burden, and 107 s of it took only 1.3 MB off the one that plan 1 loses.
 
 On real processes seeds 1, 2 and 3 then took 60, 54 and 53 s, once each on a busy machine. **The aim of 50 s is missed, and the mark stays.**
+
+## Each wasted piece traced
+
+We listed every piece of every repair in the simulated plans, with its taker's distance and requests. Three kinds of waste were mended.
+
+| Waste | Change | Gain by itself |
+| --- | --- | --- |
+| A taker died or was muted, and the body went again. Its neighbours had heard it all, but their caches were full | About five of them keep an overheard repair for 15 s or more | In a story, the body goes once on 40 seeds of 40. It had gone twice on all 21 that we looked at |
+| A taker walked off while the transfer waited, and was served at 120 to 170 m | A pressing transfer prefers a firm link, and leaves a poor one | In a story, another takes over after about 5 s, not 10 |
+| Spare pieces followed a loss that was measured among collisions | At most those for a loss of 4%, while another repair waits | With a limit of 2%, surplus pieces fell from 10 to 6%. But then few who overheard had the whole body |
+
+| Mean of the slowest repairs in the simulator, three draws each | Without | With |
+| --- | --- | --- |
+| Plans 1, 2 and 3, s | 57.1 | 56.0 |
+| Their bytes that were sent in vain, % of those needed | 15.4 | 11.8 |
+
+**That gain in time is within the noise, and the aim of 50 s is missed.** On real processes and a busy machine, those plans then took 64, 59 and 64 s, and again 65, 46 and 74 s.
+That is slower than the runs above. A run without these changes was spoilt by a stalled disk, so we do not know whether the machine or the code is the cause.
+
+Also tried, on one draw unless it says more:
+
+| Change | Result |
+| --- | --- |
+| Thirds for every disk above 20 s from the start, ahead of all copies | Plans 1 to 4 took 64, 50, 54 and 47 s, against 66, 42, 53 and 50. Miss rose from 62 to 81%, and reads starved |
+| A repair sits out for a much later one, but only while its own frames wait | Plan 19 gained 12 s, and plans 1 and 3 lost 5 and 6 |
+| A heavy disk's silence counts at once | It took 0.3 of 7.2 MB off plan 1, and a crew that goes behind a wall would start a storm |
+| No summaries of notices for a starting device, which take up to 4% of the air | 58.6 s against 56.0, on nine runs |
+
+We had guessed that fewer spare pieces were pure gain. They also complete the copies of those who overhear, which are the next third holders.
+
+## The limit
+
+One sender carries 218 KB/s. Plan 3 needs 12.7 MB in one place, and the first sign of that comes at 68 s. Its last repair counts from 122 s.
+
+| Share of that channel for needed pieces | They take | Slowest repair |
+| --- | --- | --- |
+| all | 58 s | about 11 s, since the second half cannot begin before its disk goes |
+| 60%, which the aim needs with a little to spare | 97 s | 43 s |
+| 55%, as it was traced | 107 s | 53 s |
+
+Of the rest, writes have about 15%, news, beacons and custody's talk 14%, backoff and the hush 9%, and wasted pieces 7%. So the air does not rule out 50 s on plans 1 to 3, but a safe margin would have to come from writes or news.
+It does rule it out on plan 42, whose 9.5 MB would need 87% of the channel, and on plan 31.
+
+Nor can a repair take its share from a sender that it senses but cannot reach. Carrier sense gives each the same turns, so a lone survivor then moves about 6.5 MB in its minute.
+Only lighter disks help. To bring all 64 down to 4 MB, a greedy choice with full knowledge sends 13 to 23 MB. That is 60 to 105 s of one channel, and the first disk goes after 22 s.
+
+**Test.** `TestAHeavyDiskIsRepairedInTimeBesideAWriterOutOfEarshot` is marked, and fails on 20 seeds of 20 in under a second each.

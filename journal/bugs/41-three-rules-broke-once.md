@@ -20,4 +20,28 @@ It changed neither levelling nor how an owner gets its items back. Without the r
 
 That is too little for faults that came once in 32 runs, so it stays listed. One way to get `repeat-forgotten`, a repeat that is called not saved, has since been closed: [bug 580](580-undated-repeat-called-not-saved.md).
 
-**Test.** `TestPromises` applies all three rules, and no mark covers them.
+## One of the three can still happen
+
+A device starts on an old disk, beside a mate that has just come back and lacks the same edit. The holders stand 103 m away. We added a writer that fills the air, and counted old answers to a read without a floor.
+
+| The writer stands | Old answers |
+| --- | --- |
+| at four places where the holders sense it | 0 of 480 |
+| 149 m from the device, and just beyond the holders' senses | 12 of 60; 3 of 60 if the mate starts too |
+
+Its frames then destroy every echo of the holders, and the mate's echo makes the device level. It has not heard the holders, so it keeps to the letter of the promise, but `answered-before-level` asks for any holder on a good link.
+The writer must stand in the last 5 m of the radio's range, which fits a fault that came once in 32 runs. We cannot show that it was that one.
+
+| Greetings last | Old answers in 80 starts |
+| --- | --- |
+| 1.4 s, as built | 17 |
+| 2.8 s | 5 |
+| 5.6 s | 0 |
+
+The last would outlast the usual wait of every read and write after a start, so it was not kept. We found no sign by which only such a device could wait longer:
+it hardly hears the writer, and one sender delays its frames by less than the radio's 20 ms. The news still comes within the minute, and a client that sends its floor is safe.
+
+The other two rules have not shown again. Twelve further runs of 64 processes broke neither. In twelve simulated runs of six hard plans, no owner lacked an item at the audit.
+Under [overload](42-overload-plan.md) they do, since an owner's lost items wait for the repairs.
+
+**Test.** `TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender` is marked, and fails on 20 seeds of 20. `TestPromises` applies all three rules, and no mark covers them.

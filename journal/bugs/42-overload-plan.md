@@ -66,3 +66,6 @@ and `TestALastCopyIsRepairedThoughItsHolderCannotGetLevel` each failed without t
 
 **A quarter of the plan shows the loss**, in 8 minutes of one core: 10 crews, seed 7, 6 minutes of load, in the simulator and without repeats. Device 105 is wiped 66 s after it could know of device 96's loss, and that repair is not done.
 From 4799939e to 30327b71, which [orders precautions](160-black-box-plans-fail.md#each-late-repair-traced) among much else, the slowest repair went from 185 to 128 s, and the checker's findings from 24 to 21. Versions are still lost.
+
+At ae026d3d that quarter took 143 s, with 19 findings. From 197 to 263 s, at least four lost disks near device 105 were being repaired, and repairs had about half of the air that it sensed. It got a tenth, and needed a third.
+News and beacons took a quarter. Letting repairs sit out for a much later one left 17 findings against 20, by 266 s, and was not kept.

@@ -1,0 +1,51 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/longtest"
+)
+
+// The holders cannot sense the writer, and the starting device can hardly hear it. Yet it drowns their echoes there.
+func TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const rounds, mate = 40, newcomer
+	judge := knownbug.Expect(t, 41, "got the old version$")
+	for round := range uint64(rounds) {
+		sc := crew(4, 3000)
+		sc.Seed, sc.Movement = seed*rounds+round, mobility.Still(camp, mobility.Point{Y: 3}, mobility.Point{X: 103}, mobility.Point{X: 103, Y: 3})
+		writers := addCrew(sc, 2, harbour)
+		photos := addItems(sc, writers[0], "photos/", 8, mapBytes)
+		s := story{simtest.Start(t, sc, sim.Options{Workers: 1, Policy: "lru"})}
+		s.RunFor(10 * time.Second)
+		s.Expect(s.ReadPatiently(colleague, note), record.OK)
+		s.RunFor(12 * time.Second) // until the copy is on the disk
+		s.Play(colleague, scenario.Kill)
+		s.Place(mate, hill)
+		edit := s.Save(owner, note)
+		s.RunFor(20*time.Second + time.Duration(round)*60*time.Millisecond) // so that the hush falls at any moment
+		for _, photo := range photos {
+			s.Write(writers[0], writers[0], photo, mapBytes).WriteRequest.Wait = time.Minute
+		}
+		s.RunFor(time.Second / 2)
+		for n, device := range writers {
+			s.Place(device, mobility.Point{X: 252, Y: float64(n)})
+		}
+		s.Place(mate, mobility.Point{X: 103, Y: 3})
+		s.Play(colleague, scenario.Start)
+		read := s.ReadPatiently(colleague, note)
+		read.ReadRequest.HasFloor, read.Unrecorded = false, true
+		if s.Await(read); read.Outcome == record.OK && read.Version != edit.Version {
+			judge.Fatalf("seed %d: a read without a floor got the old version", sc.Seed)
+		}
+		s.Close()
+	}
+}
