@@ -30,7 +30,7 @@ Miss and `refreshed` got worse there. The guess was that edits now went whole, s
 
 The guess was wrong: both figures moved as far the other way, and on seed 1 backups took 2.7 to 2.8% of the air before and after.
 
-No whole run of `waypoint` priced this by itself.
+At full size and on a new seed, `waypoint --seconds 600 --measure-from 120 --seed 9301` saved all of 1,099 writes in 5 s at 050981d4, and broke no promise. That is a third of a whole run, and has no run before the change beside it.
 
 ## What is left
 
