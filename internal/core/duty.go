@@ -33,6 +33,12 @@ func (n *Node) isNew(i store.Index) bool {
 	return n.now < savedAt+newFor && savedAt > n.startedAt+tickEvery
 }
 
+// followsItsNotice reports whether a small body goes to everybody. Those of a whole region are too many for one site's air,
+// so amid many writes only the owners that have been heard of by radio have that right (journal/region.md).
+func (n *Node) followsItsNotice(i store.Index) bool {
+	return n.isNew(i) && (n.presence.Near(n.store.Entry(i).OwnerID) || !n.news.Busy(n.now))
+}
+
 // duty says why this device should hold an item that it may never read.
 func (n *Node) duty(i store.Index) cache.Duty {
 	e, holds := n.store.Entry(i), n.holdsCurrent(i)
@@ -50,7 +56,7 @@ func (n *Node) duty(i store.Index) cache.Duty {
 	}
 	if n.keepsOverheard(i) {
 		return cache.Overheard
-	} else if !holds && n.isNew(i) && transfer.WholeBytes(e) <= transfer.PieceBytes {
+	} else if !holds && n.followsItsNotice(i) && transfer.WholeBytes(e) <= transfer.PieceBytes {
 		return cache.Small
 	}
 	return cache.NoDuty
@@ -78,7 +84,7 @@ func (n *Node) reviewDuties() {
 
 // telling sends a new small body ahead of its notice: whoever brings the news may be gone before it can be asked.
 func (n *Node) telling(i store.Index) {
-	if e := n.store.Entry(i); n.provident && n.isNew(i) && e.Stored() <= noticeBodyBytes && n.holdsCurrent(i) && !e.Deleted && !n.doubts(i) {
+	if e := n.store.Entry(i); n.provident && n.followsItsNotice(i) && e.Stored() <= noticeBodyBytes && n.holdsCurrent(i) && !e.Deleted && !n.doubts(i) {
 		n.exchange.Accompany(n.now, i)
 	}
 }

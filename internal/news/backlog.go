@@ -61,3 +61,6 @@ func (p *pass) advance(low bound, found bool) {
 		*p = pass{limit: p.depth*(2-b2i(p.fruitful)) + 1}
 	}
 }
+
+// Busy reports whether versions are coming at more than a few a second.
+func (n *News) Busy(now time.Duration) bool { return n.busy(now) }
