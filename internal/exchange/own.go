@@ -155,9 +155,11 @@ func (x *Exchange) neediest(now time.Duration, e *entry) (best *want, bestWay ui
 	return best, bestWay
 }
 
-// remains returns the share of a want's worth that is left as its way grows: each hop on the way earns an equal part.
+// remains returns the share of a want's worth that is left as its way grows. Each hop on the way earns a part,
+// and this one more than an equal part, since the others also serve those who overhear them.
 func remains(before, after uint8) float32 {
-	return (goodHop + float32(before)) / (goodHop + float32(after))
+	const thisHop = 1.4 * goodHop
+	return (thisHop + float32(before)) / (thisHop + float32(after))
 }
 
 // wayFound reports whether a neighbour that is further from the waiting read knows where the item will come from.

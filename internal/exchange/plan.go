@@ -16,8 +16,8 @@ const (
 	slackDeviations = 0.3
 	// More pieces are added for as long as they gain this share of what the first do.
 	marginalShare = 0.5
-	// sureLink is a link whose quality is taken at its word.
-	sureLink = 0.8
+	// sureLink is a link that counts as one good hop. Only from certainLink up is a gain taken at its word (journal/weights.md).
+	sureLink, certainLink = 0.8, 0.92
 )
 
 // strangerShare is what a stranger's own copy counts for, since its group can bring it one on quieter air.
@@ -237,7 +237,7 @@ func (x *Exchange) addMembers(now time.Duration, e *entry, g asked, wants []*wan
 // add counts a gain, less for a poor link. That is also an uncertain one, and the best of many estimates is likely to be too good.
 func (x *Exchange) add(g gain) {
 	if g.reads > 0 && g.listener.quality > 0 {
-		sure := min(g.listener.quality/sureLink, 1)
+		sure := min(g.listener.quality/certainLink, 1)
 		g.reads *= sure * sure * float32(math.Sqrt(float64(sure)))
 		x.gains = append(x.gains, g)
 	}

@@ -21,7 +21,7 @@ const (
 	// A rider gets enough pieces for a link of riderQuality. A neighbour counts as a solver from solverLink up.
 	riderQuality, solverLink = 0.85, 0.35
 	// guessShare is what an item counts for that a neighbour has not asked for.
-	guessShare = 0.3
+	guessShare = 0.18
 )
 
 // ride is the sending of a version that is added to another's pieces.

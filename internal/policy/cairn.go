@@ -19,13 +19,13 @@ const (
 	strangerLikeness = 0.3
 
 	// farHorizon is how many seconds of reads a fetch from outside the group is credited with.
-	farHorizon = 160
+	farHorizon = 190
 	// nearHorizon is the same from a member, who will still be there when the air is quieter.
 	nearHorizon = 120
 	// unreadRate is the reads a second that any item is credited with, so that idle air fills free room.
 	unreadRate = 5e-8
 	// missHorizon is how many seconds of the misses in earshot a first copy is credited with.
-	missHorizon = 250
+	missHorizon = 170
 )
 
 // cairn values a copy by the reads that it saves per byte. What every member
