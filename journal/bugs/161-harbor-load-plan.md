@@ -1,23 +1,42 @@
-# 161. Harbor's own load at 640 devices leaves reads and a keep unfinished
+# 161. In a crowd of hundreds, far reads and keeps are slow
 
-**Found** by the black box at 41fce4a, in one run.
+**Found** by the black box at 41fce4a. Its audit gathers 640 devices 15 m apart, and each then reads a note from about two hops away, up to four times.
 
-**Showed** then as `unreadable-at-end`, `not-kept`, `refused-appeared`, `repeat-forgotten` and `falsely-superseded`. The last three held at b333c48 and at 8a644b8, after the fix of bug 56.
-No run lost anything. At 8a644b8 the longest repair took 43 s, and these broke, on a machine that stalled for up to 25 s:
+**Shows** as `unreadable-at-end` and `not-kept`. No answer is wrong: the reads get `channel-busy` or `no-holder`, and the keep says what it lacks.
 
-| Rule | Times | Cause |
+| Run | Readers refused four times | A keep of every note |
 | --- | --- | --- |
-| `overdue`, `needless-doubt` | 51, 5 | Those that were printed fell in the stall. A device that has not run must get level again, and the checker knows only of the pauses that it planned. |
-| `no-answer` | 1 | The checker's. A start took 14 s, and a request that was refused had left 46 ms after one that connected later. |
-| `unreadable-at-end` | 117 | In part the audit's. Its listings and own items took 54 of its 60 s, so the reads from afar waited on only one or two of their four tries. Of 640 sent at once, 454 were answered on the first. |
-| `not-kept` | 1 | Not traced to a cause. A keep of every note in the district lacked 69 after 70 s together, and 19 after 135 s, with half of the budget free. Its progress had stopped for 10 s at a time. Each of the 69 was on 18 devices or more, the nearest 15 to 195 m away. Bug 393's precautions are not taken among so many neighbours. |
+| 640 processes, 8a644b8 | 117, of which not all had four whole waits | lacked 69 of 1,280 after 70 s, and 19 after 135 s |
+| 640 processes, 5e93438e | [the machine stalled](../last-outside-check.md#640-processes) | |
+| 640 simulated devices with no other load, 5e93438e | 120 | two keeps of 640 lacked 0 and 1 after 60 s |
+| 312 such devices | 25 to 33 | two keeps of 312 took 40 s |
 
-**Fix, in part.** The checker counts a device as off while its port refuses and it has answered nothing. The audit's one read from afar always has its four waits. The plan has not been played since.
+**The limit.** Of those 312 reads, 209 need the air. At 2.5 pieces and two hops each, that is about 1,050 pieces, or 7 s. In 20 s the crowd sent 3,400, and had not finished.
 
-**Still open.** Whether four tries are enough for 640 far reads at once, and why the keep is so slow. Neither is a wrong answer: the reads got `channel-busy` or `no-holder`, and the keep said what it lacked.
+**Cause.** It is the search, which has no direction where every device has a few neighbours that the last teller lacked. We traced every want and transfer of one run.
 
-**In the simulator**, with [routes](../routes.md): 24 crews stand 110 m apart in three rows, with two notes a device and no other load. All 384 far reads, sent at once after the keep, are answered at the first try.
-The keep of all 768 notes takes 75 s and never stands still. That is ten a second, at which the plan's 1,280 need 130 s, as was seen. Their bytes need about 25 s along a chain.
-Six times the allowance for such wants gave 80 s, so the lists are not the cause. The next guess is that each note takes a turn of its own at each hop. The plan itself has not been played again.
+- A waiting read's want was told 14 times on average, and some over 50 times, mostly by devices beside the reader. That keeps everybody's allowance for lists in debt, so at the second try about three in four refused readers had not even told theirs.
+- Each note was sent 5.5 times, where 2 would do. Wants that were passed on stand for 20 s, and draw transfers after the reader has its answer. Groups also fetch what a member has just missed.
+- Half of all pieces went to no waiting read.
+- A keep suffers from the same debt. In its first 10 s two keepers told 8 wants between them.
 
-**Test.** `TestADeviceRunsOnlyOnceItsPortTakesRequests`. `TestLargePlans/harbor` is marked for the last two rules. It needs the machine to itself, so CI does not play it.
+**Tried** on the 312, one seed each. None is kept, since none ends it, and each would change harbor's rallies.
+
+| Change | Refused four times |
+| --- | --- |
+| None | 25 |
+| A: word that a group has an item may not borrow from the allowance | 53 |
+| A, and B: a device with few waiting reads may borrow on busy air | 45 |
+| A, B, and C: a frame of wants takes all that are pending | 58 |
+| R: every far read in a crowd gets a route | 34 |
+| B, and W: such a device's read counts eightfold | 26 |
+| X: a want is passed on only by a device that reaches a third more, or by the first with a source | 35 |
+| X, B, W; and C | 24; 26 |
+| X, B, W, and V: no transfer for a want if one nearer to the reader has been met | 22 |
+| X, B, W, R, and only the waiting part of a want is passed on; and V | 32; 39 |
+| No change, but one wait of 20 s | 32 |
+
+Our first guess was that the allowance alone is to blame. But with more wants told, the air only fills with more duplicates.
+**Next:** have the reader name one relay in each direction, so that only those pass its want on, and let its answer end the wants along that way.
+
+**Test.** `TestEverybodyInACrowdGetsANoteFromTwoHopsAway` is marked, and takes 20 s. `TestLargePlans/harbor` is marked too, but CI does not play it.

@@ -15,6 +15,7 @@ and called the old version the latest. That word spares a copy from doubt, so it
 | No second of grace | An owner that is always writing would never vouch. |
 
 **Cost.** Meanwhile `Cairn-Checked-Ms` grows for all of that owner's items, and after 55 s devices in doubt refuse them. No frame changes its size.
+`small` with `--seed 46 --seconds 400 --faults-every 10s --write-rate 4` missed 55.17% with and without the fix, but had only one doubt. The overload has not been played since.
 
 **Test.** `TestAnOwnerVouchesForNoVersionThatItsUnconfirmedWriteMayHaveReplaced` needs three devices. Before the fix a reader got the old version after the minute on 4 of 4 seeds, and now on none of 100.
 It judges the reads itself. The lab's checker also flags the owner, which refuses every read but lists [what may be a last copy](49-doubt-sends-backup.md) as on offer.
