@@ -22,7 +22,7 @@ func (n *Node) listed(i store.Index) Listed {
 		Caveats: n.caveats(i, e.Version, e.SavedAt),
 	}
 	if holds && !e.Deleted && !n.chunks.Lacks(held) {
-		l.Held, l.Backup = held.Version, e.OwnerID != n.self && n.pinnedOnDisk(held)
+		l.Held, l.Backup = held.Version, held.Role == store.Pinned && e.OwnerID != n.self && n.outlivesCrash(i, held.Version)
 	}
 	l.OneHolder = e.OwnerID == n.self && (!holds || held.Version != e.Version || !n.isOnTwoDisks(held))
 	l.Threadless = n.isThreadless(i)
@@ -151,13 +151,4 @@ func (n *Node) Copies(clock Clock) (usedBytes int64, copies []Listed) {
 
 func (n *Node) usedBytes() int64 {
 	return n.store.UsedBytes() + int64(n.transfers.ScratchUsed()+n.uplinks.PartialBytes())
-}
-
-// pinnedOnDisk reports whether a body is pinned, and would still be after a crash.
-func (n *Node) pinnedOnDisk(b store.Body) bool {
-	if b.Role != store.Pinned {
-		return false
-	}
-	onDisk, there := n.store.OnDisk(b.Index, b.Version)
-	return there && onDisk.Role == store.Pinned
 }

@@ -173,18 +173,20 @@ func (n *Node) refuseForDisk(w *waiter, detail string) {
 	n.output.Reads[len(n.output.Reads)-1].Detail = detail
 }
 
-// asOnDisk has a holding say "pinned" exactly while no crash can take the version from this device. Another's
-// version that is pending here counts, since every start pins it again; an own one must be placed anew.
+// outlivesCrash reports whether no crash can take a version from this device. Another's version
+// that is pending here counts, since every start pins it again; an own one must be placed anew.
+func (n *Node) outlivesCrash(i store.Index, version item.Version) bool {
+	b, _ := n.store.OnDisk(i, version)
+	return b.Role == store.Pinned || b.Role == store.Pending && n.store.Entry(i).OwnerID != n.self
+}
+
+// asOnDisk has a holding say "pinned" exactly while it outlivesCrash.
 func (n *Node) asOnDisk(i store.Index, was, is Holding) Holding {
 	e := n.store.Entry(i)
-	secure := func(version item.Version) bool {
-		b, _ := n.store.OnDisk(i, version)
-		return b.Role == store.Pinned || b.Role == store.Pending && e.OwnerID != n.self
-	}
 	switch {
-	case is.Pinned && !secure(is.Version):
+	case is.Pinned && !n.outlivesCrash(i, is.Version):
 		is.Pinned, n.holdings.unwritten = false, append(n.holdings.unwritten, i)
-	case was.Pinned && is.Version <= was.Version && secure(was.Version) && n.isPending(i, was.Version): // the disk refused its new role
+	case was.Pinned && is.Version <= was.Version && n.outlivesCrash(i, was.Version) && n.isPending(i, was.Version): // the disk refused its new role
 		if is = was; e.Version > is.Version {
 			is.State = Retired
 		}

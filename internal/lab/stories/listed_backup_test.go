@@ -23,3 +23,16 @@ func TestAListedBackupOutlivesAPowerCut(t *testing.T) {
 	s.Play(backup, scenario.Kill, scenario.Start)
 	s.Within(5*time.Second, "it lists the backup after a power cut", listed)
 }
+
+func TestASavedWriteIsListedAsABackupAtOnce(t *testing.T) {
+	t.Parallel()
+	s := begin(t, crew(2, 20_000))
+	s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: backup, Arg: 500})
+	saved := s.Save(owner, note)
+	for range 100 {
+		if listed := s.listing(backup, note); !listed.Backup || uint64(listed.Held) != saved.Version {
+			t.Fatalf("at %v it lists version %d, as a backup: %v", s.Now(), listed.Held, listed.Backup)
+		}
+		s.Step()
+	}
+}
