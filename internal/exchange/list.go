@@ -149,6 +149,8 @@ func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
 		again = e.toldAt + min(x.Air.Period()*2<<min(e.inVain, 10), longestPause)
 	} else if spare && x.encouraged(e) {
 		again = min(again, x.telling.metAt+listPeriods*x.Air.Period()) // what it waited behind has come, and it has not followed
+	} else if !spare && x.refreshIsLate(now, e) && x.outbids(now, e, w) {
+		again = e.toldAt + 2*listPeriods*x.Air.Period() // it would have come by now, so its holders have probably lost the list
 	}
 	if x.telling.floorAt == now {
 		again = now // it would lapse before the next such list, and a floor that is missed costs half a minute
@@ -160,6 +162,11 @@ func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
 		return w.is(sourced) && !told.is(sourced) || w.size() > told.size()+2*sameWorth
 	}
 	return max(w.size(), told.size())-min(w.size(), told.size()) > sameWorth || w.base != told.base || w.missing != told.missing && w.missing != 0
+}
+
+// outbids reports whether a want has a holder in reach, and is above the price even if it takes the whole body.
+func (x *Exchange) outbids(now time.Duration, e *entry, w *want) bool {
+	return w.is(sourced) && air.CopyGrade(w.alone(now), x.wholeBytes(e.index)) > x.Air.Price(now)
 }
 
 // encouraged reports whether another long pursuit has succeeded since this one was told. Its tries may only have waited behind that.
