@@ -325,6 +325,8 @@ func (pl *Placer) engageNext(p *Placement) bool {
 		p.turn, p.tried = turn{peer: id, engaged: true, retries: AskRetries}, append(p.tried, id)
 		if p.Motive == ForWrite && id != Anyone && slices.Contains(p.Preferred, id) {
 			p.retries *= 2 // any other would need the whole body instead of a delta
+		} else if p.need.Abroad && p.need.Pace == aim.Fair && findPeer(peers, id).Quality >= GoodLink {
+			p.retries *= 2 // it may be the only stranger with room, and the meeting may not outlast abroadRest
 		}
 	}
 	return found
