@@ -30,9 +30,30 @@ Miss was 57.2, of which 5.0 were reads on devices that were down. 99.4% of the w
 
 All 16 violations are of pinned versions, on devices that were refusing reads as `catching-up` at about that time. None is of a read that was answered.
 That fits what [bug 42](bugs/42-converged-in-a-jam.md) left: a device in doubt serves no backup, but lists it to the lab as on offer. The records cannot show that those very items were in doubt, so they stand as violations. Their news did take over a minute.
-By reading, `withholds` never reports a pinned version as withheld, [on purpose](bugs/49-doubt-sends-backup.md). Reads, the exchange and links all ask `doubts`, which makes no such exception.
+By reading, `withholds` never reports a pinned version as withheld, [on purpose](bugs/49-doubt-sends-backup.md). Reads, the exchange and links all ask `doubts`, which makes no such exception. They are now [reported as withheld](bugs/871-backups-in-doubt-reported-on-offer.md).
 
 "Alone" is the site's devices, items, movement and rests, with only the operations on its own items.
+
+## The question for a second run
+
+**With bugs 773 and 871 mended so far, do 3,200 processes keep Converged, and refuse at most 0.5% of reads as `catching-up`?** The plan and seed are the first run's.
+Runs of up to 430 devices [keep Converged, and refuse 0.01 to 0.56%](bugs/773-one-straggler-stops-all-sites.md#the-second-fix). Alarms grow with the crews, so we expect the whole to miss the 0.5%. Those runs cannot show how often one of 200 full crews raises an alarm, a whole site that starts at once, or a base that is short of processor time.
+
+## Reads of a site's own items
+
+On [the rig of bug 773](bugs/773-one-straggler-stops-all-sites.md#the-second-fix), the site of 24 crews missed 9.5 points more than alone, with no doubt. News took only 5% of its airtime.
+But its devices had fetched 1.8 million bodies of other sites, and 0.65 million of their own, against 1.5 alone. A small body was asked for with its notice, by everybody, wherever it was written.
+Above 8 writes a second that now holds only for owners that have been heard of by radio. Others' are fetched by their worth, and on idle air.
+
+| Miss of own items, one run each | 60 to 120 s | 60 to 560 s |
+| --- | --- | --- |
+| Alone | 26.2 | 15.6 |
+| Linked | 34.5 | 25.1 |
+| Linked, just before the change | 35.2 | |
+| Linked, with it | 26.8 | 17.7 |
+
+Other changes landed between the second row and the third. The rig overstates the gain, since all of its far writes are small, and about 60% of `region`'s. It is still 2.1 points from the site alone.
+Where sites are small it may lose. On 16 crews with 30 writes a second and seed 7735, own miss went from 9.7 to 10.3, and far miss from 52.4 to 55.8. That second run also had other changes, and refused 0.5 points more as `catching-up`.
 
 ## Reads of another site's items
 
@@ -51,6 +72,8 @@ They missed 95% even before the doubt. The same shows at a size that can be play
 The second row was meant as a pure gain. But asking every van had made each fetch other sites' hot items, which hid that readers told their wants too late. A trace of missed reads showed that. Asking all costs each van a search for every far read of the whole incident, so it was not kept.
 The real run had the first three rows. The base spent 82% of its time on looking over wants, which led to the last. Neither of the last two has been played at full size.
 In 430 s the base had fetched 9,000 bodies, and still lacked 190,000 items.
+
+**The limit is about 77%.** On busy air a read of 5 s gets no route, and on average only 23% of the devices are within 150 m of a van whose link works. Only copies fetched ahead can do better.
 
 ## The simulator's memory
 

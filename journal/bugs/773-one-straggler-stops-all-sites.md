@@ -1,6 +1,6 @@
 # 773. With many writes, one straggler puts all linked sites in doubt
 
-**Fixed in part**, and not played again at full size. Found by [3,200 real processes](../region.md), which refused 41% of reads as `catching-up`, at all five sites at once. The simulator does the same from its second minute.
+**Fixed in part**, in two steps. [The second](#the-second-fix) has what is left. Found by [3,200 real processes](../region.md), which refused 41% of reads as `catching-up`, at all five sites at once. The simulator does the same from its second minute.
 
 **First guess.** A digest reaches 960 changes, which is 32 s of `region`'s writes and 11 s at its peak. A crew that has been away from a van for longer, and has written anything, cannot be shown to have nothing more until it has caught up.
 If that takes 40 s, its richer neighbours raise the alarm, and so does everybody who hears its state quoted. Tallies would narrow it, but are off in a busy flood. The alarm crosses every link. Among 200 crews there seems to be such a straggler nearly always.
@@ -53,11 +53,67 @@ No promise was broken. **At 90 writes a second more reads were refused**, which 
 
 **Cost.** A remembered change takes 8 bytes more. A device with an overdue clock solves for at most two states a second. `TestAJamEndsWithItsLoad`, where all are behind, took 227 CPU-seconds against 198. It ended with 991 versions on one holder against 723, in one run each.
 
-**Left.** In the alarms that remain, versions had truly been stuck on a poor link for 15 to 100 s, and each such alarm still stops every site. Their number should grow with the crews, so 3,200 devices probably still miss the target of 0.5%.
+**Left then.** In the alarms that remain, versions had truly been stuck on a poor link for 15 to 100 s, and each such alarm still stops every site. Their number should grow with the crews, so 3,200 devices probably still miss the target of 0.5%.
 
 - Dating back stays. It covers a device that is in doubt and changes its way into the island, and the oracle gained on only one seed of two.
 - A quote that was last renewed 20 s ago still ages while others pass it on. Stopping its clock would need another guard for lossy rows.
 - A state cannot be explained if it has a version that this device skipped, or if what it lacks is scattered more widely than its digest reaches.
 - To spare other sites, an alarm must name owners in a busy flood too. That needs lots that follow sites, and tallies that leave out what is in flight.
 
-**Tests.** `TestStragglerAtOneSiteStopsNoReadsAtAnother` has lost its mark. `internal/news/trail_test.go` has the parts. No test shows what is left.
+**Tests.** `TestStragglerAtOneSiteStopsNoReadsAtAnother` has lost its mark. `internal/news/trail_test.go` has the parts.
+
+## The second fix
+
+**A better rig.** Sites of 2 to 5 crews hardly merge, and with 30 writes a second their air is unlike a real site's. So we cut one site out of `region --seconds 900 --seed 771`, with its movement, vans, outages and rests, and its reads of its own items.
+Eight linked devices with no radio make all the other sites' writes, at 100 bytes each. Crews are thinned to 8 or 6 devices, and the catalog to the 38,000 or 60,000 items that are used or drawn.
+The site of 24 crews showed the real run's storm in the same minute. Each alarm was held against the true catalogs.
+
+**What news costs.** A notice takes about 30 bytes. So 30 and 90 a second take 1.4 and 4% of a van's link, and each telling by radio 0.4 and 1.1% of a channel. No traced alarm came from a link.
+News queues at merges. Seven crews in eight have no van, and after 200 s apart they lack 6,000 versions. That is 140 frames, or 0.8 s of air for each hop, and took about 40 s.
+
+**Causes.**
+
+1. **Stale quotes.** No digest explains a catalog that is halfway through a backlog. Quotes of one reached everybody, and each raised an alarm of its own: in a busy flood a neighbour often has a few versions more, so its alarm is not taken as carried. The quoted devices were level at 380 s, and the last alarm came after 420.
+2. **Quotes aged in store.** One that was 21 s old lay on a device for 23 s, and was 44 s old for all who heard it next.
+3. **Slow backlogs.** Repeats went at one frame in 60 ms. A crew that was level went back to its copies, and drowned the next crew's questions. Those were then repeated once in 2 s, and each new try needed three frames to cross before any notice did. Filters that found nothing went on to the bottom of the catalog.
+
+**Fix.** `news/acquit.go` ends a quote once a later state of its device is included, here or by a neighbour whose own state is. That is the usual proof applied twice, so Converged is no weaker. A quoted device sends its longest digest in a busy flood.
+A young quote is passed on for 8 s after its last renewal, and longer over poor links. `news/backlog.go` has the rest.
+
+| One run each, to 440 s | Time in doubt, % of all devices' | Of that, under an alarm | `catching-up` from 60 s to the end, % of reads |
+| --- | --- | --- | --- |
+| 24 crews, 5e93438e | 15.3 | 14.2 | not played to the end |
+| 24 crews, fixed | 0.13 | 0 | 0.01, to 560 s |
+| 70 crews, fixed | 0.29 | 0.01 | 0.09, to 470 s |
+| 24 crews, near f2e0226e, to 560 s | 0.71 | 0.54 | **0.54** |
+
+The checker found nothing in the fixed runs. The last had one alarm, at the peak: versions were truly stuck for 45 s on a link that carried a quarter of the frames.
+The two runs before it also dropped unrenewed quotes that were old enough for doubt. That could lose an alarm's only quote, and was taken back. Acquittals and the quicker backlog were not measured apart on this rig.
+
+| The command at the top, one run each | `catching-up`, % | Time in doubt, % |
+| --- | --- | --- |
+| Seed 7735, which is new | 0.02 | 0.75, most of it from one alarm |
+| Seed 7735, near f2e0226e | **0.56** | 1.8, from two alarms |
+| Seed 7734 with 90 writes a second, which was 3.82 | **2.49** | |
+
+At 90 a second that was at most 0.2% of any site's reads in the minutes before and after. The rest came in the two minutes around the peak of 270, and was not traced.
+**One false alarm came in both runs of seed 7735, and is the next to mend.** It was for a neighbour whose last state was 54 or 76 s old, and who had not been called. Nothing old was lacking.
+By reading, `weighLink` lets such a gap count from its beginning as soon as its link turns good or close. The other alarm was over a link that carried a sixth of the frames, with versions 20 s late.
+
+**The backlog's parts.** Four crews of 12 stand in a row, 120 to 150 m apart, on busy air. The first has 8,000 versions more, and 30 come each second. These are ten such rows, which were also used to choose. A row that did not finish counts as 78 s.
+
+| | Mean time until all have all, s | Device-seconds under an alarm |
+| --- | --- | --- |
+| none of it | 42.6 | 3,799 |
+| all (kept) | 32.6 | 874 |
+| all but three filters on a retry | 37.8 | 2,992 |
+| all but the needs of both ends | 35.8 | 1,988 |
+| all but repeats in bursts | 37.4 | 2,066 |
+
+Three hops that lose half of their frames need about 7 s of air, so this is still over four times the limit. The last 2% of the versions often take a third of the time.
+
+**Left.** Above 8 writes a second, a version that is truly stuck for 40 s still stops all owners at all sites. `TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites` is marked for that.
+A site cannot simply be spared for its own items: a courier may have taken the only news of one to the other site.
+A tally could be a digest for each lot, solved like the whole. At a bit a change, one frame would reach 7,000 changes back, and so also explain a catalog in mid-backlog. It was not built.
+
+**Tests.** `internal/news/acquit_test.go` and `backlog_test.go`.
