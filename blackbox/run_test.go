@@ -62,7 +62,7 @@ func TestPromises(t *testing.T) {
 		t.Run("seed-"+text, func(t *testing.T) {
 			t.Parallel()
 			late := knownbug.Expect(t, 160, `^broken: slow-repair, in up to \d\d s$`) // late, but made
-			judge(knownbug.Expect(late, 224, "^broken: class-starved: large and new: [1-9]"), record(t, c), required)
+			judge(late, record(t, c), required)
 		})
 	}
 }

@@ -41,7 +41,12 @@ The writer must stand in the last 5 m of the radio's range, which fits a fault t
 The last would outlast the usual wait of every read and write after a start, so it was not kept. We found no sign by which only such a device could wait longer:
 it hardly hears the writer, and one sender delays its frames by less than the radio's 20 ms. The news still comes within the minute, and a client that sends its floor is safe.
 
-The other two rules have not shown again. Twelve further runs of 64 processes broke neither. In twelve simulated runs of six hard plans, no owner lacked an item at the audit.
+Twelve further runs of 64 processes broke neither of the other two rules. In twelve simulated runs of six hard plans, no owner lacked an item at the audit.
 Under [overload](42-overload-plan.md) they do, since an owner's lost items wait for the repairs.
+
+**Then `owner-lacks-item` broke**, on seed 4671 at e725860e, on a machine that kept up. After 70 s of calm, owners lacked 16 of their items. None was lost.
+Device 45 had been back since 65 s, and got 25 of its items only after 225 s. The five that were printed had two backups each, and it served them 16 s into the audit.
+About 8 MB of new backups were listed in the 45 s before that rush, so its items probably waited behind repairs and thirds. Another wiped device was refused a 4 KB note four times, as `channel-busy`.
+No story shows this yet. **Next:** replay that seed with `Simulate`, and see which grades took the air.
 
 **Test.** `TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender` is marked, and fails on 20 seeds of 20. `TestPromises` applies all three rules, and no mark covers them.

@@ -23,7 +23,9 @@ Earlier replays had edits in place of deletions, which is probably why they neve
 **The limit.** In the worst places the repairs alone need [89 to 115% of the channel](../outside-check.md), and seed 7 ends with 86 MB on one device in a single place, or seven minutes of air.
 That excuses late repairs, but not the early losses. On seed 7, device 340 needed 12 s of air and had 2.8 in its 66 s. Other repairs took 24 s, nearly all from senders that it sensed but could not hear.
 News and beacons took 14 s, writes 7, precautions 5 and copies 2. Making room for a repair out of earshot was tried for [bug 160](160-black-box-plans-fail.md), and left the air idle.
-A quarter of the plan (10 crews, seed 7) shows such a loss in 8 minutes of one core.
+A quarter of the plan (10 crews, seed 7) shows such a loss in 8 minutes of one core: device 105 is wiped 66 s after it could know of device 96's loss. At ae026d3d its slowest repair took 143 s, with 19 findings.
+From 197 to 263 s, at least four lost disks near device 105 were being repaired, and repairs had about half of the air that it sensed. It got a tenth, and needed a third.
+News and beacons took a quarter. Letting repairs sit out for a much later one left 17 findings against 20, by 266 s, and was not kept.
 
 ## What was fixed
 
