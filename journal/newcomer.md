@@ -43,3 +43,18 @@ It built Cairn and ran the demo for 40 s. It then set up seven real nodes in net
 | Holders watch each other and replace one that is lost | Silence counts as loss only after 30 minutes, or every split would start repairs |
 | Writes, then news, repairs and copies | It leaves out urgent items, and news goes ahead of repairs only within its share |
 | Nothing of an owner that loses its disk | Ordering its writes afterwards is a large part of the system |
+
+## Then, with the code: faults on real processes
+
+These used throwaway scripts, on several commits up to 665aa517.
+
+| Tried | Result |
+| --- | --- |
+| The seven nodes under kills, stops, pauses, cuts, low batteries, and empty and old disks. Six runs, three with 20% loss and devices changing sites: 19,500 saved writes, 98,000 answered reads and ranges | No loss, wrong bytes, step backwards or version outdated by over 60 s. Two writes got 507, for a cause that was not logged |
+| The same while other work stalled the disk | No wrong answer, but the last reads were refused, so it shows nothing about loss |
+| Joining a catalog of 26,000 on empty and old disks, as a reader and as the owner | No wrong answer. It was slow: see [many-backups.md](many-backups.md) |
+| Five bundles damaged at each of five kills, amid deletions | All 900 notes right each time, and no deleted bytes left |
+| Photos, 16 MiB of zeros and a TAK package, handed over by battery and then by command | All readable on the third crew alone |
+| Twelve cut or changed exports of a large body | Refused, and mended by the whole file |
+| Respelled records, layers, identities, revocations and TAK authorities | No silent misreading found. A record with `"people": 2.0` or `"2"` is listed as broken |
+| Reading where links and large bodies meet | [Bugs 942 to 944](bugs/942-a-base-and-large-bodies.md) |
