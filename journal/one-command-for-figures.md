@@ -22,3 +22,7 @@ docs/figures.md had grown by hand. At 5e93438e it named ten commits, and marked 
 - **Limits and rivals are constants.** The model and the test bed that gave them are not in this repository. The model draws the same district from a seed as the generator does, and was played on the page's seeds.
 
 What the command does not play moved to [earlier figures](earlier-figures.md).
+
+## Cost
+
+On a busy machine the ten failures took 37 core-minutes, and plain DCG 10. By their pace over their first 600 to 800 s, `large` takes about 160 and `storms` 100. Some took twice our first guess. The other costs in the list are estimates, and a whole `shift` alone is over a quarter of the sum.
