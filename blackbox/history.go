@@ -112,7 +112,7 @@ func (c *checker) place(w *write) {
 	for _, x := range w.tries {
 		// A superseded repeat does nothing, though an owner that has lost a disk may find that out only after signing.
 		// Nor does one whose order a pause has hidden.
-		turnedAway := x.superseded() || x.Reason == "order-unknown" && c.pauseOver(w.tries[0]) >= 0
+		turnedAway := x.superseded() || c.orderHidden(w, x)
 		if x.refused() || c.cannotRefuseYet(x) || x != w.tries[0] && turnedAway && !c.lostDisk(x.Device, 0, x.End) {
 			continue
 		}

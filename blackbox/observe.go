@@ -111,12 +111,12 @@ func (c *client) watch(stream context.Context, device int, cursor string, hear f
 	readEvents(answer.Body, hear)
 }
 
-// readEvents leaves out a last line that the stream's end has cut short.
+// readEvents leaves out a last line that a hang-up or a kill has cut short. One with which the node itself ends the stream counts.
 func readEvents(stream io.Reader, hear func(event string, data []byte)) {
 	event := ""
 	for lines := bufio.NewReader(stream); ; {
 		line, err := lines.ReadString('\n')
-		if err != nil {
+		if err != nil && (err != io.EOF || line == "") {
 			return
 		}
 		switch field, value, _ := strings.Cut(strings.TrimRight(line, "\r\n"), ": "); field {

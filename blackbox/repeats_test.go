@@ -267,6 +267,11 @@ func TestRefusedWritesKeepTheirOrder(t *testing.T) {
 	checkEdges(t, []edge{
 		{"the later goes above the earlier's repeat", "dated-overwrote", kept, func(s *sample) { s.repeatBoth(9, 10) }},
 		{"the earlier may not pass the later's", "dated-overwrote", broken, func(s *sample) { s.repeatBoth(10, 9) }},
+		{"refusals that overlap fix no order", "dated-overwrote", broken, func(s *sample) {
+			n := len(s.Exchanges)
+			s.repeatBoth(9, 10)
+			s.Exchanges[n].End = 152 * second
+		}},
 	})
 }
 
@@ -282,6 +287,12 @@ func TestAPauseCanHideARepeatsOrder(t *testing.T) {
 			afterPause(s)
 			s.get("", 160, ada, hazard, Exchange{Version: 25, Content: sampleBody(9)})
 		}},
-		{"without one the order is known", "unconfirmed-dropped", broken, turnAway},
+		{"it takes another write", "falsely-superseded", kept, func(s *sample) {
+			s.put("", 145, hazard, 10, Exchange{Version: 29})
+			s.named[""].End = 151 * second
+			afterPause(s)
+		}},
+		{"a lone write has no order to hide", "falsely-superseded", broken, afterPause},
+		{"without a pause the order is known", "unconfirmed-dropped", broken, turnAway},
 	})
 }

@@ -258,14 +258,21 @@ func (c *checker) ownerKnew(s *story, number int64, x *Exchange) bool {
 	})
 }
 
-// checkSuperseded: a repeat is turned away as superseded only if a version can have been signed since its first sending.
+// orderHidden reports whether a repeat got order-unknown from an owner that has lost no disk, after its first try had waited out a pause.
+func (c *checker) orderHidden(w *write, x *Exchange) bool {
+	return x != w.tries[0] && x.Reason == "order-unknown" && c.pauseOver(w.tries[0]) >= 0 && !c.lostDisk(x.Device, 0, x.End)
+}
+
+// checkSuperseded: a repeat is turned away only if a version can have been signed since its first sending, or since the pause began that hid its order.
 func (c *checker) checkSuperseded(s *story) {
 	for _, w := range s.writes {
 		for _, x := range w.tries {
-			if !x.superseded() {
+			since := w.tries[0].Sent
+			if c.orderHidden(w, x) {
+				since = min(since, c.lives[x.Device].paused[c.pauseOver(w.tries[0])].from)
+			} else if !x.superseded() {
 				continue
 			}
-			since := w.tries[0].Sent
 			if at, dated := c.datedAt(w, x); dated {
 				since = min(since, at.from)
 			}
