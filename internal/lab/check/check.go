@@ -47,6 +47,7 @@ func (c *Checker) Visitor() func(*timeline.Item) {
 		j.checkOvertaken()
 		j.checkAnswers()
 		j.checkConverged()
+		j.checkArrivals()
 		j.checkErased()
 		j.checkStarving()
 		j.checkBackups()

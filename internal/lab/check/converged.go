@@ -15,6 +15,9 @@ var (
 // convergeMs is how long a device may lag behind a holder in its island.
 const convergeMs = 60_000
 
+// inFlightMs is ample for a version's last piece to be relayed, synced and reported.
+const inFlightMs = 10_000
+
 // checkConverged finds spans that outlasted a minute with a holder of a newer version.
 func (j *judge) checkConverged() {
 	deleted := slices.ContainsFunc(j.it.Versions, func(v timeline.Version) bool { return v.Deletion })
@@ -42,10 +45,47 @@ func (j *judge) checkConverged() {
 	}
 }
 
+// checkArrivals holds what devices took in against what the others said they withheld.
+func (j *judge) checkArrivals() {
+	for _, s := range j.it.Spans {
+		if s.Fetched {
+			j.checkSender(s.Device, s.Version, s.From)
+		}
+	}
+}
+
+// checkSender flags an overdue version that reached a device while all others who had it claimed to withhold it.
+// The receiver itself may have broken nothing: it may be in doubt too, or new to the island.
+func (j *judge) checkSender(receiver int32, version uint64, at record.Ms) {
+	if j.it.Superseded(version) > at-convergeMs {
+		return
+	}
+	var sender *timeline.Span
+	for i := range j.it.Spans {
+		s := &j.it.Spans[i]
+		if s.Device == receiver || s.Version != version || s.To <= at-inFlightMs || s.From > j.t.ReportedBy(s.Device, at) {
+			continue
+		}
+		if s.OnOffer() {
+			return // even from another island, a poor link may have carried it
+		}
+		if s.Withheld && j.t.Together(receiver, s.Device, at-1, at) {
+			if _, late := j.overdue(s.Device, version, min(at, s.To), false); late {
+				sender = s
+			}
+		}
+	}
+	if sender != nil {
+		j.flag(stillServing, at, sender.Device, "reported outdated version %d as withheld, yet it reached device %d, and nobody else offered it", version, receiver)
+	}
+}
+
 // checkLateAnswer judges an answer that came from no reported copy.
 func (j *judge) checkLateAnswer(op *record.Op) {
 	if holder, found := j.overdue(op.Device, op.Version, op.Sent, false); found {
 		j.flag(stillServing, op.End, op.Device, "served version %d after 60 s in one island with device %d, which holds a newer one", op.Version, holder)
+	} else {
+		j.checkSender(op.Device, op.Version, op.Sent)
 	}
 }
 

@@ -7,6 +7,11 @@ import (
 )
 
 func TestConverged(t *testing.T) {
+	withhold := func(s *script) {
+		s.hold(500, reader, 10)
+		s.save(10_000, 11)
+		s.report(65_000, reader, 10, record.Withheld)
+	}
 	// The reader has version 10 when version 11 is saved, at 10.1 s.
 	staleUntil := func(s *script, at record.Ms) {
 		s.hold(500, reader, 10)
@@ -74,6 +79,30 @@ func TestConverged(t *testing.T) {
 			s.save(10_000, 11)
 			s.report(60_000, reader, 10, record.Withheld)
 			s.read(100_000, reader, 10, 0)
+		}},
+		{name: "a withheld version is sent to a device that withholds it too", broken: breaks(stillServing), play: func(s *script) {
+			withhold(s)
+			s.report(100_000, spare, 10, record.Withheld).Fetched = true
+		}},
+		{name: "a withheld version is sent to a newcomer", broken: breaks(stillServing), play: func(s *script) {
+			withhold(s)
+			s.away[spare] = [2]record.Ms{5000, 95_000}
+			s.hold(100_000, spare, 10).Fetched = true
+			s.hold(110_000, spare, 11)
+		}},
+		{name: "a withheld version is passed through by a newcomer", broken: breaks(stillServing), play: func(s *script) {
+			withhold(s)
+			s.away[spare] = [2]record.Ms{5000, 95_000}
+			s.read(100_000, spare, 10, 0)
+		}},
+		{name: "a version was sent just before it was withheld", play: func(s *script) {
+			withhold(s)
+			s.report(71_000, spare, 10, record.Withheld).Fetched = true
+		}},
+		{name: "a withheld version outlasts its deletion", broken: breaks(notErased), play: func(s *script) {
+			s.hold(500, reader, 10)
+			s.delete(10_000, 11)
+			s.report(60_000, reader, 10, record.Withheld)
 		}},
 		{name: "an old version is taken in long after", broken: breaks(stillServing), play: func(s *script) {
 			s.save(10_000, 11)

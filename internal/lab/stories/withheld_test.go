@@ -6,15 +6,43 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/wire"
 )
 
-func TestABackupInDoubtIsNeitherServedNorSentAndBreaksNoPromise(t *testing.T) {
+func TestADeviceInDoubtHandsOverNoOutdatedVersion(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 3000))
+	old := s.Get(backup, note).Version
+	s.Play(newcomer, scenario.Kill, scenario.Wipe)
+	s.walk(hill, backup, newcomer)
+	s.Save(owner, note)
+	s.Play(colleague, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
+	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == colleague && s.bringsNews(frame) }
+	s.Place(colleague, beside(hill, colleague))
+	s.RunFor(time.Minute)
+	s.Play(newcomer, scenario.Start)
+	handOver := func() int {
+		return s.Node(backup).Handover(s.Clock(backup), []item.DeviceID{s.Identities[newcomer].DeviceID}).Left
+	}
+	for range 60 {
+		handOver()
+		s.RunFor(time.Second)
+	}
+	if slices.Contains(s.Holders(note, old), newcomer) {
+		t.Error("the newcomer was sent the outdated version")
+	}
+	s.Drop = nil
+	s.Within(time.Minute, "the handover has ended", func() bool { return handOver() == 0 })
+}
+
+// beginWithoutNews puts an outdated backup beside a holder of the edit, whose news never crosses. The newcomer is empty, and off.
+func beginWithoutNews(t *testing.T, bytes int) (story, uint64) {
+	s := begin(t, crew(4, bytes))
 	old := s.Get(backup, note).Version
 	s.Play(newcomer, scenario.Kill, scenario.Wipe)
 	s.walk(hill, backup, newcomer)
@@ -31,6 +59,12 @@ func TestABackupInDoubtIsNeitherServedNorSentAndBreaksNoPromise(t *testing.T) {
 		return false
 	}
 	s.Place(colleague, beside(hill, colleague))
+	return s, old
+}
+
+func TestABackupInDoubtIsNeitherServedNorSentAndBreaksNoPromise(t *testing.T) {
+	t.Parallel()
+	s, old := beginWithoutNews(t, 3000)
 	s.RunFor(time.Minute)
 	s.Play(newcomer, scenario.Start)
 	for range 60 {
@@ -45,4 +79,36 @@ func TestABackupInDoubtIsNeitherServedNorSentAndBreaksNoPromise(t *testing.T) {
 	s.Drop = nil
 	s.Within(time.Minute, "the news has come", func() bool { return !s.Status(backup).Behind })
 	s.End()
+}
+
+// The taker's pulls outlast the offer. A poor link makes the transfer long enough for doubt to begin in the middle of it.
+func TestDoubtEndsAHandoverThatIsUnderWay(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	var longest time.Duration
+	for wait := 30 * time.Second; wait < 40*time.Second; wait += 3 * time.Second {
+		s, _ := beginWithoutNews(t, 250_000)
+		dropsNews, pieces, lastPiece, doubtsSince := s.Drop, 0, time.Duration(0), wire.Never
+		s.Drop = func(frame medium.Delivery, to int) bool {
+			if frame.From != backup || to != newcomer || !s.carriesKind(frame, wire.Piece) {
+				return dropsNews(frame, to)
+			}
+			pieces, lastPiece = pieces+1, s.Now()
+			return pieces%8 != 0
+		}
+		s.Play(newcomer, scenario.Start)
+		s.RunFor(wait)
+		for range 40 {
+			s.Node(backup).Handover(s.Clock(backup), []item.DeviceID{s.Identities[newcomer].DeviceID})
+			if asked := s.Now(); doubtsSince == wire.Never && s.Await(s.Read(backup, backup, note)).Outcome == record.CatchingUp {
+				doubtsSince = asked
+			}
+			s.RunFor(time.Second)
+		}
+		longest = max(longest, lastPiece-doubtsSince)
+		s.Close()
+	}
+	if judge := knownbug.Expect(t, 871, "^pieces left for"); longest > time.Second {
+		judge.Errorf("pieces left for %.1f s after the backup had begun to refuse reads", longest.Seconds())
+	}
 }
