@@ -524,3 +524,42 @@ Only the first change was played again. The others were judged by reading.
 
 `TestAnUrgentNoteGoesAheadOfQueuedPhotos` failed twice with "5 of 6 photos left", though it queues five. The sixth was the first note, which its reader had before its owner's outbox let it go.
 The test now waits for that, so it counts only photos, and it is surely a photo that is on the air.
+
+## Review of the changes since 5e93438e
+
+By a model that wrote none of them. No scenario, simulator or radio model changed. Nobody else has checked what this review added.
+
+### Eased, and restored
+
+| Change | What had come to pass | Now |
+| --- | --- | --- |
+| The checker's new state `withheld` | An outdated backup that is sent though reported as withheld, if its receiver is in doubt too or new to the island. A planted bug that hands one over broke no rule | `still-serving` flags an overdue version that reaches a device while all others who have it claim to withhold it. It catches that bug, and three doctored records |
+| The claim that such a backup is neither served nor sent | It is not served: a planted bug that serves it breaks two rules. **But a transfer that is under way goes on** | [Bug 871](bugs/871-backups-in-doubt-reported-on-offer.md) is open again, with a marked test |
+| `TestADeviceInDoubtHandsOverNoOutdatedVersion` was rewritten | A handover that never ends once the news has come | The old test is back beside the new one. Both pass on 12 seeds |
+| `order-unknown` after a pause counts as a refusal | That answer to a lone write, whose order nothing hides. The change's own test showed one | It breaks `falsely-superseded`, unless another write can have been signed since the pause began. The record that led to the change still passes |
+| A watch's last line is dropped if it is cut short | Half a line with which the node itself ends the stream | Only a broken connection excuses it |
+| `docs/promises.md` | It no longer said that the promises do not yet hold in full, nor did promise 4 name its exception | Both are back |
+
+**The checker is still weaker than it was** for a withheld version, since it sees no frames. It misses pieces that complete no body, a body in a start's first report,
+and one that any other device has offered in the last 10 s. It used to flag every such backup, sent or not. So fewer violations of promise 4, or a lower `converge_s`, than at 5e93438e are not by themselves a gain.
+A planted bug that lets the exchange send pinned versions in doubt did not fail the new story.
+
+### Looser, and granted
+
+| Rule | Verdict |
+| --- | --- |
+| `displaced-lost` leaves out a save that was repeated under a lower number | The owner had the body before it sent its last write. Seven near twins are still flagged |
+| `dated-overwrote` orders two refused writes by their refusals | The promises said so before. The converse is still flagged, and so are refusals that overlap, which is a new case |
+| Clients may import `internal/nap` | It is one function, and falls under the same rule |
+
+### As strict, or stricter
+
+- **`needless-doubt`** was narrowed and put back whole. It still fails a record from before the node's fix.
+- **As strict:** the tests that only fill new fields or share a helper, and `TestANewItemSpreadsAtOnceOnIdleAir`. `BenchmarkHandheld` reads for 3 s, not 5.
+- **Stricter:** `bytes-left`, the check of links' anchors, and bug 803's test without its mark.
+- **The new marks**, of bugs 41, 42, 160, 161, 773 and 860, are all on new tests of bugs that the README lists. Bug 42's, in virtual time, is wide: any number of violations of promises 4 and 5 passes.
+
+### Promises
+
+Where `docs/promises.md` promises less than the design, it says so. Two such places are new in it: a handover sends a backup against unsigned news of a higher version, and a start stops waiting for word of displaced versions if its neighbours fall silent.
+One miss of promise 5 stands only among the limits, with no mark: a device with 26,000 backups repairs about 2,000 in the minute.
