@@ -33,4 +33,14 @@ With the first two, 289 s of that seed had six gaps that counted for 13 s or mor
 **Wrong guesses.** We thought that unanswered calls end a gap before its alarm. In `storms`, seven can take over 50 s.
 The doubt lasted about as long as 21 calls, so we took the neighbour for one marked as drowned. It was called twice.
 
+**Since.** No whole run of `storms` has been played with the fix, so its share of `catching-up` is not known. Any change draws the run anew.
+
+| `storms --seed 7101`, one run each | Played | Alarms | Device-seconds in doubt | Oldest gap that counted |
+| --- | --- | --- | --- | --- |
+| 46c14088, before its alarm | 646 s | 0 | 32 | 41 s |
+| The first two rules | 289 s | 1 | 899 | 51 s |
+| All three | 738 s | 0 | 17 | 27 s |
+
+`cairn lab sim large --seed 7301` was played whole at 5e93438e, before the fix. It broke no promise, missed 19.14%, and refused 0.034% of reads as `catching-up`. It took 74 minutes on a shared machine, with three threads, and about 15 GB.
+
 **Tests.** `TestASilentNeighboursOnlyStateIsExplainedOnceItsNewsHasCome`, `TestAGapToASilentNeighbourClosesOnTheWordOfOneWhoIsLevelWithIt` and `TestAnAlarmCountsFromAFirstFrameOnlyIfTheNewsMayBeAsOld`. Each fails without its rule.
