@@ -529,7 +529,7 @@ The test now waits for that, so it counts only photos, and it is surely a photo 
 
 By a model that wrote none of them. No scenario, simulator or radio model changed. Nobody else has checked what this review added.
 
-### Eased, and restored
+### Eased
 
 | Change | What had come to pass | Now |
 | --- | --- | --- |
@@ -538,6 +538,7 @@ By a model that wrote none of them. No scenario, simulator or radio model change
 | `TestADeviceInDoubtHandsOverNoOutdatedVersion` was rewritten | A handover that never ends once the news has come | The old test is back beside the new one. Both pass on 12 seeds |
 | `order-unknown` after a pause counts as a refusal | That answer to a lone write, whose order nothing hides. The change's own test showed one | It breaks `falsely-superseded`, unless another write can have been signed since the pause began. The record that led to the change still passes |
 | A watch's last line is dropped if it is cut short | Half a line with which the node itself ends the stream | Only a broken connection excuses it |
+| An alarm is dated by a silent neighbour's mates. Its new test left out a mate that lacks the news and fades | **A regression of the product:** doubt after 71 s, for 47 s | Not fixed. [Bug 861](bugs/861-one-unexplained-state-stops-a-district.md) has a marked test |
 | `docs/promises.md` | It no longer said that the promises do not yet hold in full, nor did promise 4 name its exception | Both are back |
 
 **The checker is still weaker than it was** for a withheld version, since it sees no frames. It misses pieces that complete no body, a body in a start's first report,
@@ -555,7 +556,7 @@ A planted bug that lets the exchange send pinned versions in doubt did not fail 
 ### As strict, or stricter
 
 - **`needless-doubt`** was narrowed and put back whole. It still fails a record from before the node's fix.
-- **As strict:** the tests that only fill new fields or share a helper, and `TestANewItemSpreadsAtOnceOnIdleAir`. `BenchmarkHandheld` reads for 3 s, not 5.
+- **As strict:** the tests that only fill new fields or share a helper, and `TestANewItemSpreadsAtOnceOnIdleAir`. `BenchmarkHandheld` reads for 3 s, not 5. It divides by that time, so its rate is only noisier.
 - **Stricter:** `bytes-left`, the check of links' anchors, and bug 803's test without its mark.
 - **The new marks**, of bugs 41, 42, 160, 161, 773 and 860, are all on new tests of bugs that the README lists. Bug 42's, in virtual time, is wide: any number of violations of promises 4 and 5 passes.
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -51,7 +52,7 @@ func TestAGapToASilentNeighbourClosesOnTheWordOfOneWhoIsLevelWithIt(t *testing.T
 
 // alarmsAcrossAPoorLink has a reader hear bare frames of a close holder for 30 s, and then its states. Until then it hears the states of the holder's mate.
 // No notice reaches the reader. It reports whether the device behind the reader is in doubt as the minute ends.
-func alarmsAcrossAPoorLink(t *testing.T, seed uint64, editedAfter int, mateIsTold bool) bool {
+func alarmsAcrossAPoorLink(t *testing.T, seed uint64, editedAfter int, mateIsTold, mateFades bool) bool {
 	const holder, reader, behind, mate, far = 0, 1, 2, 3, 4 // the last shows the reader how far frames carry
 	a := newAir(t, seed, slices.Repeat([][]store.Listing{catalogOf(10)}, 5)...)
 	metAt, statesAt, drowned := a.now+2*time.Minute, a.now+150*time.Second+2*tick, false
@@ -65,7 +66,7 @@ func alarmsAcrossAPoorLink(t *testing.T, seed uint64, editedAfter int, mateIsTol
 		case [2]int{holder, reader}:
 			return lost || a.now < statesAt && kind != wire.Beacon
 		case [2]int{reader, mate}:
-			return lost || a.now > statesAt && kind != wire.Beacon && mateIsTold
+			return lost || a.now > statesAt && kind != wire.Beacon && mateFades
 		}
 		return true
 	}
@@ -90,13 +91,20 @@ func alarmsAcrossAPoorLink(t *testing.T, seed uint64, editedAfter int, mateIsTol
 
 func TestAnAlarmCountsFromAFirstFrameOnlyIfTheNewsMayBeAsOld(t *testing.T) {
 	for seed := range uint64(10) {
-		if alarmsAcrossAPoorLink(t, seed, 30, true) {
+		if alarmsAcrossAPoorLink(t, seed, 30, true, true) {
 			t.Errorf("seed %d: fresh news has raised the alarm", seed)
 		}
 		for _, mateIsTold := range []bool{true, false} {
-			if !alarmsAcrossAPoorLink(t, seed, 0, mateIsTold) {
+			if !alarmsAcrossAPoorLink(t, seed, 0, mateIsTold, mateIsTold) {
 				t.Errorf("seed %d: news of a minute ago has raised no alarm; the mate has it: %v", seed, mateIsTold)
 			}
 		}
+	}
+}
+
+// The reader relies on the mate's clock, but the mate's alarm no longer reaches it.
+func TestAnAlarmComesInTimeThoughAMateWithoutTheNewsFades(t *testing.T) {
+	if !alarmsAcrossAPoorLink(t, 1, 0, false, true) {
+		knownbug.Expect(t, 861, "no alarm$").Error("news of a minute ago has raised no alarm")
 	}
 }

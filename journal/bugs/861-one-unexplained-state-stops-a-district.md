@@ -30,6 +30,10 @@ With the first two, 289 s of that seed had six gaps that counted for 13 s or mor
 | Never date an alarm back to a first frame | The reader's crew would serve an old copy past the minute |
 | Notices name the version before, so that none is skipped | About 4 bytes a notice, and two versions can be skipped |
 
+**Open: the second rule can break promise 4.** It relies on the mate's own alarm. If the mate lacks the news too, and its states stop crossing 30 s after the meeting, that alarm never arrives.
+The device behind the reader then doubts after 70 or 71 s, on all of 10 seeds in the rig of `news`. Without the rule it does after 47 s, but fresh news then raises a false alarm on all 10.
+It takes a good link that loses every notice for those 30 s. `TestAnAlarmComesInTimeThoughAMateWithoutTheNewsFades` is marked. A fix might count a mate only while its states still come. That has not been tried.
+
 **Wrong guesses.** We thought that unanswered calls end a gap before its alarm. In `storms`, seven can take over 50 s.
 The doubt lasted about as long as 21 calls, so we took the neighbour for one marked as drowned. It was called twice.
 
