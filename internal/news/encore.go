@@ -27,9 +27,13 @@ func (n *News) drowning() bool {
 	return g != nil && g.counts && (c.missed || g.rest > 0) && l != nil && !(l.Good() && l.Regard().Well) && !n.Links.Crowded()
 }
 
+func isQuestion(kind wire.Kind) bool {
+	return kind == wire.Ask || kind == wire.Want || kind == wire.Filter
+}
+
 // noteEncore keeps a neighbour's latest question, if it is drowning.
 func (n *News) noteEncore(now time.Duration, from item.DeviceID, kind wire.Kind, r wire.Reader) {
-	if kind != wire.Ask && kind != wire.Want && kind != wire.Filter {
+	if !isQuestion(kind) {
 		return
 	}
 	e, whole := &n.encores, r

@@ -159,6 +159,7 @@ func (n *News) closeGap(now time.Duration, peer item.DeviceID, mass uint64) {
 }
 
 func (n *News) dropGap(now time.Duration, peer item.DeviceID) {
+	n.start.unmatched = slices.DeleteFunc(n.start.unmatched, func(id item.DeviceID) bool { return id == peer })
 	if gs := &n.gaps; gs.byPeer[peer] != nil {
 		gs.list = slices.DeleteFunc(gs.list, func(g *gap) bool { return g.peer == peer })
 		delete(gs.byPeer, peer)

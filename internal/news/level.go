@@ -37,6 +37,8 @@ type start struct {
 	matched         uint64          // the most mass of a neighbour that this catalog includes, plus 1
 	matchedAt       time.Duration   // when that reached the target
 	echoers         []item.DeviceID // neighbours known to be live
+	answered        []item.DeviceID // the same, but kept once it is level
+	unmatched       []item.DeviceID // those of them whose first echo showed news that is still lacking
 	echoes          []uint32        // tokens to echo
 	echoMass        uint64          // this catalog's, when the first of them came
 }
@@ -150,24 +152,33 @@ func (n *News) mayBeOutOfReach(now time.Duration, id item.DeviceID) bool {
 
 func (n *News) hearHello(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	token, theirs := uint32(r.Fixed(4)), readState(r)
-	s := &n.start
 	if !r.OK() {
 		return
 	}
-	if n.heardState(now, from, &theirs); len(s.echoes) == 0 {
-		s.echoMass = n.order.mass
-	}
+	n.heardState(now, from, &theirs)
 	if g := n.gaps.byPeer[from]; g != nil {
 		g.greeting = true
+	}
+	n.oweEcho(token, now+n.turn(0, 0.125))
+	n.noteGreeter(now, from, token, theirs.mass)
+}
+
+func (n *News) oweEcho(token uint32, due time.Duration) {
+	s := &n.start
+	if len(s.echoes) == 0 {
+		s.echoMass = n.order.mass
 	}
 	if len(s.echoes) < maxEchoes && !slices.Contains(s.echoes, token) {
 		s.echoes = append(s.echoes, token)
 	}
-	n.levelDue = min(n.levelDue, now+n.turn(0, 0.125))
+	n.levelDue = min(n.levelDue, due)
 }
 
 func (n *News) hearEcho(now time.Duration, from item.DeviceID, token uint32, theirs *state, catchingUp bool) {
 	s := &n.start
+	if token == s.token {
+		n.hearOwnEcho(from, theirs)
+	}
 	switch at, l := slices.Index(s.echoes, token), n.Links.Link(from); {
 	case token == s.token && !s.level:
 		s.echoAt, s.gatherUntil, s.joinedAt = now, min(s.gatherUntil, now+gatherFor), min(s.joinedAt, now)
@@ -226,6 +237,7 @@ func (n *News) heardState(now time.Duration, from item.DeviceID, theirs *state) 
 		}
 		s.heardAt, s.helloDue = now, min(s.helloDue, now+helloInterval)
 	}
+	n.greeters.heardState(from, theirs.mass, theirs.fingerprint() == n.order.fingerprint())
 	return n.account(now, from, theirs)
 }
 

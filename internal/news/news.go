@@ -95,6 +95,7 @@ type News struct {
 	insisting []insistence
 	compare   comparison
 	start     start
+	greeters  greeters
 	filling   filling
 	lookups   lookups
 	scratch   wire.Writer
@@ -207,6 +208,7 @@ func (n *News) changesSince(at time.Duration) int {
 
 // Hear takes one of the messages that this package sends, other than notices and levels.
 func (n *News) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r *wire.Reader) {
+	n.noteQuestion(from, kind, *r)
 	n.noteEncore(now, from, kind, *r)
 	n.take(now, from, kind, r)
 }
@@ -235,6 +237,7 @@ func (n *News) take(now time.Duration, from item.DeviceID, kind wire.Kind, r *wi
 // Step sends what is due, in about so many full frames at most, and returns when more will be.
 // Idle says that the radio's queue is empty. Nothing else in this package sends, but for SendLevel.
 func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
+	repeatDue := n.stepGreeters(now)
 	if n.stepStart(now); now >= n.levelDue {
 		n.tellState(now)
 	}
@@ -249,7 +252,7 @@ func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 		n.Out.Flush() // the shorter its frame, the likelier it is to cross
 		n.SendLevel(now)
 	}
-	return min(due, n.start.helloDue, n.levelDue, n.calls.due)
+	return min(due, repeatDue, n.start.helloDue, n.levelDue, n.calls.due)
 }
 
 func (n *News) stepNews(now time.Duration, frames int, idle bool) time.Duration {

@@ -20,7 +20,7 @@ It changed neither levelling nor how an owner gets its items back. Without the r
 
 That is too little for faults that came once in 32 runs, so it stays listed. One way to get `repeat-forgotten`, a repeat that is called not saved, has since been closed: [bug 580](580-undated-repeat-called-not-saved.md).
 
-## One of the three can still happen
+## One of the three, reproduced
 
 A device starts on an old disk, beside a mate that has just come back and lacks the same edit. The holders stand 103 m away. We added a writer that fills the air, and counted old answers to a read without a floor.
 
@@ -49,4 +49,4 @@ Device 45 had been back since 65 s, and got 25 of its items only after 225 s. Th
 About 8 MB of new backups were listed in the 45 s before that rush, so its items probably waited behind repairs and thirds. Another wiped device was refused a 4 KB note four times, as `channel-busy`.
 No story shows this yet. **Next:** replay that seed with `Simulate`, and see which grades took the air.
 
-**Test.** `TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender` is marked, and fails on 20 seeds of 20. `TestPromises` applies all three rules, and no mark covers them.
+**Test.** `TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender` failed on 20 seeds of 20, and now passes on 60 of 60. `TestAHastyReadLooksBeyondAStaleMateBesideAHiddenSender` waits 2 s, and is marked. `TestPromises` applies all three rules, and no mark covers them.

@@ -15,10 +15,18 @@ import (
 
 // The holders cannot sense the writer, and the starting device can hardly hear it. Yet it drowns their echoes there.
 func TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender(t *testing.T) {
+	startBesideAHiddenSender(t, t, 30*time.Second)
+}
+
+func TestAHastyReadLooksBeyondAStaleMateBesideAHiddenSender(t *testing.T) {
+	longtest.Slow(t)
+	startBesideAHiddenSender(t, knownbug.Expect(t, 41, "got the old version$"), 2*time.Second)
+}
+
+func startBesideAHiddenSender(t *testing.T, judge testing.TB, wait time.Duration) {
 	t.Parallel()
 	longtest.Slow(t)
 	const rounds, mate = 40, newcomer
-	judge := knownbug.Expect(t, 41, "got the old version$")
 	for round := range uint64(rounds) {
 		sc := crew(4, 3000)
 		sc.Seed, sc.Movement = seed*rounds+round, mobility.Still(camp, mobility.Point{Y: 3}, mobility.Point{X: 103}, mobility.Point{X: 103, Y: 3})
@@ -42,7 +50,7 @@ func TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender(t *testing.T) {
 		s.Place(mate, mobility.Point{X: 103, Y: 3})
 		s.Play(colleague, scenario.Start)
 		read := s.ReadPatiently(colleague, note)
-		read.ReadRequest.HasFloor, read.Unrecorded = false, true
+		read.ReadRequest.HasFloor, read.ReadRequest.Wait, read.Unrecorded = false, wait, true
 		if s.Await(read); read.Outcome == record.OK && read.Version != edit.Version {
 			judge.Fatalf("seed %d: a read without a floor got the old version", sc.Seed)
 		}
