@@ -249,7 +249,7 @@ func (s *spread) take(j job, peers []Peer) {
 	case j.Step == aim.Pin:
 		s.ownerless.adopt(b)
 		return
-	case j.Step == aim.Third && !j.Abroad && found.isPinned() && s.burdens.standing(found.holder) == aim.Sound:
+	case j.Step == aim.Third && !j.Abroad && s.surveys.stillPinned(found) && s.burdens.standing(found.holder) == aim.Sound:
 		s.shelf.noteFellow(b, found.holder)
 		delete(s.surveys.findings, s.idOf(b))
 		return

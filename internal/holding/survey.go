@@ -45,9 +45,23 @@ type finding struct {
 	holder             item.DeviceID
 	rank               int
 	waitUntil, expires time.Duration
+	released           []item.DeviceID // since the survey was sent. Their answers may still be on the way
 }
 
 func (f finding) isPinned() bool { return f.rank > bestRank }
+
+// stillPinned also asks for no later word against the pin, since a step may wait long for its turn.
+func (ss *surveys) stillPinned(f finding) bool {
+	return f.isPinned() && !slices.Contains(f.released, f.holder) && !ss.shelf.fellows.isLost(fellow{id: f.holder, at: f.waitUntil - surveyWait})
+}
+
+// noteReleased takes note that a device has been told to give up its pin.
+func (ss *surveys) noteReleased(id VersionID, holder item.DeviceID) {
+	if f, asked := ss.findings[id]; asked && !slices.Contains(f.released, holder) {
+		f.released = append(f.released, holder)
+		ss.findings[id] = f
+	}
+}
 
 func (ss *surveys) forgetOld() {
 	maps.DeleteFunc(ss.findings, func(_ VersionID, f finding) bool { return ss.Now > f.expires+latestSurvey })

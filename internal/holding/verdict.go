@@ -118,6 +118,7 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 	}
 	v, final := au.owner.Rule(claimant, i, id, line, v)
 	if !final && v&^Show == StillHeld && au.shelf.current(b) && au.IsSurplus(b, claimant) {
+		au.spread.surveys.noteReleased(id, claimant)
 		return Surplus
 	}
 	return v
