@@ -538,7 +538,7 @@ By a model that wrote none of them. No scenario, simulator or radio model change
 | `TestADeviceInDoubtHandsOverNoOutdatedVersion` was rewritten | A handover that never ends once the news has come | The old test is back beside the new one. Both pass on 12 seeds |
 | `order-unknown` after a pause counts as a refusal | That answer to a lone write, whose order nothing hides. The change's own test showed one | It breaks `falsely-superseded`, unless another write can have been signed since the pause began. The record that led to the change still passes |
 | A watch's last line is dropped if it is cut short | Half a line with which the node itself ends the stream | Only a broken connection excuses it |
-| An alarm is dated by a silent neighbour's mates. Its new test left out a mate that lacks the news and fades | **A regression of the product:** doubt after 71 s, for 47 s | Not fixed. [Bug 861](bugs/861-one-unexplained-state-stops-a-district.md) has a marked test |
+| An alarm is dated by a silent neighbour's mates. Its new test left out a mate that lacks the news and fades | **A regression of the product:** doubt after 71 s, for 47 s | The rule has since been removed, and that test passes unmarked. The check that fresh news raises no alarm is now a test of its own, marked as [bug 861](bugs/861-one-unexplained-state-stops-a-district.md) |
 | `docs/promises.md` | It no longer said that the promises do not yet hold in full, nor did promise 4 name its exception | Both are back |
 
 **The checker is still weaker than it was** for a withheld version, since it sees no frames. It misses pieces that complete no body, a body in a start's first report,

@@ -147,12 +147,6 @@ func (t *Table) standClose(a, b *Link) bool {
 	return min(a.Near, b.Near) > coveredNear
 }
 
-// Beside reports whether a neighbour counts its link to another as good, and stands so near it that this is no chance match.
-func (t *Table) Beside(l *Link, id item.DeviceID) bool {
-	other := t.Link(id)
-	return other != nil && other != l && l.cover.filter.has(id) && t.standClose(l, other)
-}
-
 // Between reports whether via is a step on a way to far: it has a good link there, and both hops are clearly shorter than the direct one.
 func Between(via, far *Link) bool {
 	if !via.Located || !far.Located || !via.Good() || via.Distance > far.Distance-clearlyShorter {

@@ -45,7 +45,6 @@ type evidence struct {
 	// A sudden one that was hardly heard even so is smothered, and may have been there before its first frame.
 	smothered  bool
 	firstHeard time.Duration
-	besideAt   time.Duration // its latest levelBeside
 	raisedAt   time.Duration // when it last raised the alarm
 	agreed     *agreement
 }
@@ -147,9 +146,8 @@ func (n *News) weighGap(now time.Duration, g *gap, v *verdict) {
 	// A neighbour that is hardly heard may have had news since its first frame, or before. But its gap may also be no more than
 	// news in flight, so the flood gets its time. What came before that frame is a guess, and raises no alarm.
 	if g.smothered && now > g.since+behindAfter {
-		g.besideAt = max(g.besideAt, n.levelBeside(g.peer))
 		if v.add(now, max(g.firstHeard-unheardFor, n.gaps.included[g.peer].at, n.start.at), g.agreed); now > g.since+overdueAfter {
-			g.from = min(g.from, max(g.firstHeard, n.gaps.included[g.peer].at, g.besideAt))
+			g.from = min(g.from, max(g.firstHeard, n.gaps.included[g.peer].at))
 		}
 	}
 	l, begun, heard := n.Links.Link(g.peer), n.begun(g), n.heard(now, g)
@@ -165,17 +163,6 @@ func (n *News) weighGap(now time.Duration, g *gap, v *verdict) {
 			n.speakFor(now, g.peer)
 		}
 	}
-}
-
-// levelBeside returns the latest time at which a device that stands beside a neighbour, and hears it well, had nothing that is lacking here.
-// Older news of that neighbour's had not crossed that good link either, so its clock has been running there.
-func (n *News) levelBeside(peer item.DeviceID) (at time.Duration) {
-	for _, l := range n.Links.Neighbours() {
-		if last := n.gaps.included[l.ID]; last.mass > 0 && n.gaps.byPeer[l.ID] == nil && n.Links.Beside(l, peer) {
-			at = max(at, last.at)
-		}
-	}
-	return at
 }
 
 // mayBeAnswered reports whether late news has come since a state was heard, which may be all that it had. Only a new state can tell.

@@ -1,6 +1,6 @@
 # 861. One state that nobody could explain stopped a district for 50 s
 
-**Found** in `cairn lab sim storms --seed 7101` at 46c14088, which refused 1.7% of reads as `catching-up`. Nearly all of them came between 1,004 and 1,070 s.
+**Open** for a needless alarm, which costs reads but gives no wrong answer. **Found** in `cairn lab sim storms --seed 7101` at 46c14088, which refused 1.7% of reads as `catching-up`. Nearly all of them came between 1,004 and 1,070 s.
 
 **The trace.** We played that run again with a print of every old gap, and of what its device really lacked.
 
@@ -14,10 +14,10 @@
 
 Of the 15 gaps that counted for over 16 s in those 1,054 s, none lacked anything at its end. Thirteen had a state beyond its digest's reach. Two had a version that the device had skipped.
 
-**Fix.** Three rules.
+**Fix in part.** Three rules, of which the first and third remain.
 
 - A gap's last state is looked for among all remembered changes, as [its earlier ones are](773-one-straggler-stops-all-sites.md), and closes the gap when it is found. Before, a neighbour's only state was never kept for that.
-- A first frame dates an alarm no further back than the last included state of a device that stands beside that neighbour and lists it as good. Older news had not crossed that good link either, so that device's own clock answers for it. The device that makes the guess still doubts as early as before.
+- Removed: a first frame dated an alarm no further back than the last included state of a *mate*, a device that stands beside that neighbour and lists it as good. Older news had not crossed that good link either, so the mate's own clock was to answer for it.
 - Whoever hears a call, and has lately included a state of the device that is called, says so with an acquittal. That closes the caller's gap once it includes the teller's state. No digest can explain a state with a skipped version, but this is as exact.
 
 The first alone would not do: gaps to such neighbours really lacked a version for up to 11 s, and the alarm comes after 12.
@@ -30,14 +30,16 @@ With the first two, 289 s of that seed had six gaps that counted for 13 s or mor
 | Never date an alarm back to a first frame | The reader's crew would serve an old copy past the minute |
 | Notices name the version before, so that none is skipped | About 4 bytes a notice, and two versions can be skipped |
 
-**Open: the second rule can break promise 4.** It relies on the mate's own alarm. If the mate lacks the news too, and its states stop crossing 30 s after the meeting, that alarm never arrives.
-The device behind the reader then doubts after 70 or 71 s, on all of 10 seeds in the rig of `news`. Without the rule it does after 47 s, but fresh news then raises a false alarm on all 10.
-It takes a good link that loses every notice for those 30 s. `TestAnAlarmComesInTimeThoughAMateWithoutTheNewsFades` is marked. A fix might count a mate only while its states still come. That has not been tried.
+**The second rule broke promise 4, so it is gone.** It relied on the mate's own alarm. If the mate lacks the news too, and its states stop crossing 30 s after the meeting, that alarm never arrives.
+The device behind the reader then doubted after 70 or 71 s, on all of 10 seeds in the rig of `news`. Without the rule it does after 47 s. A refused read is better than a stale one.
+
+**What is open.** Fresh news of a close neighbour that has long been hardly heard raises a needless alarm, if its gap stays open for 12 s. In that rig it does on all 10 seeds.
+A fix might count a mate only while its states still come. That has not been tried.
 
 **Wrong guesses.** We thought that unanswered calls end a gap before its alarm. In `storms`, seven can take over 50 s.
 The doubt lasted about as long as 21 calls, so we took the neighbour for one marked as drowned. It was called twice.
 
-**Since.** No whole run of `storms` has been played with the fix, so its share of `catching-up` is not known. Any change draws the run anew.
+**Since.** No whole run of `storms` has been played with the fix, so its share of `catching-up` is not known. Any change draws the run anew. The last two runs below had the second rule, and none has been played without it.
 
 | `storms --seed 7101`, one run each | Played | Alarms | Device-seconds in doubt | Oldest gap that counted |
 | --- | --- | --- | --- | --- |
@@ -47,4 +49,5 @@ The doubt lasted about as long as 21 calls, so we took the neighbour for one mar
 
 `cairn lab sim large --seed 7301` was played whole at 5e93438e, before the fix. It broke no promise, missed 19.14%, and refused 0.034% of reads as `catching-up`. It took 74 minutes on a shared machine, with three threads, and about 15 GB.
 
-**Tests.** `TestASilentNeighboursOnlyStateIsExplainedOnceItsNewsHasCome`, `TestAGapToASilentNeighbourClosesOnTheWordOfOneWhoIsLevelWithIt` and `TestAnAlarmCountsFromAFirstFrameOnlyIfTheNewsMayBeAsOld`. Each fails without its rule.
+**Tests.** `TestASilentNeighboursOnlyStateIsExplainedOnceItsNewsHasCome` and `TestAGapToASilentNeighbourClosesOnTheWordOfOneWhoIsLevelWithIt` each fail without their rule.
+`TestAnAlarmCountsFromAFirstFrame` and `TestAnAlarmComesInTimeThoughAMateWithoutTheNewsFades` guard the promise. `TestFreshNewsOfALongSilentNeighbourRaisesNoAlarm` is marked.
