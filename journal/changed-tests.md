@@ -534,7 +534,7 @@ By a model that wrote none of them. No scenario, simulator or radio model change
 | Change | What had come to pass | Now |
 | --- | --- | --- |
 | The checker's new state `withheld` | An outdated backup that is sent though reported as withheld, if its receiver is in doubt too or new to the island. A planted bug that hands one over broke no rule | `still-serving` flags an overdue version that reaches a device while all others who have it claim to withhold it. It catches that bug, and three doctored records |
-| The claim that such a backup is neither served nor sent | It is not served: a planted bug that serves it breaks two rules. **But a transfer that is under way goes on** | [Bug 871](bugs/871-backups-in-doubt-reported-on-offer.md) is open again, with a marked test |
+| The claim that such a backup is neither served nor sent | It is not served: a planted bug that serves it breaks two rules. **But a transfer that is under way goes on** | [Bug 871](bugs/871-backups-in-doubt-reported-on-offer.md) has since been fixed, and its story passes unmarked |
 | `TestADeviceInDoubtHandsOverNoOutdatedVersion` was rewritten | A handover that never ends once the news has come | The old test is back beside the new one. Both pass on 12 seeds |
 | `order-unknown` after a pause counts as a refusal | That answer to a lone write, whose order nothing hides. The change's own test showed one | It breaks `falsely-superseded`, unless another write can have been signed since the pause began. The record that led to the change still passes |
 | A watch's last line is dropped if it is cut short | Half a line with which the node itself ends the stream | Only a broken connection excuses it |
@@ -543,7 +543,7 @@ By a model that wrote none of them. No scenario, simulator or radio model change
 
 **The checker is still weaker than it was** for a withheld version, since it sees no frames. It misses pieces that complete no body, a body in a start's first report,
 and one that any other device has offered in the last 10 s. It used to flag every such backup, sent or not. So fewer violations of promise 4, or a lower `converge_s`, than at 5e93438e are not by themselves a gain.
-A planted bug that lets the exchange send pinned versions in doubt did not fail the new story.
+A planted bug that lets the exchange send pinned versions in doubt did not fail the new story. It fails `TestABackupInDoubtIsNotSentToAReaderThatAsksForIt`, which was added since.
 
 ### Looser, and granted
 

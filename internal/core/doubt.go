@@ -6,7 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
 )
 
 // vouchedFor is how long after a device last had all of an owner's news its items cannot
@@ -50,6 +52,23 @@ func (n *Node) withholds(i store.Index) bool {
 	}
 	held, _ := n.store.Held(i)
 	return held.Role != store.Pinned
+}
+
+// withholdsBackup reports whether a version may not go even to a device that is to keep it, by radio or by link. That is
+// never so of a write, which is not held yet, or of a last copy. A chunk goes by the large version under the key of.
+func (n *Node) withholdsBackup(ref transfer.Ref, of item.Key) bool {
+	if n.doubted == nil {
+		return false
+	}
+	if of != 0 && ref.Version == item.ChunkVersion {
+		ref = n.transfers.Newest(of)
+	}
+	i, known := n.store.Find(ref.Key)
+	if !known {
+		return false
+	}
+	held, holds := n.store.Held(i)
+	return holds && held.Version == ref.Version && n.keeper.Withholds(held)
 }
 
 // followDoubt withdraws the copies that come into doubt, and offers them again afterwards.

@@ -172,6 +172,10 @@ func (n uplinkHost) BesideLink() bool { return n.exchange.BesideLink() }
 
 func (n uplinkHost) Withholds(i store.Index) bool { return n.doubts(i) }
 
+func (n uplinkHost) WithholdsBackup(ref transfer.Ref, of item.Key) bool {
+	return n.withholdsBackup(ref, of)
+}
+
 func (n uplinkHost) HearCustody(from item.DeviceID, message []byte) {
 	n.presence.Seek(n.now, holding.Broadcast(message).Origin())
 	n.radio.awaited = n.keeper.Hear(n.now, from, message) || n.radio.awaited

@@ -147,6 +147,15 @@ func (t *Transfers) DeltaBytes(ref Ref, base Base) int {
 // HasDeltas reports whether any deltas to a version are here.
 func (t *Transfers) HasDeltas(ref Ref) bool { return t.deltas.find(ref) != nil }
 
+// Newest returns the highest version under a key that is staged or in the catalog.
+func (t *Transfers) Newest(key item.Key) Ref {
+	_, version := t.known(key)
+	if s := t.staged[key]; s != nil {
+		version = max(version, s.Version)
+	}
+	return Ref{Key: key, Version: version}
+}
+
 // sendable reports whether a version is the catalog's, or is staged and not superseded.
 func (t *Transfers) sendable(ref Ref) bool {
 	_, version := t.known(ref.Key)

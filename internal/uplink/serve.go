@@ -166,10 +166,10 @@ func (q *request) before(now time.Duration, other *request) bool {
 	return q.class > AtRisk && q.perByte > other.perByte
 }
 
-// canSend holds back a version in doubt, unless it is for a new backup.
+// canSend holds back a version in doubt, unless it is a write or a last copy on its way to a backup.
 func (u *Uplinks) canSend(q *request) bool {
 	i, known := u.Store.Find(q.Key)
-	if known && (u.Store.Entry(i).Version > q.Version || q.class != Written && u.Host.Withholds(i)) {
+	if known && (u.Store.Entry(i).Version > q.Version || q.class != Written && u.Host.Withholds(i)) || u.Host.WithholdsBackup(q.Ref, q.of.key) {
 		return false
 	}
 	return q.data != nil || q.stands(u.now) && (u.Transfers.Has(q.Ref) || u.Transfers.DeltaBytes(q.Ref, q.base) > 0)

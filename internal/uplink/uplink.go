@@ -71,6 +71,8 @@ type Host interface {
 	BesideLink() bool
 	// Withholds reports whether a copy may be outdated, and so must not be sent.
 	Withholds(i store.Index) bool
+	// WithholdsBackup is Withholds towards a device that is to keep the version. For a chunk, of is the key of its whole.
+	WithholdsBackup(ref transfer.Ref, of item.Key) bool
 	// HearCustody takes a far end's message about backups.
 	HearCustody(from item.DeviceID, message []byte)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -81,6 +80,34 @@ func TestABackupInDoubtIsNeitherServedNorSentAndBreaksNoPromise(t *testing.T) {
 	s.End()
 }
 
+// A device in doubt fetches nothing for other reads, so it takes one that accepts an older version to ask the backup.
+func TestABackupInDoubtIsNotSentToAReaderThatAsksForIt(t *testing.T) {
+	t.Parallel()
+	s := begin(t, crew(4, 3000))
+	old := s.Get(backup, note).Version
+	bringsBody := func(frame medium.Delivery, to int) bool { return to == newcomer && s.carriesKind(frame, wire.Piece) }
+	s.Drop = bringsBody
+	s.Play(newcomer, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(time.Minute) // in which the newcomer gets level
+	s.walk(hill, backup, newcomer)
+	s.expectToRead(s.Save(owner, note), colleague)
+	s.Play(colleague, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
+	bringsNews := func(frame medium.Delivery, _ int) bool { return frame.From == colleague && s.bringsNews(frame) }
+	s.Drop = func(frame medium.Delivery, to int) bool { return bringsNews(frame, to) || bringsBody(frame, to) }
+	s.Place(colleague, beside(hill, colleague))
+	s.RunFor(time.Minute)
+	s.Expect(s.Read(backup, backup, note), record.CatchingUp)
+	s.Drop = bringsNews
+	for range 30 {
+		older := s.Read(newcomer, newcomer, note)
+		older.ReadRequest.OlderOK, older.Unrecorded = true, true
+		if s.Await(older); slices.Contains(s.Holders(note, old), newcomer) {
+			t.Fatal("the newcomer was sent the outdated version")
+		}
+		s.RunFor(time.Second)
+	}
+}
+
 // The taker's pulls outlast the offer. A poor link makes the transfer long enough for doubt to begin in the middle of it.
 func TestDoubtEndsAHandoverThatIsUnderWay(t *testing.T) {
 	t.Parallel()
@@ -108,7 +135,7 @@ func TestDoubtEndsAHandoverThatIsUnderWay(t *testing.T) {
 		longest = max(longest, lastPiece-doubtsSince)
 		s.Close()
 	}
-	if judge := knownbug.Expect(t, 871, "^pieces left for"); longest > time.Second {
-		judge.Errorf("pieces left for %.1f s after the backup had begun to refuse reads", longest.Seconds())
+	if longest > time.Second {
+		t.Errorf("pieces left for %.1f s after the backup had begun to refuse reads", longest.Seconds())
 	}
 }
