@@ -66,7 +66,7 @@ A stall may cost time but no right answer, so we traced what looked like a wrong
 | Rule | Times | Evidence |
 | --- | --- | --- |
 | `wrong-age` | 804 | 35 writes were dated 5 to 13 s late. Nearly all requests that the check stamped in the same milliseconds were as late, on any device, while later ones overtook them. So the check itself had held them |
-| `still-serving` | 6, in the overload | Of the five printed, all were on devices that the lab had started 65 to 95 s late. Four were within their minute. **Device 456 listed its copy for 81 s**, which is not explained |
+| `still-serving` | 6, in the overload | Of the five printed, all were on devices that the lab had started 65 to 95 s late. Four were within their minute. **Device 456 listed its copy for 81 s**. It was [a backup, and was not served](bugs/42-overload-plan.md) |
 | `backup-dropped` | 9, likewise | Of the two traced, one is bug 920. In the other a killed owner took its own version up again 3 s after its start |
 | `good-write-refused` | 1, likewise | A bare repeat got 428 after a kill. The stalled disk had probably never noted its key |
 | `catalog-behind` | 968, under harbor's load | The one traced was of a write that was saved during the audit |

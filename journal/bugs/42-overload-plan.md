@@ -13,12 +13,19 @@ The whole plan in virtual time, seed 4601, at dfcfad52. On real processes [the m
 | *Survives* | 89 | **Open.** The first 20 are lost versions, from 180 s on. In those that we read, an owner and its first backup were wiped 85 s apart, and the repair was not done |
 | Bytes outlast their deletion by over a minute | 478 | **Open.** The news is late |
 | An outdated ordinary copy on offer | 3 | [Bug 921](921-word-beside-unconfirmed-write.md), now fixed |
-| An outdated pinned copy on offer | 6 | One is bug 921. The others are not traced. A device in doubt lists [a last copy](49-doubt-sends-backup.md) although it serves none |
+| An outdated pinned copy on offer | 6 | One is bug 921. The other five were in doubt. A device in doubt lists [a last copy](49-doubt-sends-backup.md) although it serves none |
 | An outdated deletion on offer | 731 | The node's report to the lab: `holding` in `core/holdings.go` calls every deletion served, though reads of it are refused in doubt. The one device that we followed doubted all owners throughout |
 
 We first took the last row for an alarm that a device with other news does not take. Two replays that made it take more alarms still broke *converged* 49 and 68 times by 346 s, and showed that the device had been in doubt from before the meeting.
 Earlier replays had edits in place of deletions, which is probably why they never showed the 1,050 [that were looked for](42-converged-in-a-jam.md).
 **Next:** report such a deletion as withheld, and replay. What is then left of *converged* is real.
+
+**The five pinned copies** were on devices 145, 181, 410, 415 and 459. A replay at dfcfad52 printed at each tick whether the device doubted the item.
+Each did from about 40 s or more before it was flagged until it learned of the newer version, so it would have refused a read without `older=ok`. Nobody read them in those last spans.
+They stayed on offer to a new backup for 1 to 23 s after they were flagged. We did not look at whether one was sent.
+
+**The listing on real processes** was a backup too. Device 456 served none of the reads that it got from its start at 405 s until its last listing at 486 s, and refused nearly all as `catching-up`.
+None was of that item. The newer version's write had been answered only as unconfirmed.
 
 **The limit.** In the worst places the repairs alone need [89 to 115% of the channel](../outside-check.md), and seed 7 ends with 86 MB on one device in a single place, or seven minutes of air.
 That excuses late repairs, but not the early losses. On seed 7, device 340 needed 12 s of air and had 2.8 in its 66 s. Other repairs took 24 s, nearly all from senders that it sensed but could not hear.
