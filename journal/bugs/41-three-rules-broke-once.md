@@ -47,6 +47,6 @@ Under [overload](42-overload-plan.md) they do, since an owner's lost items wait 
 **Then `owner-lacks-item` broke**, on seed 4671 at e725860e, on a machine that kept up. After 70 s of calm, owners lacked 16 of their items. None was lost.
 Device 45 had been back since 65 s, and got 25 of its items only after 225 s. The five that were printed had two backups each, and it served them 16 s into the audit.
 About 8 MB of new backups were listed in the 45 s before that rush, so its items probably waited behind repairs and thirds. Another wiped device was refused a 4 KB note four times, as `channel-busy`.
-No story shows this yet. **Next:** replay that seed with `Simulate`, and see which grades took the air.
+That is now [bug 922](922-wiped-owners-wait.md).
 
 **Test.** `TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender` failed on 20 seeds of 20, and now passes on 60 of 60. `TestAHastyReadLooksBeyondAStaleMateBesideAHiddenSender` waits 2 s, and is marked. `TestPromises` applies all three rules, and no mark covers them.

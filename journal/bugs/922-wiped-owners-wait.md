@@ -1,6 +1,6 @@
 # 922. Wiped owners wait long for their items, and small reads are refused meanwhile
 
-**Found** by the black box on seed 4671 at e725860e, as `owner-lacks-item` and `unreadable-at-end`. **Open**, and listed under [bug 41](41-three-rules-broke-once.md). Nothing was lost.
+**Found** by the black box on seed 4671 at e725860e, as `owner-lacks-item` and `unreadable-at-end`. **Open.** Nothing was lost in that run.
 
 **Cause of the wait.** Four of the run's five wipes hit one crew, whose four owners had 10.7 MB between them.
 An owner's fetch ranks below every due repair, so device 45, whose items had two backups again, came last. The crew newly pinned this in the 70 s of calm:
@@ -15,11 +15,14 @@ In the simulated plan, bodies took 59 s of air in those 70: 19 for repairs, 20 f
 
 **The refused read** came 92 s into the calm, when the record no longer shows what took the air. Six of 64 such reads were refused at first. It looks like [bug 393](393-read-refused-after-the-calm.md), and is not traced.
 
-**A draft of a story** has 16 devices with 28 maps of 100 KB each. Two come back empty after a minute, just as a third is wiped.
-On five seeds of six, owners lacked 1 to 11 items after 70 s, and had all by 79 s. The others sent 14 to 15 MB, near all that the channel carries.
-Once every item was on two devices, a wiped owner still missed four reads of a 4 KB note in a row.
-On seed 5 some item was not on two devices after 65 s. The first two wipes may have taken both its holders at once, but that is not traced, so the story is not committed.
+**The story** has 16 devices with 28 maps of 100 KB each. Two come back empty after a minute, just as a third is wiped.
+On each of seeds 1 to 6, owners lacked 1 to 11 items after 70 s. On the five that were timed they had all by 79 s, and the others sent 14 to 15 MB, near all that the channel carries.
+Once every surviving item was on two devices, a wiped owner still missed four reads of a 4 KB note in a row, on all six.
 
-**Next:** trace that seed, let a small waiting read go ahead of an owner's fetch, and see whether further backups can wait for the owners.
+**Seed 5 loses one item, and promise 5 excuses it.** We guessed that the first two wipes took both its holders at once. That was wrong: it lay on devices 13 and 5, wiped at 10 s and 70 s.
+Device 13 stayed off meanwhile, so device 5 could not know of the loss. It acted on the silence after about 30 s, and had passed on 27 of the 28 items when its own disk went.
+The checker reports one excused loss and no violation. The story waits only for items that outlive the wipes, and leaves the rest to the checker.
 
-**Test.** `TestPromises` applies both rules, and no mark covers them.
+**Next:** let a small waiting read go ahead of an owner's fetch, and see whether further backups can wait for the owners.
+
+**Test.** `TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile` is marked. `TestPromises` applies both rules, and no mark covers them there.

@@ -1,0 +1,96 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/store"
+)
+
+// filesOf returns, for each item, the devices that have a file of it. Unlike Holders it checks no bytes, so it is quick enough to poll.
+func (s story) filesOf() []map[int]bool {
+	s.T.Helper()
+	holders := make([]map[int]bool, len(s.Items))
+	for item := range holders {
+		holders[item] = map[int]bool{}
+	}
+	for device := range s.Devices() {
+		folder, err := store.Unbundled(s.Disk(device))
+		if err != nil {
+			s.T.Fatal(err)
+		}
+		files, err := store.BodyFiles(folder)
+		if err != nil {
+			s.T.Fatal(err)
+		}
+		for _, file := range files {
+			if item, known := s.ItemOf(file.Key); known {
+				holders[item][device] = true
+			}
+		}
+	}
+	return holders
+}
+
+// Two owners come back empty just as a third loses its disk. The limits are those of the black box's audit.
+func TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	const devices, row, maps, bytes = 16, 8, 28, 100_000
+	const calm, tries, wait = 70 * time.Second, 4, 5 * time.Second
+	const first, second, third = 13, 10, 5
+	sc := crew(0)
+	sc.CopyBudgetBytes = 10_000_000
+	for device := range devices {
+		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: float64(device % row * 15), Y: float64(device / row * 15)})...)
+		addItems(sc, device, "maps/", maps, bytes)
+	}
+	hazard := addItems(sc, 7, "hazards/", 1, 4000)[0]
+	s := begin(t, sc)
+	s.Play(first, scenario.Kill, scenario.Wipe)
+	s.Play(second, scenario.Kill, scenario.Wipe)
+	s.RunFor(time.Minute)
+	s.Play(third, scenario.Kill, scenario.Wipe, scenario.Start)
+	left := s.filesOf() // the wipes may have taken an item's last holder, and the checker judges whether that is excused
+	s.Play(first, scenario.Start)
+	s.Play(second, scenario.Start)
+	audit := s.Now() + calm
+	s.RunFor(wait)
+	s.Within(time.Minute, "every item is on two devices", func() bool {
+		for item, holders := range s.filesOf() {
+			if len(left[item]) > 0 && len(holders) < 2 {
+				return false
+			}
+		}
+		return true
+	})
+
+	known, refused := knownbug.Expect(t, 922, "^owners lack|^a note is refused"), 0
+	for range tries {
+		read := s.Read(second, second, hazard)
+		if s.RunFor(wait); s.Await(read).Outcome != record.OK {
+			refused++
+		}
+	}
+	if refused == tries {
+		known.Errorf("a note is refused %d times in a row", tries)
+	}
+	lacking := func() (n int) {
+		for item, holders := range s.filesOf() {
+			if len(left[item]) > 0 && !holders[sc.Items[item].Owner] {
+				n++
+			}
+		}
+		return n
+	}
+	if s.RunFor(max(audit-s.Now(), 0)); lacking() > 0 {
+		known.Errorf("owners lack %d items after %v", lacking(), calm)
+	}
+	s.Within(time.Minute, "every owner has its items", func() bool { return lacking() == 0 })
+	s.EndTogether()
+}
