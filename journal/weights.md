@@ -33,8 +33,23 @@ We moved those that gained on both, or much on one. The misses in earshot went o
 
 Twenty of the 21 mixes missed more on `harbor` than the weights as they were, by 0.37 on average. So the weights were close to a minimum, and no setting of them is worth two points.
 
+## The five together, on whole runs
+
+04ff5e0a without and with the new weights, alternately on a quiet machine, on seeds that the fit had not seen. No promise broke.
+
+| `harbor` | Seed 27 | 28 | 29 |
+| --- | --- | --- | --- |
+| Miss | 19.28, 19.24 | 18.19, **18.20** | 18.15, 17.97 |
+| First reads | 68.1, 67.4 | 66.0, 65.3 | 66.3, 65.5 |
+| Large items | 36.3, **37.6** | 32.9, **34.0** | 32.2, **32.7** |
+| Worst tenth | 26.0, **26.3** | 25.5, **25.8** | 23.8, 23.2 |
+| `fresh` | 76.8, 76.8 | 79.3, **79.1** | 79.1, 79.3 |
+
+**The miss moved by 0.07, which is noise.** We kept the weights for the first reads, and for `waypoint`.
+
 ## Wrong guesses
 
+- That the fitted gains would add up to 0.3. A fit between two values says which is better, and not whether either beats the one between them.
 - That the second crew's holder costs half a point or more. It did on 12 crews. On 40, a sixth of its air gained nothing.
 - That late refreshes cost reads. They give 1.3 points of `refreshed` for none.
 - That a better choice of unfinished items would gain, because a bad one had lost 1.3.

@@ -21,6 +21,8 @@ const (
 	// It spans six beacons: a lossy link loses three in a row too often.
 	aloneAfter = 18 * time.Second
 	// A read that waits for usualWait or less is told at once if its item cannot come, and after lookFor if no holder has turned up.
+	// Giving up on busy air after 1.9 s would tell 99 misses in 100 by then, but miss 0.1 points more. Apply journal/early-no.patch
+	// where a quick no matters more than that (journal/speed-limits.md).
 	usualWait, lookFor = 5 * time.Second, 900 * time.Millisecond
 	outlookPoll        = 300 * time.Millisecond
 	// levelPoll is how often reads that wait for the catalog are looked at.
