@@ -114,20 +114,14 @@ func (n *Node) serveWaiting(s *item.Sealed) {
 // mayAnswer reports whether the catalog can be trusted for this read.
 func (n *Node) mayAnswer(w *waiter, i store.Index, known bool) bool {
 	trusted := n.news.LevelIn(n.now, w.key) || w.HasFloor && n.news.Unvouched(n.now)
-	return trusted && !n.awaitsEchoes(w, i, known) && !n.keeper.AwaitsNotices(n.now) && (w.OlderOK || !known || !n.doubts(i))
+	return trusted && !n.awaitsEchoes(w) && !n.keeper.AwaitsNotices(n.now) && (w.OlderOK || !known || !n.doubts(i))
 }
 
 // awaitsEchoes reports whether a read that has no floor to guard it waits for neighbours that may have been drowned at the start.
-// It keeps the end of its wait for the fetch, unless one has shown news, and the owner has not vouched for the item since the start.
-func (n *Node) awaitsEchoes(w *waiter, i store.Index, known bool) bool {
-	if w.HasFloor {
-		return false
-	}
-	overlooked := n.news.Overlooked(n.now, w.key)
-	if n.now < w.deadline-lookFor {
-		return overlooked || n.news.MayHearMore(n.now, w.Owner)
-	}
-	return overlooked && !w.OlderOK && (!known || n.now-n.checked(i) < n.news.StartedAt())
+// It keeps the end of its wait for the fetch, unless one has shown news. It is then answered: once a device is level, only doubt refuses a read.
+func (n *Node) awaitsEchoes(w *waiter) bool {
+	left := w.deadline - n.now
+	return !w.HasFloor && (left > 0 && n.news.Overlooked(n.now, w.key) || left > lookFor && n.news.MayHearMore(n.now, w.Owner))
 }
 
 // try answers a read, refuses it, or sets when to try again.

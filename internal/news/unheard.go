@@ -113,6 +113,3 @@ func (n *News) Overlooked(now time.Duration, key item.Key) bool {
 		return n.gaps.byPeer[id] != nil && (l == nil || !slices.Contains(l.answered, id))
 	})
 }
-
-// StartedAt returns when the latest levelling began.
-func (n *News) StartedAt() time.Duration { return n.start.at }
