@@ -39,6 +39,30 @@ By reading, `withholds` never reports a pinned version as withheld, [on purpose]
 **With bugs 773 and 871 mended so far, do 3,200 processes keep Converged, and refuse at most 0.5% of reads as `catching-up`?** The plan and seed are the first run's.
 Runs of up to 430 devices [keep Converged, and refuse 0.01 to 0.56%](bugs/773-one-straggler-stops-all-sites.md#the-second-fix). Alarms grow with the crews, so we expect the whole to miss the 0.5%. Those runs cannot show how often one of 200 full crews raises an alarm, a whole site that starts at once, or a base that is short of processor time.
 
+## The second answer: no, and the run is void
+
+At dca03a78 the run took 98 core-hours. The third site was off from about 446 to 540 s.
+**It is void: the lab ran 420 ms late at the 99th percentile, and may run 100.** Ticks came up to 1.6 s late in the first 10 s, and 1 s late once at about 440 s, just before the cut. At all other times they were at most 0.23 s late.
+The cause was not traced. At the start the hosts withheld 14% of the hub's processor time, and 30% of another machine's. The run was not repeated, so its figures are only a guide.
+
+| From 300 s | First run | Second, void |
+| --- | --- | --- |
+| Violations, with the copy budget untested | 16 | 0 |
+| Longest time to converge, s | 97 | 43 |
+| `catching-up`, % of reads; the target is 0.5 | 40.9 | **9.6** |
+| Miss, of which 5 were on devices that were down | 57.2 | 35.6 |
+| `channel-busy`, % of reads | 4.8 | 12.1 |
+| Miss of a site's own items | 52.7 | 29.0 |
+| The same at the smallest site, which missed 8.8 alone in the first run's simulator | 52.3 | **22.0** |
+| Miss of another site's items | 98.4 | 91.2 |
+| Outdated copies refreshed in a minute, % | 47.4 | 86.2 |
+| Saved in 5 s, % | 99.4 | 99.5 |
+| A device, in % of a core and MB | 3.0, 68 | 2.7, 57 |
+| The most that any process took | 76, 143 | 37, 127 |
+
+The violations did not come again, though every site was in doubt for part of the run. That fits bug 871, but there was also only a quarter of the refusals.
+Nine tenths of those came in [two spells](bugs/773-one-straggler-stops-all-sites.md#at-full-size-again).
+
 ## Reads of a site's own items
 
 On [the rig of bug 773](bugs/773-one-straggler-stops-all-sites.md#the-second-fix), the site of 24 crews missed 9.5 points more than alone, with no doubt. News took only 5% of its airtime.

@@ -1,6 +1,6 @@
 # 773. With many writes, one straggler puts all linked sites in doubt
 
-**Fixed in part**, in two steps. [The second](#the-second-fix) has what is left. Found by [3,200 real processes](../region.md), which refused 41% of reads as `catching-up`, at all five sites at once. The simulator does the same from its second minute.
+**Fixed in part**, in two steps. [The second](#the-second-fix) has what is left, and [a void run at full size](#at-full-size-again) still refused 9.6%. Found by [3,200 real processes](../region.md), which refused 41% of reads as `catching-up`, at all five sites at once. The simulator does the same from its second minute.
 
 **First guess.** A digest reaches 960 changes, which is 32 s of `region`'s writes and 11 s at its peak. A crew that has been away from a van for longer, and has written anything, cannot be shown to have nothing more until it has caught up.
 If that takes 40 s, its richer neighbours raise the alarm, and so does everybody who hears its state quoted. Tallies would narrow it, but are off in a busy flood. The alarm crosses every link. Among 200 crews there seems to be such a straggler nearly always.
@@ -98,7 +98,7 @@ The two runs before it also dropped unrenewed quotes that were old enough for do
 
 At 90 a second that was at most 0.2% of any site's reads in the minutes before and after. The rest came in the two minutes around the peak of 270, and was not traced.
 **One false alarm came in both runs of seed 7735, and is the next to mend.** It was for a neighbour whose last state was 54 or 76 s old, and who had not been called. Nothing old was lacking.
-By reading, `weighLink` lets such a gap count from its beginning as soon as its link turns good or close. The other alarm was over a link that carried a sixth of the frames, with versions 20 s late.
+[Its cause](#the-false-alarm) is known. The other alarm was over a link that carried a sixth of the frames, with versions 20 s late.
 
 **The backlog's parts.** Four crews of 12 stand in a row, 120 to 150 m apart, on busy air. The first has 8,000 versions more, and 30 come each second. These are ten such rows, which were also used to choose. A row that did not finish counts as 78 s.
 
@@ -117,3 +117,38 @@ A site cannot simply be spared for its own items: a courier may have taken the o
 A tally could be a digest for each lot, solved like the whole. At a bit a change, one frame would reach 7,000 changes back, and so also explain a catalog in mid-backlog. It was not built.
 
 **Tests.** `internal/news/acquit_test.go` and `backlog_test.go`.
+
+## The false alarm
+
+**Not fixed.** We replayed the alarm of 76 s, with that gap printed each second. A neighbour's state was heard once, at 3 s, over a link that carried a quarter of the frames.
+It then walked nearer. Its other frames came, but no state, and no word of how it heard this device. A gap over a poor link does not count, so it was never called.
+At 79 s the link turned good before it had turned steady. `weighLink` forgives the past of a link that has just become sound, but since bug 760 not that of a good one which nobody has called poor during the gap. So the gap counted as 76 s old.
+
+| Option | Verdict |
+| --- | --- |
+| Forgive that past too | Not safe. A neighbour that was drowned all along looks the same, and was in the island |
+| Forgive it up to a sighting that was not close | Not safe while the radio's range is underestimated, and there may be no sighting |
+| Call a neighbour behind a poor link once its frames have brought no state for 20 s, and make nothing of its silence | Built. An answer ends or excuses the gap by the present rules, so no clock is eased |
+
+The last is one more case in `wantsCall`, whose calls `dueHails` puts last and does not count. In a test of three devices, whose link loses every beacon and turns sound after 50 s, it took false alarms from 20 of 20 meetings to none. A holder that heard no call still caused doubt in all 20.
+The slow stories passed with it on seeds 1 to 6. **It was left out**, since another change to the news had landed meanwhile, and there was no time to play both together, or to finish six long stories.
+
+Nor is its gain on whole runs shown. By 7f152bfa seed 7735 drew no alarm at all, and refused 0.01% of reads with and without it. Miss was 11.7 with it and 12.4 without, and news took 7.8 and 7.7% of the airtime, in one run each.
+
+## At full size again
+
+[A second run of 3,201 processes](../region.md#the-second-answer-no-and-the-run-is-void), at dca03a78, refused 9.6% of the reads from 300 s on, against 40.9. It is void, since the lab ran late.
+
+| Seconds | `catching-up`, % of reads on running devices | What went on |
+| --- | --- | --- |
+| 90 to 300 | 0.4 | |
+| 300 to 400 | 0.7 | 384 devices rest from 300 s |
+| 400 to 450 | **33.8** | The peak begins at 405 s |
+| 450 to 540 | 0.9 | The third site is off, and the peak lasts to 495 s |
+| 540 to 640 | 1.9 | The third site starts, and at 600 s those that rested |
+| 640 to 750 | **19.6** | |
+| 750 to 900 | 2.0 | |
+
+Both spells reached all five sites, as did a short one at 70 s. No alarm was traced, since the records do not name an alarm's origin.
+The first spell began before the lab's stall at 440 s, and too early for the peak's own versions to be 40 s late. The second began 40 s after devices came back with 300 s of news to fetch. That suggests their backlog, and is the case to play next.
+Between the spells the target of 0.5% was missed too. Some refusals after the starts may be those of [bug 960](960-second-kind-of-refusal.md), which that build had.
