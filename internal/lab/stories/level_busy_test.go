@@ -15,15 +15,16 @@ import (
 
 // The holders cannot sense the writer, and the starting device can hardly hear it. Yet it drowns their echoes there.
 func TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender(t *testing.T) {
-	startBesideAHiddenSender(t, t, 30*time.Second)
+	startBesideAHiddenSender(t, t, 30*time.Second, true)
 }
 
 func TestAHastyReadLooksBeyondAStaleMateBesideAHiddenSender(t *testing.T) {
 	longtest.Slow(t)
-	startBesideAHiddenSender(t, knownbug.Expect(t, 41, "got the old version$"), 2*time.Second)
+	startBesideAHiddenSender(t, knownbug.Expect(t, 41, "got the old version$"), 2*time.Second, false)
 }
 
-func startBesideAHiddenSender(t *testing.T, judge testing.TB, wait time.Duration) {
+// A reader that insists repeats a refused read, and must have the edit within a minute of the start.
+func startBesideAHiddenSender(t *testing.T, judge testing.TB, wait time.Duration, insists bool) {
 	t.Parallel()
 	longtest.Slow(t)
 	const rounds, mate = 40, newcomer
@@ -49,9 +50,19 @@ func startBesideAHiddenSender(t *testing.T, judge testing.TB, wait time.Duration
 		}
 		s.Place(mate, mobility.Point{X: 103, Y: 3})
 		s.Play(colleague, scenario.Start)
-		read := s.ReadPatiently(colleague, note)
-		read.ReadRequest.HasFloor, read.ReadRequest.Wait, read.Unrecorded = false, wait, true
-		if s.Await(read); read.Outcome == record.OK && read.Version != edit.Version {
+		end := s.Now() + time.Minute
+		readWithoutFloor := func() *sim.Call {
+			read := s.Read(colleague, colleague, note)
+			read.ReadRequest.HasFloor, read.ReadRequest.Wait, read.Unrecorded = false, min(wait, end-s.Now()), true
+			return s.Await(read)
+		}
+		read := readWithoutFloor()
+		for ; insists && read.Outcome != record.OK; read = readWithoutFloor() {
+			if s.RunFor(time.Second); s.Now() >= end {
+				t.Fatalf("seed %d: reads were refused for a minute, the last as %v", sc.Seed, read.Outcome)
+			}
+		}
+		if read.Outcome == record.OK && read.Version != edit.Version {
 			judge.Fatalf("seed %d: a read without a floor got the old version", sc.Seed)
 		}
 		s.Close()

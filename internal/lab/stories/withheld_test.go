@@ -101,7 +101,7 @@ func TestABackupInDoubtIsNotSentToAReaderThatAsksForIt(t *testing.T) {
 	for range 30 {
 		older := s.Read(newcomer, newcomer, note)
 		older.ReadRequest.OlderOK, older.Unrecorded = true, true
-		if s.Await(older); slices.Contains(s.Holders(note, old), newcomer) {
+		if s.Await(older); older.Outcome == record.OK && older.Version == old || slices.Contains(s.Holders(note, old), newcomer) {
 			t.Fatal("the newcomer was sent the outdated version")
 		}
 		s.RunFor(time.Second)
@@ -131,6 +131,9 @@ func TestDoubtEndsAHandoverThatIsUnderWay(t *testing.T) {
 				doubtsSince = asked
 			}
 			s.RunFor(time.Second)
+		}
+		if lastPiece < doubtsSince-10*time.Second {
+			t.Fatal("the story needs a doubt that begins while pieces are leaving")
 		}
 		longest = max(longest, lastPiece-doubtsSince)
 		s.Close()
