@@ -527,7 +527,7 @@ The test now waits for that, so it counts only photos, and it is surely a photo 
 
 ## Review of the changes since 5e93438e
 
-By a model that wrote none of them. No scenario, simulator or radio model changed. Nobody else has checked what this review added.
+By a model that wrote none of them. No scenario, simulator or radio model changed. The next review checks what this one added.
 
 ### Eased
 
@@ -564,3 +564,25 @@ A planted bug that lets the exchange send pinned versions in doubt did not fail 
 
 Where `docs/promises.md` promises less than the design, it says so. Two such places are new in it: a handover sends a backup against unsigned news of a higher version, and a start stops waiting for word of displaced versions if its neighbours fall silent.
 One miss of promise 5 stands only among the limits, with no mark: a device with 26,000 backups repairs about 2,000 in the minute.
+
+## Review of 918b48be to 5cf12010
+
+By another model that wrote none of them. Nothing was eased, and no new mark excuses a regression. Two stories could pass without showing anything, and are now stricter. Nobody else has checked those additions.
+
+| Change | Verdict |
+| --- | --- |
+| 918b48be: `order-unknown` after a pause, and a cut line | Stricter. By reading, it excuses nothing new. Both of its tests fail on the checker before it |
+| 48d14619: a withheld version that arrives | Stricter, since it only adds flags. Its three doctored records fail on the checker before it. The gaps that the last review names remain |
+| 0d87e558: bug 41's story lost its mark, and a twin that waits 2 s got one | Not eased: the story kept its seeds and its wait of 30 s. The twin shows the bug on 12 seeds of 12 |
+| That story passed if its read was refused | **Now stricter.** A refused read is repeated, and the edit must come within a minute of the start. It passes on 36 seeds, or 1,440 starts, and fails on a node that refuses all such reads. It cannot demand the first read: 7 of 480 got `catching-up`, after 4 to 7 s |
+| c3e979e2: half of a test is now marked as bug 861 | **No regression.** Copied to 5e93438e, it fails on all 10 seeds, as it does now. The two tests that guard the promise pass there too. Calls and seeds are unchanged |
+| dca03a78: `TestDoubtEndsAHandoverThatIsUnderWay` lost its mark | Stricter. With the fix taken out it fails on 8 seeds of 12, and 4 of CI's 6. It would also have passed with no doubt or no transfer. **Now both must be there** |
+| dca03a78: a reader asks for a backup in doubt | Sound: it fails on 3 seeds of 3 if such a backup is sent. It looked only at the reader's disk, and **now also at its answer** |
+| a1fdf494: a test of bug 853 | Only an addition |
+| 1432bc08: the marked story of bug 922 | **No regression.** At 5e93438e both symptoms show on 3 seeds of 3. Owners lack 6, 3 and 5 items there, and 1, 5 and 11 now. A late repair, a loss without excuse, or an owner that lacks an item a minute later still fails it |
+| 1432bc08: the marked story of bug 854 | **No regression.** It shows at 5e93438e on 3 seeds of 3. The mark covers a handover that reaches one device, but not none. Its unmarked twin shows that the story can pass |
+
+The README's bugs and the marks are the same set, but for bug 3, which shares the marks of bug 160. These parts of them have no test that shows them:
+
+- Bug 41's old answers at the usual wait of 5 s, [5 in 480](bugs/960-second-kind-of-refusal.md), and its one unexplained answer.
+- Bug 160's disk with tens of thousands of items.

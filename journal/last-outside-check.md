@@ -35,7 +35,16 @@ They had 21 rules and 8 scenes. All but these were already held by something com
 
 ## What the runs found
 
-[The results](../blackbox/README.md#results) have the runs. Two faults of the node are fixed: [920](bugs/920-backup-listed-before-disk.md) and [921](bugs/921-word-beside-unconfirmed-write.md).
+[The results](../blackbox/README.md#results) have the latest runs. These came before, on the same machine:
+
+| Plan | Commit | Seeds | Longest repair on each, s | Broken |
+| --- | --- | --- | --- | --- |
+| 64 devices | 050981d4 | 4641, 4642, 4643 | 37, 30, 20 | `needless-doubt` once on 4642, since fixed |
+| 64 devices | 282dfcde | 1, 2, 3 | 65, 46, 74 | `slow-repair` on seeds 1 and 3 |
+| 64 devices | just before 282dfcde | 4621, 4622, 4623 | 71, 54, 40 | `slow-repair` on 4621; a mistake of the check on 4623 |
+| 64 devices | dfcfad52 | 4611, 4612, 4613 | 23, 32, 36 | a mistake of the check on 4613 |
+
+Two faults of the node are fixed: [920](bugs/920-backup-listed-before-disk.md) and [921](bugs/921-word-beside-unconfirmed-write.md).
 A third broke `needless-doubt` on seed 4642: a starting device saved a write while its reads still waited for word of displaced versions. We first taught the rule that, and took it back once [the node waited for both](bugs/831-start-misses-a-conflict.md).
 
 Four breaches were mistakes of the check. Each now has doctored records on both sides of its edge.

@@ -1,6 +1,6 @@
 # 160. The black box's plans of 64 devices fail, and repairs take up to 70 s
 
-**Found** by the black box, on the work that became e7c6241.
+**Open.** **Found** by the black box, on the work that became e7c6241.
 
 **Showed** as `slow-repair` on seed 3, `owner-lacks-item` and `unreadable-at-end` on seeds 4 and 5, and once as [bug 224](224-large-writes-starve.md).
 

@@ -1,6 +1,6 @@
 # 161. In a crowd of hundreds, far reads and keeps are slow
 
-**Found** by the black box at 41fce4a. Its audit gathers 640 devices 15 m apart, and each then reads a note from about two hops away, up to four times.
+**Open.** **Found** by the black box at 41fce4a. Its audit gathers 640 devices 15 m apart, and each then reads a note from about two hops away, up to four times.
 
 **Shows** as `unreadable-at-end` and `not-kept`. No answer is wrong: the reads get `channel-busy` or `no-holder`, and the keep says what it lacks.
 

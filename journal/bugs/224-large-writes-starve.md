@@ -1,6 +1,6 @@
 # 224. Under 40% of large new writes are sometimes saved in time
 
-**Found** by the black box, on seed 1.
+**Closed**, since it no longer shows. **Found** by the black box, on seed 1.
 
 **Showed** as `class-starved`: 4 of 12 new bodies over 100 KB were saved within 5 s in one run. Later runs saved 5 and 6 of 12, just above the floor.
 

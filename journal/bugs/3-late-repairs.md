@@ -1,6 +1,6 @@
 # 3. A lost disk is repaired in up to 82 s
 
-**Found** by the black box.
+**Open**, under the marks of [bug 160](160-black-box-plans-fail.md). **Found** by the black box.
 
 **Showed.** The black box broke `slow-repair` on four of six plans.
 

@@ -1,6 +1,6 @@
 # 41. Three rules of the black box each broke once
 
-**Found** by the black box, in 32 runs of the release.
+**Open.** **Found** by the black box, in 32 runs of the release.
 
 **Showed** as `answered-before-level`, `repeat-forgotten` and `owner-lacks-item`. The records are gone.
 
@@ -34,12 +34,15 @@ The writer must stand in the last 5 m of the radio's range, which fits a fault t
 
 | Greetings last | Old answers in 80 starts |
 | --- | --- |
-| 1.4 s, as built | 17 |
+| 1.4 s, as they do | 17 |
 | 2.8 s | 5 |
 | 5.6 s | 0 |
 
 The last would outlast the usual wait of every read and write after a start, so it was not kept. We found no sign by which only such a device could wait longer:
 it hardly hears the writer, and one sender delays its frames by less than the radio's 20 ms. The news still comes within the minute, and a client that sends its floor is safe.
+
+**Fix in part.** The holders can tell, since the device lacks their news and greets on without asking. They repeat their echo through two hushes, and reads without a floor wait for that (`news/unheard.go`).
+[Bug 960](960-second-kind-of-refusal.md) has the old answers that are left. A read with a floor does not wait, so `min=0` has no such protection.
 
 Twelve further runs of 64 processes broke neither of the other two rules. In twelve simulated runs of six hard plans, no owner lacked an item at the audit.
 Under [overload](42-overload-plan.md) they do, since an owner's lost items wait for the repairs.
@@ -49,4 +52,4 @@ Device 45 had been back since 65 s, and got 25 of its items only after 225 s. Th
 About 8 MB of new backups were listed in the 45 s before that rush, so its items probably waited behind repairs and thirds. Another wiped device was refused a 4 KB note four times, as `channel-busy`.
 That is now [bug 922](922-wiped-owners-wait.md).
 
-**Test.** `TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender` failed on 20 seeds of 20, and now passes on 60 of 60. `TestAHastyReadLooksBeyondAStaleMateBesideAHiddenSender` waits 2 s, and is marked. `TestPromises` applies all three rules, and no mark covers them.
+**Test.** `TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender` failed on 20 seeds of 20, and passed on 60 of 60 with that fix. It now also [demands the edit](../changed-tests.md#review-of-918b48be-to-5cf12010). `TestAHastyReadLooksBeyondAStaleMateBesideAHiddenSender` waits 2 s, and is marked. `TestPromises` applies all three rules, and no mark covers them.

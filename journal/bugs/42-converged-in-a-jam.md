@@ -1,6 +1,6 @@
 # 42. Converged breaks in the jam of the overload plan
 
-**Found** as 1,050 untraced violations of [the overload plan](42-overload-plan.md) in the simulator.
+**Open.** **Found** as 1,050 untraced violations of [the overload plan](42-overload-plan.md) in the simulator.
 
 We wrote the plan out as a scenario again, and it broke *converged* not once. So we made it harsher: 24 crews at 1 Mbit/s, with a new type on every write.
 

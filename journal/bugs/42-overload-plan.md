@@ -1,6 +1,6 @@
 # 42. The overload plan of 640 devices loses saved versions
 
-**Found** by the black box at 41fce4a. The plan has 116 wipes, 151 rollbacks and 1,000 restarts in 6 minutes, beside 50 writes a second.
+**Open.** **Found** by the black box at 41fce4a. The plan has 116 wipes, 151 rollbacks and 1,000 restarts in 6 minutes, beside 50 writes a second.
 Repairs then took up to 279 s, and 85 saved versions had no pinned file and no excuse.
 
 ## What is open

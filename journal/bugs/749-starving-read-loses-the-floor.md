@@ -1,6 +1,6 @@
 # 749. A starving read lost the copies' floor
 
-**Found** by `TestTheWorthiestReadIsAnsweredWhileRepairsFillTheAirForMinutes` with `-first 6`. The reader told its want 13 times in 10 s, and the floor's period passed without a piece.
+**Fixed.** **Found** by `TestTheWorthiestReadIsAnsweredWhileRepairsFillTheAirForMinutes` with `-first 6`. The reader told its want 13 times in 10 s, and the floor's period passed without a piece.
 
 **Cause.** After a minute of misses an item goes at `air.Starved`. That is below due repairs, but above the grades that come first in the floor's period.
 So while such repairs filled the air, a starving read got less than any other copy.

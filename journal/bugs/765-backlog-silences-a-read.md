@@ -1,6 +1,6 @@
 # 765. A joining device refused a read that it had never asked for
 
-**Found** by `TestANewDeviceAnswersReadsWhileItsCatalogComes` with `-first 3` and `17`. A read ended `channel-busy` beside three holders, after 2 to 5 s of idle air.
+**Fixed.** **Found** by `TestANewDeviceAnswersReadsWhileItsCatalogComes` with `-first 3` and `17`. A read ended `channel-busy` beside three holders, after 2 to 5 s of idle air.
 
 **Cause.** A long backlog gives way to waiting reads, but still set the air's price to its own rank, which outlasts it by several periods.
 While the air has a price, a want may not borrow from the allowance. At 400 kbit/s the earlier reads had left that 4 s in debt, so the want was never told.

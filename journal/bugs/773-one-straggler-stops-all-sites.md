@@ -1,6 +1,6 @@
 # 773. With many writes, one straggler puts all linked sites in doubt
 
-**Fixed in part**, in two steps. [The second](#the-second-fix) has what is left, and [a void run at full size](#at-full-size-again) still refused 9.6%. Found by [3,200 real processes](../region.md), which refused 41% of reads as `catching-up`, at all five sites at once. The simulator does the same from its second minute.
+**Open**, but fixed in part, in two steps. [The second](#the-second-fix) has what is left, and [a void run at full size](#at-full-size-again) still refused 9.6%. Found by [3,200 real processes](../region.md), which refused 41% of reads as `catching-up`, at all five sites at once. The simulator does the same from its second minute.
 
 **First guess.** A digest reaches 960 changes, which is 32 s of `region`'s writes and 11 s at its peak. A crew that has been away from a van for longer, and has written anything, cannot be shown to have nothing more until it has caught up.
 If that takes 40 s, its richer neighbours raise the alarm, and so does everybody who hears its state quoted. Tallies would narrow it, but are off in a busy flood. The alarm crosses every link. Among 200 crews there seems to be such a straggler nearly always.

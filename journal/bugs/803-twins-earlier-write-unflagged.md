@@ -1,6 +1,6 @@
 # 803. A twin's earlier write ends on top, with no conflict flagged
 
-**Found** by `cairn lab search` at 4799939e, on seed 80815152: 1 of 20,000 new seeds.
+**Fixed.** **Found** by `cairn lab search` at 4799939e, on seed 80815152: 1 of 20,000 new seeds.
 
 **Showed.** Two running devices had one identity. One queued a deletion at 14 s. The other queued one at 19 s, restarted with its clock five hours back, and saved it.
 The first got that version, and at 39 s saved its own over it. Readers were told of no conflict. Both were deletions, so this seed lost no bytes.

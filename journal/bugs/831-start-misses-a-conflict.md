@@ -1,6 +1,6 @@
 # 831. A device that had just started did not tell of a displaced version
 
-**Found** on real nodes, in 4799939e too. A device on an empty or an old disk was level after 1.5 s, and then served an item without `Cairn-Displaced` for 4 to 8 s, in 5 of 5 starts. `Cairn-Conflict` comes from the same notice.
+**Fixed.** **Found** on real nodes, in 4799939e too. A device on an empty or an old disk was level after 1.5 s, and then served an item without `Cairn-Displaced` for 4 to 8 s, in 5 of 5 starts. `Cairn-Conflict` comes from the same notice.
 
 **Cause.** Notices of displaced versions are no part of the catalog, so levelling did not wait for them. Neighbours that agree sum them up only every 16 s.
 

@@ -1,6 +1,6 @@
 # 851. One lost frame delays a late refresh by 17 s
 
-**Found** by playing `TestALateRefreshOutbidsBusyAir` on more seeds. It failed on 2 of 24, and about as often before [the weights changed](../weights.md).
+**Fixed.** **Found** by playing `TestALateRefreshOutbidsBusyAir` on more seeds. It failed on 2 of 24, and about as often before [the weights changed](../weights.md).
 
 **Cause.** On busy air a want is told again only just before it lapses. On seed 9 no holder heard the list that raised the boards to 8 reads. On seed 5 only a holder of one board did.
 The others kept the old worth, which was under the price.

@@ -1,6 +1,6 @@
 # 852. Three unanswered requests waste a meeting with another crew
 
-**Found** by playing `TestANewVersionReachesASecondGroupAtTheNextContact` on more seeds. It failed on 1 of 60.
+**Fixed.** **Found** by playing `TestANewVersionReachesASecondGroupAtTheNextContact` on more seeds. It failed on 1 of 60.
 
 **Cause.** The owner waits 20 s before it spends air on a holder abroad. On seed 3 only one of the six strangers had room by then.
 Their link was about 0.9, but three requests amid both crews' transfers brought no answer. The owner gave up after 2.5 s, and began a rest of 15 s that is meant for poor links.

@@ -1,6 +1,6 @@
 # 853. An owner counts a third that it has just released
 
-**Found** by `TestWideSeedsOfFixedBugs`, once other changes had redrawn seed 1167. After 90 s of low battery, only one device with charge had a version pinned.
+**Fixed.** **Found** by `TestWideSeedsOfFixedBugs`, once other changes had redrawn seed 1167. After 90 s of low battery, only one device with charge had a version pinned.
 
 **Cause.** A survey had found the version pinned on device 2, and the step that would use the answer waited for its turn.
 At 187 s the owner released that device, which turned its pin into a copy. At 197 s the step noted it as the third, from the old answer.

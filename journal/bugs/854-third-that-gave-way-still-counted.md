@@ -1,6 +1,6 @@
 # 854. A third that gave way is still counted, so a handover stops short
 
-**Found** by reading the code for [bug 853](853-released-third-still-counted.md), and then shown in a story. **Open.**
+**Open.** **Found** by reading the code for [bug 853](853-released-third-still-counted.md), and then shown in a story.
 
 **The story.** An item of 60 KB is pinned on three devices. The third gives way, by the call that a full card makes. Two more devices walk up.
 75 s after it gave way, the owner and its partner are told that their batteries are low. Two devices with charge should then pin the item.

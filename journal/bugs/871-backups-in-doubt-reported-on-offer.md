@@ -1,6 +1,6 @@
 # 871. Backups in doubt are reported as on offer
 
-**Found** as [16 violations of Converged](../region.md) among 3,200 processes, all of pinned versions on devices in doubt.
+**Fixed.** **Found** as [16 violations of Converged](../region.md) among 3,200 processes, all of pinned versions on devices in doubt.
 
 **Could they be served or sent?** Reads, the exchange and links all ask `doubts`, which makes no exception for pinned versions. Only a repair begins to send one, and only if it has no partner ([bug 49](49-doubt-sends-backup.md)).
 Yet a device told the lab that it would serve and send every one. The run's records cannot show that those 16 items were in doubt and had partners, so only another run can clear them. [One with the fixes](../region.md#the-second-answer-no-and-the-run-is-void) had no violation, but is void.

@@ -1,6 +1,6 @@
 # 890. Readers are not told of a conflict whose loser was handed over
 
-**Found** when the fix of [bug 803](803-twins-earlier-write-unflagged.md) made a conflict of the fork in `TestAHandoverCoversABackupThatOnlyNewsHasOutranked`.
+**Fixed.** **Found** when the fix of [bug 803](803-twins-earlier-write-unflagged.md) made a conflict of the fork in `TestAHandoverCoversABackupThatOnlyNewsHasOutranked`.
 
 **Showed.** A device had been handed a backup that only news had outranked. It then met the owner, who had written over that version unseen. After 160 s, readers had not been told, and it had no second holder.
 

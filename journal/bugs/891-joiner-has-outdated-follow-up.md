@@ -1,6 +1,6 @@
 # 891. A starting device tells of a follow-up that has changed
 
-**Found** by a model that asked whether [each answer of a starting device](../promises-and-limits.md) is what a level one would give. It was never released.
+**Fixed.** **Found** by a model that asked whether [each answer of a starting device](../promises-and-limits.md) is what a level one would give. It was never released.
 
 **Showed** in a test of the news. A device on an old disk was level in an item, and still had an outdated version of that item's follow-up. Had that been deleted since, `Cairn-Follow-Ups` would have counted it.
 

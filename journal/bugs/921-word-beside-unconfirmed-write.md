@@ -1,6 +1,6 @@
 # 921. An owner vouched for a version that its unconfirmed write had replaced
 
-**Found** in [the overload plan](42-overload-plan.md) in virtual time. Device 221 saved a deletion at 397 s, and its owner heard of that at 463 s.
+**Fixed.** **Found** in [the overload plan](42-overload-plan.md) in virtual time. Device 221 saved a deletion at 397 s, and its owner heard of that at 463 s.
 From 452 s four neighbours that were in doubt took the old version back on offer, until 460 s.
 
 **Cause.** An owner in doubt stops serving an item 55 s after it has signed a write that a neighbour may have saved. But its word to the others knew nothing of such writes,

@@ -1,6 +1,6 @@
 # 922. Wiped owners wait long for their items, and small reads are refused meanwhile
 
-**Found** by the black box on seed 4671 at e725860e, as `owner-lacks-item` and `unreadable-at-end`. **Open.** Nothing was lost in that run.
+**Open.** **Found** by the black box on seed 4671 at e725860e, as `owner-lacks-item` and `unreadable-at-end`. Nothing was lost in that run.
 
 **Cause of the wait.** Four of the run's five wipes hit one crew, whose four owners had 10.7 MB between them.
 An owner's fetch ranks below every due repair, so device 45, whose items had two backups again, came last. The crew newly pinned this in the 70 s of calm:

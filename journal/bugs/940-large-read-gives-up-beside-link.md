@@ -1,6 +1,6 @@
 # 940. A large read gave up while its chunks were crossing a link
 
-**Found** in [the newcomer's trial](../newcomer.md). With two links of 400 kbit/s through a base, `cairn get` of 1.1 MB ended after 5 s with "No device in reach answered with a copy", in 2 of 2 first reads.
+**Fixed.** **Found** in [the newcomer's trial](../newcomer.md). With two links of 400 kbit/s through a base, `cairn get` of 1.1 MB ended after 5 s with "No device in reach answered with a copy", in 2 of 2 first reads.
 
 **Cause.** A read with no `wait` lasts while pieces come. But a chunk crosses each link whole before it goes on, so only a link's own end sees its pieces. A usual chunk takes 2 s a link at that rate, and 30 s at 32 kbit/s.
 The story of a large body on a link gave its read three minutes, and so hid that.

@@ -1,6 +1,6 @@
 # 941. The board did not flag a status that a revoked device gave
 
-**Found** in [the newcomer's trial](../newcomer.md). A device marked another's victim as `evacuated`, and was then revoked. `ls` flagged the follow-up, but the board, its CSV, the page's Board and `/v1/features` showed a plain "evacuated".
+**Fixed.** **Found** in [the newcomer's trial](../newcomer.md). A device marked another's victim as `evacuated`, and was then revoked. `ls` flagged the follow-up, but the board, its CSV, the page's Board and `/v1/features` showed a plain "evacuated".
 So whoever finds a device could close any victim, and nothing would tell base which ones to check.
 
 **Cause.** Only the record's own item was looked at.

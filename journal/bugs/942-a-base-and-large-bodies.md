@@ -1,6 +1,6 @@
 # 942 to 944. A base took a large body's list for the body
 
-Links and large bodies were built side by side. All three faults were found by reading how they meet, and shown in stories: a crew saves photos of 400 KB while its van's link of 256 kbit/s is down.
+**Fixed.** Links and large bodies were built side by side. All three faults were found by reading how they meet, and shown in stories: a crew saves photos of 400 KB while its van's link of 256 kbit/s is down.
 
 | Bug | Seen | Cause | Rule now |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # 960. A level device refuses reads that doubt would spare
 
-**Found** by CI: seed 2 of the black box broke `needless-doubt` three times. A device that had started and answered a read then refused three without a floor, over 17 s.
+**Fixed.** **Found** by CI: seed 2 of the black box broke `needless-doubt` three times. A device that had started and answered a read then refused three without a floor, over 17 s.
 
 **Cause**, by the record and the code. The fix of [bug 41](41-three-rules-broke-once.md) refused such reads for up to a minute while any neighbour's first echo had shown news that had not come.
 That was a second kind of doubt, which did not spare the owners lately heard from.
