@@ -111,8 +111,8 @@ func (c *checker) place(w *write) {
 	w.began, w.placed, w.replaced = never, never, never
 	for _, x := range w.tries {
 		// A superseded repeat does nothing, though an owner that has lost a disk may find that out only after signing.
-		// Nor does one whose order a pause has hidden.
-		turnedAway := x.superseded() || c.orderHidden(w, x)
+		// Nor does one whose order a pause or an undated write has hidden.
+		turnedAway := x.superseded() || c.orderHidden(w, x) || c.metUndated(w, x)
 		if x.refused() || c.cannotRefuseYet(x) || x != w.tries[0] && turnedAway && !c.lostDisk(x.Device, 0, x.End) {
 			continue
 		}

@@ -296,3 +296,42 @@ func TestAPauseCanHideARepeatsOrder(t *testing.T) {
 		{"without a pause the order is known", "unconfirmed-dropped", broken, turnAway},
 	})
 }
+
+func TestAnUndatedWriteCanHideARepeatsOrder(t *testing.T) {
+	// Write 9 is refused at 150 s, and gets order-unknown at 155 s. Write 10 is saved at the given time.
+	beside := func(at Millis, other Exchange, more ...func(*sample)) func(*sample) {
+		return func(s *sample) {
+			for _, doctor := range more {
+				doctor(s)
+			}
+			other.Version, other.IfMatch = 29, 20
+			s.put("", at, hazard, 10, other)
+			s.put("", 150, hazard, 9, Exchange{Status: http.StatusServiceUnavailable, First: true})
+			s.put("", 155, hazard, 9, Exchange{Status: http.StatusGatewayTimeout, Error: "unconfirmed", Reason: "order-unknown"})
+		}
+	}
+	undated := Exchange{}
+	refusedAt := func(at Millis) func(*sample) {
+		return func(s *sample) {
+			s.put("", at, hazard, 10, Exchange{Status: http.StatusServiceUnavailable, IfMatch: 20})
+			s.named[""].End = 152 * second
+		}
+	}
+	checkEdges(t, []edge{
+		{"then nothing is signed", "unconfirmed-dropped", kept, beside(152, undated)},
+		{"also if that was refused at first", "unconfirmed-dropped", kept, beside(153, undated, refusedAt(151))},
+		{"so it must never appear", "refused-appeared", broken, beside(152, undated, func(s *sample) {
+			s.get("", 160, ada, hazard, Exchange{Version: 30, Content: sampleBody(9)})
+		})},
+		{"a first try hides nothing", "unconfirmed-dropped", broken, beside(152, Exchange{First: true})},
+		{"nor a dated repeat", "unconfirmed-dropped", broken, beside(152, Exchange{RepeatAfter: second})},
+		{"nor one that was saved before", "unconfirmed-dropped", broken, beside(149, undated)},
+		{"nor one that was met before", "unconfirmed-dropped", broken, beside(153, undated, refusedAt(147))},
+		{"nor one that was never saved", "unconfirmed-dropped", broken, beside(149, undated, func(s *sample) {
+			s.put("", 152, hazard, 11, Exchange{Status: http.StatusServiceUnavailable, IfMatch: 29})
+		})},
+		{"a later first try shows the order", "unconfirmed-dropped", broken, beside(152, undated, func(s *sample) {
+			s.put("", 153, hazard, 11, Exchange{Version: 30, First: true})
+		})},
+	})
+}

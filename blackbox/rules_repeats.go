@@ -263,6 +263,31 @@ func (c *checker) orderHidden(w *write, x *Exchange) bool {
 	return x != w.tries[0] && x.Reason == "order-unknown" && c.pauseOver(w.tries[0]) >= 0 && !c.lostDisk(x.Device, 0, x.End)
 }
 
+// metUndated reports whether a repeat got order-unknown under an undated write that its owner met after the repeat's first try, and saved.
+// That write may itself be a repeat of a try that never arrived, so either can be the later. A save that is dated after the first try ends the doubt.
+func (c *checker) metUndated(w *write, x *Exchange) (open bool) {
+	first := w.tries[0]
+	if x == first || x.Reason != "order-unknown" {
+		return false
+	}
+	for _, o := range c.stories[x.Item].writes {
+		ack := slices.IndexFunc(o.tries, (*Exchange).saved)
+		if o == w || ack < 0 {
+			continue
+		}
+		met := o.tries[slices.IndexFunc(o.tries, func(y *Exchange) bool { return y.Status != noAnswer })]
+		if !met.undated() && o.tries[0].Sent > arrivedBy(first) && o.tries[ack].End < x.Sent {
+			return false
+		}
+		signed := slices.ContainsFunc(o.tries, func(y *Exchange) bool { return y.Sent <= x.End && c.mayHaveSigned(y) })
+		open = open || met.undated() && arrivedBy(met) >= first.Sent && signed
+	}
+	return open
+}
+
+// arrivedBy is when an owner that runs has met a request, which it may answer much later.
+func arrivedBy(x *Exchange) Millis { return min(x.End, x.Sent+ageTolerance(0)) }
+
 // checkSuperseded: a repeat is turned away only if a version can have been signed since its first sending, or since the pause began that hid its order.
 func (c *checker) checkSuperseded(s *story) {
 	for _, w := range s.writes {

@@ -47,13 +47,14 @@ They had 21 rules and 8 scenes. All but these were already held by something com
 Two faults of the node are fixed: [920](bugs/920-backup-listed-before-disk.md) and [921](bugs/921-word-beside-unconfirmed-write.md).
 A third broke `needless-doubt` on seed 4642: a starting device saved a write while its reads still waited for word of displaced versions. We first taught the rule that, and took it back once [the node waited for both](bugs/831-start-misses-a-conflict.md).
 
-Four breaches were mistakes of the check. Each now has doctored records on both sides of its edge.
+Five breaches were mistakes of the check. Each now has doctored records on both sides of its edge.
 
 | Rule | Seed | The check | The manual |
 | --- | --- | --- | --- |
 | `dated-overwrote` | 4601 | ordered two refused writes by their repeats | A refusal fixes a write's place |
 | `displaced-lost` | 4613 | looked for a saved repeat only above the first save's number | A repeat is numbered just above its base |
 | `unconfirmed-dropped` | 4623 | took `order-unknown` after a pause for a signed write | It is refused. The check now forbids it to appear |
+| `unconfirmed-dropped` | 5203 | did the same [under an undated write](undated-hides-order.md) | It left that case out, and now has it |
 | `malformed` | 4601 | could take a line that a hang-up had cut short for an event | |
 
 ## 640 processes

@@ -188,3 +188,17 @@ func TestAnUndatedCreationPassesNoDeletionAboveItsBase(t *testing.T) {
 	owner.expect(writing.Unconfirmed, old)
 	owner.expect(writing.Saved, fresh)
 }
+
+// The edit may repeat a try that never arrived, and be the earlier of the two. So "superseded" could be false.
+func TestARefusedWriteHasNoKnownOrderToAnUndatedEditOnOneDisk(t *testing.T) {
+	c, old, edit := newCrew(t, 1, 2), firstTry("empty", "old"), keyed("2 trapped", "edit")
+	owner := c.devices[0]
+	edit.IfMatch = owner.save("note", "unsearched")
+	owner.refuse(old)
+	owner.expect(writing.Saved, edit)
+	owner.expectUnconfirmed(writing.OrderUnknown, keyed("empty", "old"))
+	c.run(time.Minute)
+	c.expectOnTop("2 trapped")
+	owner.expect(writing.Saved, firstTry("all out", "newest"))
+	owner.expectUnconfirmed(writing.Superseded, keyed("empty", "old"))
+}
