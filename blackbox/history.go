@@ -30,6 +30,8 @@ type version struct {
 	first   *Exchange // the earliest answer that served or acknowledged it
 	deleted bool
 	write   *write // nil if unknown: a deletion that was never acknowledged, or a body seen only by HEAD
+
+	lostWithCrew bool
 }
 
 // holding is a time through which a device listed one version among its copies.
@@ -51,7 +53,7 @@ type story struct {
 	audited   []*Exchange // the audit's insistent reads
 	displaced []*Exchange // the audit's reads of displaced bodies
 	versions  map[int64]*version
-	top       *version // the highest
+	top       *version // the highest that was not lost with its crew
 	holdings  []*holding
 	pins      []*holding // the parts of the holdings that may not be evicted: the owner's, and backups
 
@@ -105,6 +107,14 @@ func (c *checker) gatherStories() {
 		}
 	}
 	c.gatherHoldings()
+	for _, s := range c.stories {
+		for _, v := range s.versions {
+			v.lostWithCrew = c.lostWithCrew(s, v)
+			if !v.lostWithCrew && (s.top == nil || v.number > s.top.number) {
+				s.top = v
+			}
+		}
+	}
 }
 
 func (c *checker) place(w *write) {
@@ -162,9 +172,6 @@ func (s *story) gatherVersions() {
 		}
 		if v.write == nil && w != nil {
 			v.write, w.versions = w, append(w.versions, v)
-		}
-		if s.top == nil || v.number > s.top.number {
-			s.top = v
 		}
 	}
 	for _, w := range s.writes {

@@ -85,6 +85,9 @@ func (s *story) single(survivor *holding, holders []*holding, from Millis) span 
 
 // mayBeLost reports whether the owner and a backup both lost their disks, before the later had 60 s to repair.
 func (c *checker) mayBeLost(s *story, v *version) bool {
+	if v.lostWithCrew {
+		return true
+	}
 	if slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.atEnd && h.Version == v.number }) ||
 		slices.ContainsFunc(s.displaced, func(x *Exchange) bool { return x.Version == v.number }) {
 		return false

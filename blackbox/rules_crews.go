@@ -1,6 +1,9 @@
 package blackbox
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // checkHandOver: what a device keeps through a minute of low battery, beside two with charge, two with charge have pinned by then.
 func (c *checker) checkHandOver(s *story) {
@@ -44,6 +47,46 @@ func (c *checker) checkMeetings(s *story) {
 			c.hold("only-in-crew", abroad, h, "and no other crew did by", m.To, "ms")
 		}
 	}
+}
+
+// lostWithCrew reports whether the owner and all that can have heard of a version were wiped at one moment, and nothing has shown it since.
+// It needs no sight of the backup, which no poll lists for a deletion. The ending's rules then hold of the highest version that is left.
+func (c *checker) lostWithCrew(s *story, v *version) bool {
+	wipes := c.lives[s.Owner].wipes
+	next, _ := slices.BinarySearch(wipes, v.first.Sent-faultLag)
+	if v.write == nil || v.write.began > v.first.End || next == len(wipes) {
+		return false
+	}
+	life := span{v.write.began, wipes[next] + faultLag}
+	crew := c.mayHaveHeard(s.Owner, life)
+	return len(crew) >= 2 &&
+		!slices.ContainsFunc(crew, func(device int) bool { return !slices.Contains(c.lives[device].wipes, wipes[next]) }) &&
+		!slices.ContainsFunc(s.reads, func(x *Exchange) bool { return x.Version == v.number && x.End > life.to }) &&
+		!slices.ContainsFunc(v.write.tries, func(x *Exchange) bool { return x.Version == v.number && x.End > life.to }) &&
+		!slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.Version == v.number && h.to > life.to }) &&
+		!slices.ContainsFunc(c.Files, func(f File) bool { return f.Item == s.number && f.Version == v.number })
+}
+
+// mayHaveHeard gives a device and all that its word can have reached during a span, through any others.
+// It errs towards more: it takes twice the radio's range, and knows of no fault.
+func (c *checker) mayHaveHeard(from int, during span) []int {
+	reaches := func(a, b int) bool {
+		for at := during.from; at < during.to+second; at += second {
+			if p, q := placeAt(c.Tracks[a], at), placeAt(c.Tracks[b], at); math.Hypot(p.X-q.X, p.Y-q.Y) < 2*c.RangeM {
+				return true
+			}
+		}
+		return slices.Contains(c.Links, [2]int{a, b}) || slices.Contains(c.Links, [2]int{b, a})
+	}
+	heard := []int{from}
+	for i := 0; i < len(heard); i++ {
+		for device := range c.Devices {
+			if !slices.Contains(heard, device) && reaches(heard[i], device) {
+				heard = append(heard, device)
+			}
+		}
+	}
+	return heard
 }
 
 // pinned reports whether a device may have had a version as its own or a backup at some time during a span.

@@ -16,6 +16,13 @@ func (c *checker) checkEnding(s *story) {
 			c.hold("queued-lost", len(w.versions) > 0, x)
 		}
 	}
+	for _, w := range s.writes {
+		for _, v := range w.versions {
+			if v.lostWithCrew {
+				c.holdUnless("unreadable-at-end", false, true, v, "was lost with every disk that can have had it")
+			}
+		}
+	}
 	c.checkUnconfirmed(s)
 	if s.top == nil {
 		return

@@ -51,3 +51,46 @@ func TestEdgesOfTheRulesForSites(t *testing.T) {
 		{"a displaced body outlasts its conflict", "conflict-unsettled", kept, func(s *sample) { s.settle() }},
 	})
 }
+
+// loseWithCrew has an item's owner and a mate walk off, save version 99 of it, and lose both disks.
+func (s *sample) loseWithCrew(item, mate int, method string) {
+	for _, device := range []int{s.Items[item].Owner, mate} {
+		x := s.Tracks[device][0].X
+		s.Tracks[device] = []Waypoint{{140, x, 0}, {141, x, 1000}, {170, x, 1000}, {171, x, 0}}
+		s.poll("", 152, device, nil)
+		s.wipe(160, device)
+	}
+	s.put("", 150, item, 9, Exchange{Method: method, Version: 99, First: true})
+}
+
+func TestEdgesOfALostCrew(t *testing.T) {
+	deletion := func(s *sample) { s.loseWithCrew(hazard, cy, http.MethodDelete) }
+	// editAgain ends with a later edit, which a repeat has given a number below the lost one.
+	editAgain := func(s *sample, version int64) {
+		s.loseWithCrew(hazard, cy, "")
+		s.put("", 168, hazard, 10, Exchange{Version: version, RepeatAfter: second})
+	}
+	edges := []edge{
+		{"the loss is counted", "unreadable-at-end", excused, deletion},
+		{"the version before must be readable", "unreadable-at-end", broken, func(s *sample) { deletion(s); s.miss("final", "no-holder") }},
+		{"and listed", "catalog-behind", broken, func(s *sample) { deletion(s); doctorings["catalog-behind"](s) }},
+		{"and pinned twice", "unpinned-at-end", broken, func(s *sample) { deletion(s); doctorings["unpinned-at-end"](s) }},
+		{"a deletion under a lost edit still erases", "not-erased", broken, func(s *sample) { s.loseWithCrew(closed, cy, ""); doctorings["not-erased"](s) }},
+		{"a lost edit is on top of nothing", "latest-not-on-top", kept, func(s *sample) { editAgain(s, 21) }},
+		{"but one that is left is", "latest-not-on-top", broken, func(s *sample) { editAgain(s, 19) }},
+	}
+	for _, rule := range []string{"not-erased", "catalog-behind", "unpinned-at-end"} {
+		edges = append(edges, []edge{
+			{"a deletion goes with its crew", rule, kept, deletion},
+			{"unless one disk is left", rule, broken, func(s *sample) { deletion(s); s.Faults = s.Faults[:len(s.Faults)-3] }},
+			{"or a stranger may have heard", rule, broken, func(s *sample) { deletion(s); s.Tracks[dee] = []Waypoint{{0, 0, 750}} }},
+			{"or a link leads out", rule, broken, func(s *sample) { deletion(s); s.Links = [][2]int{{bob, cy}} }},
+			{"or a disk has it", rule, broken, func(s *sample) { deletion(s); s.Files = append(s.Files, File{dee, hazard, 99, 1, "copy"}) }},
+			{"or it is served later", rule, broken, func(s *sample) {
+				deletion(s)
+				s.get("", 180, bob, hazard, Exchange{Status: http.StatusGone, Version: 99})
+			}},
+		}...)
+	}
+	checkEdges(t, edges)
+}
