@@ -31,6 +31,7 @@ type version struct {
 	deleted bool
 	write   *write // nil if unknown: a deletion that was never acknowledged, or a body seen only by HEAD
 
+	shown        []showing // gathered only if its owner is ever wiped
 	lostWithCrew bool
 }
 
@@ -102,8 +103,12 @@ func (c *checker) gatherStories() {
 		c.placeBySight(w)
 	}
 	for _, shown := range c.showings() {
-		if s := c.stories[shown.Item]; shown.device == s.Owner {
+		s := c.stories[shown.Item]
+		if shown.device == s.Owner {
 			s.ownerShowed = append(s.ownerShowed, shown)
+		}
+		if v := s.versions[shown.Version]; v != nil && len(c.lives[s.Owner].wipes) > 0 {
+			v.shown = append(v.shown, shown)
 		}
 	}
 	c.gatherHoldings()

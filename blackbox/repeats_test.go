@@ -325,6 +325,12 @@ func TestAnUndatedWriteCanHideARepeatsOrder(t *testing.T) {
 		})},
 		{"a first try hides nothing", "unconfirmed-dropped", broken, beside(152, Exchange{First: true})},
 		{"nor a dated repeat", "unconfirmed-dropped", broken, beside(152, Exchange{RepeatAfter: second})},
+		{"nor a bare one, whose first try the owner must have met", "unconfirmed-dropped", broken, func(s *sample) {
+			beside(151, Exchange{First: true})(s)
+			unanswered := s.Exchanges[len(s.Exchanges)-3]
+			unanswered.Status, unanswered.Version, unanswered.IfMatch = noAnswer, 0, 0
+			s.put("", 152, hazard, 10, Exchange{Version: 29})
+		}},
 		{"nor one that was saved before", "unconfirmed-dropped", broken, beside(149, undated)},
 		{"nor one that was met before", "unconfirmed-dropped", broken, beside(153, undated, refusedAt(147))},
 		{"nor one that was never saved", "unconfirmed-dropped", broken, beside(149, undated, func(s *sample) {

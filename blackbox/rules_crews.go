@@ -49,7 +49,7 @@ func (c *checker) checkMeetings(s *story) {
 	}
 }
 
-// lostWithCrew reports whether the owner and all that can have heard of a version were wiped at one moment, and nothing has shown it since.
+// lostWithCrew reports whether the owner and all that can have heard of a version were wiped at one moment, and nothing has shown it since, or elsewhere.
 // It needs no sight of the backup, which no poll lists for a deletion. The ending's rules then hold of the highest version that is left.
 func (c *checker) lostWithCrew(s *story, v *version) bool {
 	wipes := c.lives[s.Owner].wipes
@@ -61,7 +61,7 @@ func (c *checker) lostWithCrew(s *story, v *version) bool {
 	crew := c.mayHaveHeard(s.Owner, life)
 	return len(crew) >= 2 &&
 		!slices.ContainsFunc(crew, func(device int) bool { return !slices.Contains(c.lives[device].wipes, wipes[next]) }) &&
-		!slices.ContainsFunc(s.reads, func(x *Exchange) bool { return x.Version == v.number && x.End > life.to }) &&
+		!slices.ContainsFunc(v.shown, func(by showing) bool { return by.to > life.to || !slices.Contains(crew, by.device) }) &&
 		!slices.ContainsFunc(v.write.tries, func(x *Exchange) bool { return x.Version == v.number && x.End > life.to }) &&
 		!slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.Version == v.number && h.to > life.to }) &&
 		!slices.ContainsFunc(c.Files, func(f File) bool { return f.Item == s.number && f.Version == v.number })

@@ -20,6 +20,7 @@ func (c *checker) checkEnding(s *story) {
 		for _, v := range w.versions {
 			if v.lostWithCrew {
 				c.holdUnless("unreadable-at-end", false, true, v, "was lost with every disk that can have had it")
+				c.checkAboveLost(s, v)
 			}
 		}
 	}
@@ -41,6 +42,17 @@ func (c *checker) checkEnding(s *story) {
 		}
 		c.holdUnless("one-holder-at-end", len(holders) >= 2, gone, s.top, "is own or a backup on", holders)
 		c.holdUnless("owner-lacks-item", slices.Contains(holders, s.Owner), gone, s.top, "is own or a backup on", holders)
+	}
+}
+
+// checkAboveLost: a new write takes its number from the clock, and so passes a lost version, which readers may still have as their floor.
+func (c *checker) checkAboveLost(s *story, lost *version) {
+	for _, w := range s.savedWrites() {
+		first := w.tries[0]
+		isNew := (first.First || first.NodeKey) && first.Status != noAnswer && c.session(s.Owner, first.End) == c.session(s.Owner, w.ack.End)
+		if isNew && first.Sent > lost.first.End && c.clockError(s.Owner, span{0, w.ack.End}) == (span{}) {
+			c.hold("latest-not-on-top", w.isAbove(lost.number, 0), lost, "was lost, but is above the new", w)
+		}
 	}
 }
 

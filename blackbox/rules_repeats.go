@@ -265,6 +265,7 @@ func (c *checker) orderHidden(w *write, x *Exchange) bool {
 
 // metUndated reports whether a repeat got order-unknown under an undated write that its owner met after the repeat's first try, and saved.
 // That write may itself be a repeat of a try that never arrived, so either can be the later. A save that is dated after the first try ends the doubt.
+// A bare repeat opens none: it is saved only if its owner has met its first try.
 func (c *checker) metUndated(w *write, x *Exchange) (open bool) {
 	first := w.tries[0]
 	if x == first || x.Reason != "order-unknown" {
@@ -280,7 +281,7 @@ func (c *checker) metUndated(w *write, x *Exchange) (open bool) {
 			return false
 		}
 		signed := slices.ContainsFunc(o.tries, func(y *Exchange) bool { return y.Sent <= x.End && c.mayHaveSigned(y) })
-		open = open || met.undated() && arrivedBy(met) >= first.Sent && signed
+		open = open || met.undated() && !met.bare() && arrivedBy(met) >= first.Sent && signed
 	}
 	return open
 }

@@ -70,6 +70,10 @@ func TestEdgesOfALostCrew(t *testing.T) {
 		s.loseWithCrew(hazard, cy, "")
 		s.put("", 168, hazard, 10, Exchange{Version: version, RepeatAfter: second})
 	}
+	editAnew := func(s *sample, version int64) {
+		s.loseWithCrew(hazard, cy, "")
+		s.put("", 168, hazard, 10, Exchange{Version: version, First: true})
+	}
 	edges := []edge{
 		{"the loss is counted", "unreadable-at-end", excused, deletion},
 		{"the version before must be readable", "unreadable-at-end", broken, func(s *sample) { deletion(s); s.miss("final", "no-holder") }},
@@ -78,6 +82,17 @@ func TestEdgesOfALostCrew(t *testing.T) {
 		{"a deletion under a lost edit still erases", "not-erased", broken, func(s *sample) { s.loseWithCrew(closed, cy, ""); doctorings["not-erased"](s) }},
 		{"a lost edit is on top of nothing", "latest-not-on-top", kept, func(s *sample) { editAgain(s, 21) }},
 		{"but one that is left is", "latest-not-on-top", broken, func(s *sample) { editAgain(s, 19) }},
+		{"a new write passes a lost edit", "latest-not-on-top", kept, func(s *sample) { editAnew(s, 100) }},
+		{"and may not stay below it", "latest-not-on-top", broken, func(s *sample) { editAnew(s, 21) }},
+		{"unless its clock is slow", "latest-not-on-top", kept, func(s *sample) {
+			editAnew(s, 21)
+			s.Faults = append(s.Faults, Fault{165 * second, "skew", ada, -3600})
+		}},
+		{"a lost edit must have had a backup", "no-second-holder", broken, func(s *sample) {
+			s.loseWithCrew(hazard, cy, "")
+			s.poll("", 152, bob, nil)
+			s.poll("", 152, dee, nil)
+		}},
 	}
 	for _, rule := range []string{"not-erased", "catalog-behind", "unpinned-at-end"} {
 		edges = append(edges, []edge{
@@ -86,6 +101,18 @@ func TestEdgesOfALostCrew(t *testing.T) {
 			{"or a stranger may have heard", rule, broken, func(s *sample) { deletion(s); s.Tracks[dee] = []Waypoint{{0, 0, 750}} }},
 			{"or a link leads out", rule, broken, func(s *sample) { deletion(s); s.Links = [][2]int{{bob, cy}} }},
 			{"or a disk has it", rule, broken, func(s *sample) { deletion(s); s.Files = append(s.Files, File{dee, hazard, 99, 1, "copy"}) }},
+			{"or a stranger served it before", rule, broken, func(s *sample) {
+				deletion(s)
+				s.get("", 155, bob, hazard, Exchange{Status: http.StatusGone, Version: 99})
+			}},
+			{"or a watch tells of it later", rule, broken, func(s *sample) {
+				deletion(s)
+				s.Watches = append(s.Watches, Watch{Device: cy, From: 175 * second, To: 190 * second, Events: []Entry{{Item: hazard, Version: 99, Deleted: true, At: 180 * second}}})
+			}},
+			{"or a warning", rule, broken, func(s *sample) {
+				deletion(s)
+				s.get("", 180, bob, hazard, Exchange{Version: 20, OlderOK: true, SupersededBy: 99, Content: sampleBody(1)})
+			}},
 			{"or it is served later", rule, broken, func(s *sample) {
 				deletion(s)
 				s.get("", 180, bob, hazard, Exchange{Status: http.StatusGone, Version: 99})
