@@ -586,3 +586,28 @@ The README's bugs and the marks are the same set, but for bug 3, which shares th
 
 - Bug 41's old answers at the usual wait of 5 s, [5 in 480](bugs/960-second-kind-of-refusal.md), and its one unexplained answer.
 - Bug 160's disk with tens of thousands of items.
+
+## Review of 0d804df1 to 559376ea
+
+By a model that wrote none of them, from the three failed records and the design. **The node kept its promises in all three. Both changes of the check excused too much, and are now narrower.** Nobody else has checked the narrowing.
+
+| Record | Verdict on the node |
+| --- | --- |
+| 64 devices, 5203 | Right. The undated edit can have been sent at any time since its base, which is older than the refused write. A repeat whose order cannot be known is refused, and this one never appeared |
+| Linked sites, 5201 | Right. The five devices that can have had the deletion lost their disks at one moment, 6 s after it. Promise 5 excuses that |
+| Linked sites, 5202 | Right. The wiped owner never met the last edit's first try, so it may not number that by the clock. The edit ends above all that is left, with its age, and the displaced version is kept. A reader whose floor is the lost edit cannot get it, which [the limits](../docs/limits.md#losing-data) now say |
+
+The old check caught each of these planted faults, and the changed one passed them. They are caught again, and are among the doctored records.
+
+| Change | Planted fault | Now |
+| --- | --- | --- |
+| 45821a16 | A **new** write is numbered below a lost edit, so that edit's readers cannot get it | It breaks `latest-not-on-top`, unless the owner's clock has been wrong |
+| 45821a16 | A lost deletion is served outside the crew before the loss, or named after it by a watch or a warning | It does not count as lost |
+| 2f551ee2 | `order-unknown` comes under a write whose dated first try went unanswered, and whose bare repeat was saved | The owner must have met that try, so it hides no order |
+
+The narrowing adds no breach to 37 kept records, and the three pass. The rule for new writes also holds there against every earlier version, lost or not.
+Five faults planted in the three records are all caught: a disk that is left, an item with no files, the repeat made a first try, the undated edit given a date, and a read of the refused body.
+
+**One excuse is still wider than its cause.** Let a second undated edit name the first one's version. It is then provably later than the refused write, yet the node answers `order-unknown`, not `superseded`, and the check accepts that. Both answers refuse the write, so no promise is broken.
+
+The three stories of 0d804df1 are stricter, by reading: they only add ways to fail, and keep their seeds, first waits and limits. They pass on seeds 1 to 6. 07c8b22c changes no test.

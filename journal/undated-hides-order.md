@@ -21,6 +21,6 @@ The check took that 504 for a signed write, since it knew only a pause or a lost
 
 The check now accepts that one answer, and `refused-appeared` forbids the write to appear, which it did not before. It allows a request 2 s to arrive.
 
-**Tests.** `TestAnUndatedWriteCanHideARepeatsOrder` has nine doctored records. The old check gets three wrong, and the other six break both. `TestARefusedWriteHasNoKnownOrderToAnUndatedEditOnOneDisk` holds the node to its answer.
+**Tests.** `TestAnUndatedWriteCanHideARepeatsOrder` has nine doctored records. The old check gets three wrong, and the other six break both. `TestARefusedWriteHasNoKnownOrderToAnUndatedEditOnOneDisk` holds the node to its answer. [A review](changed-tests.md#review-of-0d804df1-to-559376ea) has since narrowed the excuse, and added a case.
 
 **Replays.** 5203 now passes. It has a second such repeat, which had passed only because a later write overtook it. The verdicts of 5201 and 5202 are unchanged: 5202 has bug 160, with 66 s.

@@ -27,7 +27,7 @@ The loss is counted as an excuse of `unreadable-at-end`. The version that is lef
 
 ## Evidence
 
-Of 34 kept records, only these two change their broken rules on replay. The three seeds were played again at 07c8b22c, lost the same five writes, and passed. `TestEdgesOfALostCrew` has 25 doctored cases. One surviving disk, a stranger nearby, a link, a file or a later answer each makes the lost deletion a breach again.
+Of 34 kept records, only these two change their broken rules on replay. The three seeds were played again at 07c8b22c, lost the same five writes, and passed. `TestEdgesOfALostCrew` has 25 doctored cases. One surviving disk, a stranger nearby, a link, a file or a later answer each makes the lost deletion a breach again. [A review](../changed-tests.md#review-of-0d804df1-to-559376ea) has since narrowed the excuse, and added cases.
 
 ## What a user sees
 
