@@ -39,13 +39,18 @@ They had 21 rules and 8 scenes. All but these were already held by something com
 
 | Plan | Commit | Seeds | Longest repair on each, s | Broken |
 | --- | --- | --- | --- | --- |
+| 64 devices | e725860e | 4671, 4672, 4673 | 66, 55, 19 | on 4671 `slow-repair`, and [`owner-lacks-item` and `unreadable-at-end`](bugs/922-wiped-owners-wait.md), which fail the test |
+| drill | e725860e | | 35 | nothing |
+| 64 devices | 442636da | 1, 2, 3 | 60, 58, 63 | `slow-repair` on seeds 1 and 3 |
 | 64 devices | 050981d4 | 4641, 4642, 4643 | 37, 30, 20 | `needless-doubt` once on 4642, since fixed |
 | 64 devices | 282dfcde | 1, 2, 3 | 65, 46, 74 | `slow-repair` on seeds 1 and 3 |
 | 64 devices | just before 282dfcde | 4621, 4622, 4623 | 71, 54, 40 | `slow-repair` on 4621; a mistake of the check on 4623 |
 | 64 devices | dfcfad52 | 4611, 4612, 4613 | 23, 32, 36 | a mistake of the check on 4613 |
+| linked sites | dfcfad52; 282dfcde | 4611 to 4613; 4631 to 4633 | at most 1 | nothing |
 
 Two faults of the node are fixed: [920](bugs/920-backup-listed-before-disk.md) and [921](bugs/921-word-beside-unconfirmed-write.md).
 A third broke `needless-doubt` on seed 4642: a starting device saved a write while its reads still waited for word of displaced versions. We first taught the rule that, and took it back once [the node waited for both](bugs/831-start-misses-a-conflict.md).
+A fourth failed CI at dca03a78, where seed 2 broke `needless-doubt` three times. That was [bug 960](bugs/960-second-kind-of-refusal.md), and is fixed.
 
 Five breaches were mistakes of the check. Each now has doctored records on both sides of its edge.
 
@@ -82,3 +87,19 @@ A stall may cost time but no right answer, so we traced what looked like a wrong
 | `catalog-behind` | 968, under harbor's load | The one traced was of a write that was saved during the audit |
 
 The summary of a run now gives the polls' time, and `TestInVirtualTime` plays both plans where nothing can stall.
+
+### With the data in memory
+
+Harbor's plan ran again at 5cf12010 on seed 5301, with the devices' data on a tmpfs, beside simulations at low priority. It did not stall: 99% of polls took up to 73 ms.
+
+| | |
+| --- | --- |
+| Faults | 194 kills, 27 rollbacks and 22 lost disks, among others |
+| Writes saved in 5 s | 2,828 of 2,879 |
+| Longest repair | 45 s |
+| Saved versions lost; cases excused | none; none |
+| Cases of `never-written`, `below-floor`, `device-went-back` and `wrong-age`; none broke | 878,635; 642,113; 750,114; 933,877 |
+| Broken, and marked | `unreadable-at-end` and `not-kept`: [bug 161](bugs/161-harbor-load-plan.md) |
+| **Broken, which fails the test** | `hasty-miss` once: [bug 923](bugs/923-no-holder-beside-a-holder.md) |
+
+The overload plan was not played so, and still has no verdict on real processes.

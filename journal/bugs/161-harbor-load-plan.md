@@ -2,16 +2,19 @@
 
 **Open.** **Found** by the black box at 41fce4a. Its audit gathers 640 devices 15 m apart, and each then reads a note from about two hops away, up to four times.
 
-**Shows** as `unreadable-at-end` and `not-kept`. No answer is wrong: the reads get `channel-busy` or `no-holder`, and the keep says what it lacks.
+**Shows** as `unreadable-at-end` and `not-kept`. No answer is wrong: the reads are refused, and the keep says what it lacks.
 
 | Run | Readers refused four times | A keep of every note |
 | --- | --- | --- |
 | 640 processes, 8a644b8 | 117, of which not all had four whole waits | lacked 69 of 1,280 after 70 s, and 19 after 135 s |
 | 640 processes, 5e93438e | [the machine stalled](../last-outside-check.md#640-processes) | |
+| 640 processes [with their data in memory](../last-outside-check.md#with-the-data-in-memory), 5cf12010, seed 5301 | **411**: last as `channel-busy` 365, `no-holder` 32 and `only-older` 14 | two keeps lacked 178 and 136 at the audit's end |
 | 640 simulated devices with no other load, 5e93438e | 120 | two keeps of 640 lacked 0 and 1 after 60 s |
 | 312 such devices | 25 to 33 | two keeps of 312 took 40 s |
 
-**The limit.** Of those 312 reads, 209 need the air. At 2.5 pieces and two hops each, that is about 1,050 pieces, or 7 s. In 20 s the crowd sent 3,400, and had not finished.
+Seed 5301 is much the worst, at nearly two readers in three. Why is not traced. The five refusals that it printed came within about 10 ms, so those reads did not use their wait.
+
+**The limit.** Of the 312 simulated reads, 209 need the air. At 2.5 pieces and two hops each, that is about 1,050 pieces, or 7 s. In 20 s the crowd sent 3,400, and had not finished.
 
 **Cause.** It is the search, which has no direction where every device has a few neighbours that the last teller lacked. We traced every want and transfer of one run.
 
