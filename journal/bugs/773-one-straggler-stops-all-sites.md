@@ -131,7 +131,7 @@ At 79 s the link turned good before it had turned steady. `weighLink` forgives t
 | Call a neighbour behind a poor link once its frames have brought no state for 20 s, and make nothing of its silence | Built. An answer ends or excuses the gap by the present rules, so no clock is eased |
 
 The last is one more case in `wantsCall`, whose calls `dueHails` puts last and does not count. In a test of three devices, whose link loses every beacon and turns sound after 50 s, it took false alarms from 20 of 20 meetings to none. A holder that heard no call still caused doubt in all 20.
-The slow stories passed with it on seeds 1 to 6. **It was left out**, since another change to the news had landed meanwhile, and there was no time to play both together, or to finish six long stories.
+The slow stories passed with it on seeds 1 to 6. **It was left out**, since another change to the news had landed meanwhile, and there was no time to play both together, or to finish six long stories. It is kept as [a patch](../call-behind-poor-link.patch).
 
 Nor is its gain on whole runs shown. By 7f152bfa seed 7735 drew no alarm at all, and refused 0.01% of reads with and without it. Miss was 11.7 with it and 12.4 without, and news took 7.8 and 7.7% of the airtime, in one run each.
 
