@@ -47,6 +47,22 @@ Twenty of the 21 mixes missed more on `harbor` than the weights as they were, by
 
 **The miss moved by 0.07, which is noise.** We kept the weights for the first reads, and for `waypoint`.
 
+## With all the fixes beside them
+
+5e93438e and dca03a78, whole and alternately, on new seeds. This prices the weights, [firm links](firm-links.md) and the bug fixes between those commits together. No promise broke. The later build's run of seed 9404 was cut off.
+
+| | Seed 9402 | 9403 | 9404 |
+| --- | --- | --- | --- |
+| `harbor` | 20.57, 20.35 | 17.81, **17.88** | 19.97, none |
+| Of it, `catching-up` | 0.43, 0.00 | 0.00, 0.00 | 0.00, none |
+| Its first reads | 68.0, 67.3 | 64.8, 64.3 | 66.4, none |
+| Its large items | 36.0, **36.5** | 35.9, **36.8** | 33.0, none |
+| `waypoint` | 28.90, 28.68 | 28.18, 27.89 | 29.02, none |
+| Its first reads | 64.3, 63.1 | 63.4, 62.3 | 64.7, none |
+| Its writes saved in 5 s | 98.1, 99.9 | 97.7, 99.8 | 98.2, none |
+
+On seed 9402 `harbor` gained less than its `catching-up` fell. So apart from that doubt it is unchanged.
+
 ## Wrong guesses
 
 - That the fitted gains would add up to 0.3. A fit between two values says which is better, and not whether either beats the one between them.
