@@ -26,3 +26,6 @@ The checker reports one excused loss and no violation. The story waits only for 
 **Next:** let a small waiting read go ahead of an owner's fetch, and see whether further backups can wait for the owners.
 
 **Test.** `TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile` is marked. `TestPromises` applies both rules, and no mark covers them there.
+
+**It can fail CI.** At aeddf9d9, seed 2 of `TestPromises` broke `unreadable-at-end` once: in the audit, device 43 was refused a note of 3 KB as `channel-busy`. That looks like this bug, but the record was not kept, so it is not traced.
+We left the rule unmarked, since a mark would also hide an item that nobody can read.
