@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,11 @@ type arrival struct {
 	spread  atomic.Int64 // how much earlier the first of them may have come
 	// The segments so far: those that had come by the last answer and by the last read, and those sent. Reads never overlap.
 	answered, received, sent uint32
+
+	taken    atomic.Uint64 // bytes read
+	silentAt atomic.Int64  // the last uptime at which nothing is known to have lain unread
+	silence  atomic.Int64  // silentAt as of the last read, whose bytes came after it
+
 	// backlog is closed, and set to nil, when the server has dealt with all that has come and asks for more.
 	backlog atomic.Pointer[chan struct{}]
 }
@@ -29,7 +35,26 @@ func (s *socket) beforeRead() {
 	}
 }
 
-func (s *socket) afterRead() {
+// noteSilence learns that whatever is read from now on has yet to come, if that is so.
+func (s *socket) noteSilence() {
+	now := radio.Uptime()
+	if info := s.info(); info != nil && info.Bytes_received == s.taken.Load() {
+		s.silentAt.Store(int64(now))
+	}
+}
+
+// noteOpening is for a connection that has just been accepted, and so has been sent nothing since it was opened.
+func (s *socket) noteOpening() {
+	now := radio.Uptime()
+	if info := s.info(); info != nil {
+		s.silentAt.Store(int64(now - time.Duration(info.Last_data_sent)*time.Millisecond))
+	}
+	s.noteSilence()
+}
+
+func (s *socket) afterRead(bytes int) {
+	s.silence.Store(s.silentAt.Load())
+	s.taken.Add(uint64(bytes))
 	s.backlog.CompareAndSwap(nil, new(make(chan struct{})))
 	if info := s.info(); info != nil {
 		s.arrived.Store(int64(radio.Uptime() - time.Duration(info.Last_data_recv)*time.Millisecond))
@@ -57,18 +82,45 @@ func (a *arrival) awaitBacklog(ctx context.Context) {
 	}
 }
 
+// date gives a write the time at which its head reached the machine. It must be called before the body is read.
+// The system's times are too coarse to rank the requests of one HTTP/1 connection, which are in order as they stand.
+func (s *Server) date(r request, write *core.WriteRequest) {
+	waited, unseen := s.waited(r)
+	write.Arrived, write.Unseen = s.device.Time()-waited, unseen
+	if conn := r.conn(); conn != nil && !conn.multiplexed.Load() {
+		conn.lastWrite = max(write.Arrived, conn.lastWrite+1)
+		write.Arrived, write.Connection = conn.lastWrite, conn.number
+	}
+}
+
+// answering has each write's answer fix the order: no request that comes after it is dated before it.
+// Only a standstill, or a hang-up within TLS, gets a request dated before its last bytes.
+func (s *Server) answering(open *connections) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		s.ServeHTTP(w, r) // a write's answer is short, and leaves only when its handler has returned
+		if r.Method != http.MethodPut && r.Method != http.MethodDelete {
+			return
+		}
+		if now := radio.Uptime(); s.standstill.before(now, now) > 0 || s.access.Certificate != nil {
+			for _, conn := range open.all() {
+				conn.(*clientConn).socket.noteSilence()
+			}
+		}
+	}
+}
+
 // waited returns how long ago a request's head reached the machine at least, and by how much more it may have.
-// It must be called before the body is read.
 func (s *Server) waited(r request) (atLeast, unseen time.Duration) {
 	conn := r.conn()
 	if conn == nil || conn.socket.arrived.Load() == 0 {
 		return 0, 0
 	}
 	now, arrived := radio.Uptime(), time.Duration(conn.socket.arrived.Load())
-	spread := arrived // a shared connection bounds nothing
-	if !conn.multiplexed.Load() {
-		spread = time.Duration(conn.socket.spread.Load())
+	spread := arrived - time.Duration(conn.socket.silence.Load())
+	if !conn.multiplexed.Load() { // the answers on a shared connection bound nothing
+		spread = min(spread, time.Duration(conn.socket.spread.Load()))
 	}
+	spread = max(spread, 0)
 	if unseen = min(s.standstill.before(arrived, now), spread); unseen <= core.AgeError {
 		if unseen = 0; s.endedWithBytes(r) { // in a standstill that was too short to notice
 			unseen = min(core.AgeError, spread)

@@ -17,7 +17,12 @@ type clientConn struct {
 	// handled is set from when a handler has a request until the connection is idle again.
 	handled, multiplexed atomic.Bool
 	probe                probe
+
+	number    uint64        // tells it from the process's other connections
+	lastWrite time.Duration // when that arrived. Only HTTP/1 has one, and its handlers never overlap
 }
+
+var accepted atomic.Uint64
 
 type clientListener struct {
 	net.Listener
@@ -33,7 +38,7 @@ func (l clientListener) Accept() (net.Conn, error) {
 	if secured, ok := conn.(*tls.Conn); ok {
 		below = secured.NetConn()
 	}
-	return &clientConn{Conn: conn, socket: below.(*socket), incident: l.incident}, nil
+	return &clientConn{Conn: conn, socket: below.(*socket), incident: l.incident, number: accepted.Add(1)}, nil
 }
 
 func (c *clientConn) Read(p []byte) (int, error) {

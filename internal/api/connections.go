@@ -2,8 +2,10 @@ package api
 
 import (
 	"container/list"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"syscall"
 )
@@ -23,6 +25,12 @@ func newConnections() (*connections, error) {
 	var files syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
 	return &connections{most: int(min(maxConnections, files.Cur/2)), open: map[net.Conn]*list.Element{}}, err
+}
+
+func (c *connections) all() []net.Conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Keys(c.open))
 }
 
 func (c *connections) track(conn net.Conn, state http.ConnState) {

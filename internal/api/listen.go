@@ -53,7 +53,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	server := &http.Server{
-		Handler:     attending(ctx, s),
+		Handler:     attending(ctx, s.answering(connections)),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: withConn,
 		ConnState: func(conn net.Conn, state http.ConnState) {

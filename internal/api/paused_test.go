@@ -4,7 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +19,9 @@ func TestAWriteThatWaitedOutAPauseIsCarriedOutWithAllThatIsKnownOfItsArrival(t *
 		head = "PUT /v1/items/me/map HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n"
 		gap  = core.AgeError + time.Second/2
 	)
+	var stream, ping strings.Builder
+	sendDeletionOverHTTP2(&stream)
+	http2.NewFramer(&ping, nil).WritePing(false, [8]byte{})
 	for name, c := range map[string]struct {
 		before, after string
 		unseen        bool
@@ -26,7 +29,7 @@ func TestAWriteThatWaitedOutAPauseIsCarriedOutWithAllThatIsKnownOfItsArrival(t *
 		"slowly":                      {head, "x", true},
 		"whole, early":                {head + "x", "", false},
 		"whole, on an old connection": {"", head + "x", false},
-		"over HTTP 2":                 {unseen: true},
+		"over HTTP 2":                 {stream.String(), ping.String(), true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -40,11 +43,6 @@ func TestAWriteThatWaitedOutAPauseIsCarriedOutWithAllThatIsKnownOfItsArrival(t *
 				sent = radio.Uptime()
 			}
 			fmt.Fprint(conn, c.after)
-			if c.before+c.after == "" {
-				transport := &http.Transport{Protocols: new(http.Protocols), DisableKeepAlives: true}
-				transport.Protocols.SetUnencryptedHTTP2(true)
-				go transport.RoundTrip(must(http.NewRequestWithContext(t.Context(), "PUT", "http://"+listener.Addr().String()+"/v1/items/me/map", nil)))
-			}
 			serve(t, server, listener)
 			if got := <-d.met; (got.Unseen > 0) != c.unseen || sent > got.Arrived+time.Second || sent < got.Arrived-got.Unseen-time.Second {
 				t.Errorf("sent at %v, it is dated up to %v before %v", sent, got.Unseen, got.Arrived)

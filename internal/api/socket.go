@@ -25,7 +25,9 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &socket{TCPConn: conn, reading: patience{apply: conn.SetReadDeadline}, writing: patience{apply: conn.SetWriteDeadline}}, nil
+	s := &socket{TCPConn: conn, reading: patience{apply: conn.SetReadDeadline}, writing: patience{apply: conn.SetWriteDeadline}}
+	s.noteOpening()
+	return s, nil
 }
 
 // patience turns net/http's deadlines, which are for a whole request or answer, into limits on a time without progress.
@@ -61,7 +63,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	s.reading.renew()
 	n, err := s.TCPConn.Read(p)
 	if n > 0 {
-		s.afterRead()
+		s.afterRead(n)
 	}
 	return n, err
 }

@@ -94,8 +94,7 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 
 // parseHead takes what names a write, and dates it.
 func (s *Server) parseHead(w http.ResponseWriter, r request) (write core.WriteRequest, err error) {
-	waited, unseen := s.waited(r)
-	arrived := s.device.Time() - waited
+	s.date(r, &write)
 	owner, name, err := s.itemOf(r)
 	if err != nil {
 		return write, err
@@ -107,7 +106,7 @@ func (s *Server) parseHead(w http.ResponseWriter, r request) (write core.WriteRe
 	if name == "." || name == ".." {
 		return write, badRequest("An item's name cannot be one or two dots, which browsers drop from an address.")
 	}
-	write = core.WriteRequest{Name: name, Delete: r.Method == http.MethodDelete, Arrived: arrived, Unseen: unseen}
+	write.Name, write.Delete = name, r.Method == http.MethodDelete
 	if write.Wait, err = r.wait(); err != nil {
 		return write, err
 	}

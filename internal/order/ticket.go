@@ -51,6 +51,8 @@ type Try struct {
 	Creates bool          // its condition is that the item does not exist
 	Blind   bool          // no clock could tell how long the owner was off since it met the write
 	Random  uint64
+	// Connection is shared by the requests of one run that were sent one behind the other. 0 is none.
+	Connection uint64
 	// Restores is the first number of the content that it brings back from an export, or 0. Exported is its number there.
 	Restores, Exported item.Version
 }
@@ -66,6 +68,7 @@ type Ticket struct {
 	From                   item.Version // the lowest number that it may get
 	Restore                bool         // it only brings back an earlier write, and so has that one's place
 	Unset                  bool         // the owner's clock was, so a neighbour's is to number it
+	Connection             uint64       // as in Try, if it is a first try
 }
 
 // Admit gives a write its ticket. Last is the item's latest ticket, with the highest From of them all, or the zero one.
@@ -94,7 +97,7 @@ func (try Try) ticket(run Run) Ticket {
 	t := Ticket{Run: run, Kind: try.Kind, Base: try.Base, Earliest: try.Since(), Latest: max(try.Arrived, run.Began)}
 	switch t.Sent = t.Latest; try.Kind {
 	case First:
-		t.Earliest = max(t.Latest-try.Unseen, run.Began)
+		t.Earliest, t.Connection = max(t.Latest-try.Unseen, run.Began), try.Connection
 	case Dated:
 		t.Sent = try.Arrived - try.After
 	}
@@ -120,10 +123,10 @@ func (t Ticket) Retried(run Run, try Try) Ticket {
 		if shown.Latest+lag < t.Latest || t.Kind == First {
 			t.Base = try.Base
 		}
-		t.Kind, t.Earliest, t.Sent, t.Latest = First, shown.Earliest, shown.Sent, shown.Latest
+		t.Kind, t.Earliest, t.Sent, t.Latest, t.Connection = First, shown.Earliest, shown.Sent, shown.Latest, shown.Connection
 	case try.Kind == Dated && shown.Sent+lag < t.Earliest && !try.Blind:
 		// Across runs the clock may only have lost time, so either may be right.
-		if t.Kind, t.Earliest, t.Base = Dated, shown.Earliest, try.Base; t.Run == run {
+		if t.Kind, t.Earliest, t.Base, t.Connection = Dated, shown.Earliest, try.Base, 0; t.Run == run {
 			t.Sent = shown.Sent
 		}
 		if !t.IsNewIn(t.Run) && !t.Restore {
@@ -148,6 +151,9 @@ func (t Ticket) cameAfter(run Run, latest time.Duration) bool {
 
 // Before reports whether two tickets of one disk prove that t's write was sent before the other's.
 func (t Ticket) Before(other Ticket) bool {
+	if t.Run == other.Run && t.Kind == First && other.Kind == First && t.Connection != 0 && t.Connection == other.Connection {
+		return t.Latest < other.Latest || t.Latest == other.Latest && t.Seq < other.Seq
+	}
 	if t.Run == other.Run {
 		return t.Latest < other.Earliest || t.Latest == other.Earliest && t.Seq < other.Seq
 	}

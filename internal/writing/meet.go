@@ -149,7 +149,7 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 func (wr *Writer) tryOf(r Request) order.Try {
 	try := order.Try{
 		Kind: r.kind(), Base: r.SentOver, Arrived: min(cmp.Or(r.Arrived, wr.Now), wr.Now), Unseen: r.Unseen, After: r.RepeatAfter,
-		Wall: wr.Wall, Creates: r.IfAbsent,
+		Connection: r.Connection, Wall: wr.Wall, Creates: r.IfAbsent,
 	}
 	if same := item.SameAsOf(r.Type); same.Restored {
 		if try.Restores = same.Version; r.Restores != nil && r.Restores.Key() == wr.keyOfName(r.Name) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"math"
 	"slices"
 	"time"
 
@@ -231,6 +232,7 @@ func (r *receipt) encode() (w wire.Writer) {
 		holding.WriteFlag(&w, *flag)
 	}
 	w.Raw(r.about[:])
+	w.Uint(r.ticket.Connection)
 	return w
 }
 
@@ -248,6 +250,8 @@ func (r *receipt) decode(note []byte) (ok bool) {
 	for _, flag := range r.flags() {
 		*flag = holding.ReadFlag(&in)
 	}
-	copy(r.about[:], in.Raw(len(r.about)))
+	if copy(r.about[:], in.Raw(len(r.about))); in.More() { // format 4 ended here
+		r.ticket.Connection = in.Uint(math.MaxUint64)
+	}
 	return in.OK()
 }
