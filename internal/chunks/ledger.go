@@ -45,10 +45,8 @@ type Config struct {
 // Ledger is one device's account of its chunks.
 type Ledger struct {
 	Config
-	claims   []*Claim
-	lists    map[bodyID]*listed
-	checked  map[store.Index]bool // see Check
-	remounts int
+	claims []*Claim
+	lists  map[bodyID]*listed
 
 	// These are made anew from the lists and claims.
 	marked, settled bool
@@ -63,7 +61,7 @@ type Ledger struct {
 // New takes over the chunks in the store.
 func New(c Config) *Ledger {
 	return &Ledger{
-		Config: c, lists: map[bodyID]*listed{}, checked: map[store.Index]bool{},
+		Config: c, lists: map[bodyID]*listed{},
 		standings: map[item.Key]Standing{}, unsure: map[item.Key]bool{}, goesAt: map[store.Index]time.Duration{}, usedBy: map[store.Index]item.Version{},
 	}
 }
@@ -182,9 +180,8 @@ func (l *Ledger) Put(now time.Duration, i store.Index, s *item.Sealed) error {
 	if l.Standing(s.Key()) == Pinned {
 		b.Role = store.Pinned
 	}
-	err := l.Store.Put(b, s)
-	l.checked[i], l.settled = err == nil, false
-	return err
+	l.settled = false
+	return l.Store.Put(b, s)
 }
 
 // Settle gives every chunk that is here its role, and erases those that are of no more use.
@@ -206,7 +203,6 @@ func (l *Ledger) Settle(now time.Duration) {
 		case !here:
 			delete(l.goesAt, i)
 			delete(l.usedBy, i)
-			delete(l.checked, i)
 		case standing == Pinned && b.Role == store.Copy:
 			pinned = l.pin(b) || pinned
 		case standing < Pinned && l.mayBeListed(i):

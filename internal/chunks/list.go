@@ -82,30 +82,6 @@ func (l *Ledger) Synced(parts []Part) bool {
 	return true
 }
 
-// Check reads back some of the parts that are from before the start, since a power cut may have torn them.
-// It reports whether all are now known to be sound. The store drops one that is not.
-func (l *Ledger) Check(parts []Part) bool {
-	if l.remounts != l.Store.Remounts() {
-		l.remounts = l.Store.Remounts()
-		clear(l.checked)
-	}
-	bytes := 0
-	for _, p := range parts {
-		b, here := l.Held(p)
-		if here && l.checked[b.Index] {
-			continue
-		}
-		if !here || bytes >= checkBytes {
-			return false
-		}
-		if _, err := l.Store.Get(b.Index, b.Version); err != nil {
-			return false
-		}
-		l.checked[b.Index], bytes = true, bytes+p.Size()
-	}
-	return true
-}
-
 // listed is what a body's file has turned out to be.
 type listed struct {
 	parts []Part // none if it is not large
@@ -140,17 +116,6 @@ func (l *Ledger) PartsOfBody(b store.Body) []Part {
 		return list.parts
 	}
 	return nil
-}
-
-// Lacks reports whether a body is a list, and not all of its chunks are here.
-func (l *Ledger) Lacks(b store.Body) bool {
-	if b.Version == 0 {
-		return false
-	} else if !l.Store.HasChunks(l.Store.Entry(b.Index).Key) {
-		return l.saysLarge(b)
-	}
-	list := l.read(b)
-	return list == nil || l.Count(list.parts).Lacking > 0
 }
 
 // Bytes returns about what a body's chunks take of the disk once all are here, or 0 if it has none. It reads nothing.

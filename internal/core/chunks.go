@@ -160,20 +160,6 @@ func (n *Node) importChunk(s *item.Sealed) (fresh bool, err error) {
 	return true, nil
 }
 
-// hasSoundChunks reads back the chunks of a large copy that are from before the start.
-func (n *Node) hasSoundChunks(i store.Index) bool {
-	held, _ := n.store.Held(i)
-	if held.Role != store.Copy || !n.store.HasChunks(n.store.Entry(i).Key) {
-		return true
-	}
-	for _, p := range n.chunks.PartsOfBody(held) {
-		if !n.chunks.Check([]chunks.Part{p}) {
-			return false
-		}
-	}
-	return true
-}
-
 // syncChunks has the next Flush cover the copies among an item's chunks.
 func (n *Node) syncChunks(key item.Key) {
 	if !n.store.HasChunks(key) {

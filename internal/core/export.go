@@ -94,7 +94,11 @@ func (n *Node) Has(key item.Key, version item.Version) bool {
 // Misses reports whether a version should be here, and is lost or cannot be read.
 func (n *Node) Misses(key item.Key, version item.Version) bool {
 	i, known := n.store.Find(key)
-	return known && n.store.Misses(i, version)
+	if !known {
+		return false
+	}
+	b, _ := n.store.Body(i, version)
+	return n.store.Misses(i, version) || b.Role != store.Copy && n.chunks.Lacks(b)
 }
 
 // lacksOwn reports whether s is the body of an own item's version in the catalog, which a sound device has thus accepted.

@@ -58,6 +58,7 @@ type fetching struct {
 	worth   map[store.Index]float32 // of the chunks that are asked for ahead
 	filling map[store.Index]bool    // those of them that only complete a base
 	due     bool
+	swept   bool // the chunks from before the start are being read back, or have been
 }
 
 // fetchOf finds or begins a fetch.
@@ -126,6 +127,10 @@ func (n *Node) chunkStored(of item.Key) {
 func (n *Node) tickFetches() {
 	if n.chunks.Changed(); n.chunks.Idle() {
 		return
+	}
+	if !n.fetching.swept { // not at the start, where a device that only exports would wait for it
+		n.fetching.swept = true
+		n.chunks.VerifyAll()
 	}
 	for _, b := range n.chunks.Lacking() {
 		n.fetchOf(b.Index, b.Version, n.chunks.PartsOfBody(b), true).heldUntil = n.now + 2*tickEvery

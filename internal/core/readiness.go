@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/plan"
 	"example.com/cairn/internal/store"
 )
@@ -117,7 +118,8 @@ func (n *Node) canServe(i store.Index) bool {
 	if !n.plans.read.has(i) {
 		n.plans.read.set(i, n.readsCurrent(i))
 	}
-	return n.plans.read.has(i) && n.holdsWhole(i) && !n.withholds(i) && n.hasSoundChunks(i)
+	held, _ := n.store.Held(i)
+	return n.plans.read.has(i) && n.holdsCurrent(i) && !n.withholds(i) && n.chunks.Verify(held, chunks.ThisRun, store.Awaited) == chunks.Verified
 }
 
 // checkLater has a planned copy from before the start read, so that a torn one is fetched again though nobody asks for it.
@@ -141,6 +143,7 @@ func (n *Node) followRemount() {
 		return
 	}
 	n.remounts, n.plans.read = n.store.Remounts(), nil
+	n.chunks.VerifyAll()
 	for _, b := range slices.Collect(n.store.Bodies()) {
 		if n.plans.kept.has(b.Index) || n.plans.expected.has(b.Index) {
 			n.canServe(b.Index) // the store drops a damaged body, which is then fetched again

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
@@ -131,6 +132,9 @@ func (au *auditor) next(p *partner) {
 		writeClaim(&w, a.showing)
 	}
 	for ; a.showing == nil && len(a.left) > 0 && len(a.sent) < claimsPerMessage; a.left = a.left[1:] {
+		if b := au.shelf.Find(au.idOf(a.left[0])); au.auditChunks(b) == chunks.Partial && au.shelf.current(b) && au.shelf.Read(b) != nil {
+			continue // a claim would count it as held. One that is outranked still needs its verdict
+		}
 		if s := au.shelf.Read(a.left[0]); s != nil {
 			writeClaim(&w, &s.Commit)
 			a.sent = append(a.sent, a.left[0])

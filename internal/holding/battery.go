@@ -55,7 +55,7 @@ func (a *Amount) add(b store.Body) { a.Items, a.Bytes = a.Items+1, a.Bytes+int64
 // onlyHere returns what would be lost with this device, unless there are copies that it does not know of.
 func (s *spread) onlyHere() (only Amount) {
 	for _, b := range s.shelf.Bodies() {
-		if s.needsTwo(b) && !s.Store.Entry(b.Index).Deleted && !slices.ContainsFunc(s.shelf.others(b), s.shelf.lasts) {
+		if s.needsTwo(b) && !s.Store.Entry(b.Index).Deleted && !slices.ContainsFunc(s.shelf.others(b), s.shelf.lasts) && !s.Chunks.Lacks(b) {
 			only.add(b)
 		}
 	}

@@ -99,7 +99,9 @@ func (s *Shelf) takeJudgement(b store.Body, fate history.Fate) {
 }
 
 func (s *Shelf) lacksJudgement(b store.Body) bool {
-	return s.isDisplaced(b) && s.LacksHighest(s.KeyOf(b.Index)) && !s.Store.Entry(b.Index).Deleted && s.Notices.States[s.idOf(b)] == 0
+	key := s.KeyOf(b.Index)
+	lacksCommit := s.HeldOf(key).Version < s.Highest(key)
+	return s.isDisplaced(b) && lacksCommit && !s.Store.Entry(b.Index).Deleted && s.Notices.States[s.idOf(b)] == 0
 }
 
 // A device keeps for a day what a leaving one has asked it about, even if the owner calls that surplus.

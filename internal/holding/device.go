@@ -125,7 +125,11 @@ func (d *Device) HeldOf(key item.Key) (held store.Body) {
 	return d.weighed(held)
 }
 
-func (d *Device) LacksHighest(key item.Key) bool { return d.HeldOf(key).Version < d.Highest(key) }
+// LacksHighest reports whether an item's highest version is absent, or here only in part.
+func (d *Device) LacksHighest(key item.Key) bool {
+	held := d.HeldOf(key)
+	return held.Version < d.Highest(key) || d.Chunks.Lacks(held)
+}
 
 // Enter returns an item's place in the catalog, and enters its name if that is new.
 func (d *Device) Enter(c *item.Commit) (store.Index, error) {

@@ -101,6 +101,10 @@ func (s *Shelf) Apply(b store.Body, fate history.Fate) error {
 	if b.Role == store.Pinned && s.Read(b) == nil && s.Find(s.idOf(b)).Version == 0 {
 		return nil // it has turned out to be damaged
 	}
+	if fate == history.Displaced && s.isHusk(b) {
+		s.witnesses.keep(s.Commit(b)) // so that its write is not taken for new if it comes again
+		return s.Move(b, life.Erase, nil)
+	}
 	if fate == history.Displaced {
 		owner := s.Store.Entry(b.Index).OwnerID
 		if b.Partner == owner { // an owner that writes over a version unseen has lost it

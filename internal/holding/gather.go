@@ -11,7 +11,7 @@ import (
 )
 
 // A large version is in custody as one body, its list. Package chunks pins the chunks with that. This file has the
-// rest: a list is taken only once all its chunks are synced, counts only while they are, and weighs what they do.
+// rest: a list is taken only once all its chunks are synced and verified, counts only while they are, and weighs what they do.
 
 // pulledAtOnce chunks keep the air full while the next is asked for.
 const pulledAtOnce = 3
@@ -31,11 +31,14 @@ type gathering struct {
 	list   *item.Sealed
 	claim  *chunks.Claim
 	pulled []item.Key
+	since  time.Duration // a chunk that was here before then is read back, since the sender is about to count on it
 }
 
 func (in *intake) gather(v *reservation, list *item.Sealed) {
 	v.stage = awaitingChunks
-	in.gatherings = append(in.gatherings, &gathering{reservation: v, list: list, claim: in.Chunks.Claim(chunks.Parts(list), chunks.Pinned)})
+	g := &gathering{reservation: v, list: list, claim: in.Chunks.Claim(chunks.Parts(list), chunks.Pinned), since: in.Now}
+	in.gatherings = append(in.gatherings, g)
+	in.Chunks.VerifyParts(g.claim.Parts, g.since, store.Awaited)
 	in.WakeBy(in.Now)
 }
 
@@ -55,7 +58,7 @@ func (in *intake) stepGatherings() {
 		if pulling[g.key] = true; len(g.pulled) > 0 {
 			continue
 		}
-		if in.Chunks.Settle(in.Now); in.Chunks.Synced(g.claim.Parts) {
+		if in.Chunks.Settle(in.Now); in.Chunks.VerifyParts(g.claim.Parts, g.since, store.Awaited) == chunks.Verified && in.Chunks.Synced(g.claim.Parts) {
 			g.stage = storing
 			in.save(g.reservation, g.list)
 		} else {
@@ -168,6 +171,24 @@ func (s *Shelf) ReadWhole(b store.Body) *item.Sealed {
 		return nil
 	}
 	return sealed
+}
+
+// proves reports whether a body is here as firmly as its role says, and all of it has been found sound since a time.
+// If it may only be too soon to tell, the rest is being read.
+func (s *Shelf) proves(b store.Body, since time.Duration) bool {
+	return s.ReadWhole(b) != nil && s.Chunks.Verify(b, since, store.Awaited) == chunks.Verified
+}
+
+// auditChunks has a body's chunks read back, as an audit reads a small body. The audit does not wait for that, or a slow
+// card would make this device pass for lost. Instead it gives up no backup until they are verified, and loseChunk takes its word back.
+func (d *Device) auditChunks(b store.Body) chunks.State {
+	return d.Chunks.Verify(b, d.Now-auditEvery/2, store.AtLeisure)
+}
+
+// isHusk reports whether a body is an own list that came back without its chunks, and that no holder counts on.
+// Once it is outranked nothing fetches those, and its holders see to its second copy.
+func (s *Shelf) isHusk(b store.Body) bool {
+	return s.Owns(b.Index) && b.Partner == 0 && s.Chunks.Lacks(b) && !s.Chunks.MayReturn(b)
 }
 
 // loseChunk tells whoever counts on a list of the item whose pinned chunk is damaged.

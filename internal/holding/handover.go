@@ -47,6 +47,7 @@ type handover struct {
 type shift struct {
 	// to, unless empty, are the devices that stay. Crews that stand together are one group, so only a person can tell.
 	to     []item.DeviceID
+	began  time.Duration
 	holdup Holdup
 	// copies were here when it began. Later ones have come from a running device, and would never let it end.
 	copies            map[store.Index]store.Body
@@ -182,7 +183,7 @@ func (h *handover) renew(to []item.DeviceID) Progress {
 	if !h.running() || !slices.Equal(to, h.to) {
 		h.shift = shift{
 			to: to, answers: map[item.DeviceID]answerer{}, shown: map[VersionID]item.DeviceID{}, lacking: map[VersionID]item.DeviceID{},
-			stocktakeAt: h.Now, checkedUntil: h.Now,
+			began: h.Now, stocktakeAt: h.Now, checkedUntil: h.Now,
 		}
 		h.listCopies()
 		h.WakeBy(h.Now)

@@ -30,7 +30,7 @@ func (h *Holder) Status() Status {
 		}
 	}
 	for i := range store.Index(h.Store.Len()) {
-		if h.Owns(i) && !h.Store.IsChunk(i) && (h.LacksHighest(h.KeyOf(i)) || h.Chunks.Lacks(h.HeldOf(h.KeyOf(i)))) {
+		if h.Owns(i) && !h.Store.IsChunk(i) && h.LacksHighest(h.KeyOf(i)) {
 			missing++
 		}
 	}

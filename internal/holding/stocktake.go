@@ -74,6 +74,7 @@ func (h *handover) ask(s *stocktake) {
 		h.askNext(s, s.toAsk[1:])
 	default:
 		w := Message(opStock, s.toAsk[0], s.token)
+		w.Age(h.Now-h.began, time.Millisecond)
 		for _, b := range s.batch {
 			h.idOf(b).Write(&w)
 		}
@@ -124,9 +125,11 @@ func (h *handover) endStocktake(s *stocktake) {
 
 func isKept(b store.Body) bool { return b.Role == store.Pinned || b.Role.SetAside() }
 
-// hearStock shows only a body that is durably kept, and that it has just read. An extra counts as both pinned and a copy.
+// hearStock shows only a body that is durably kept, and that it has read since the handover began.
+// An extra counts as both pinned and a copy.
 func (h *handover) hearStock(m *Heard) {
 	var pinned, copies uint64
+	began := h.Now - m.Age(time.Millisecond)
 	stays := !h.leaving() && !h.Host.Twin() && !h.Store.Hung() && !h.inMemory
 	for n := 0; stays && m.More() && n < claimsPerMessage; n++ {
 		id := readVersionID(&m.Reader)
@@ -135,7 +138,7 @@ func (h *handover) hearStock(m *Heard) {
 			SetBounded(h.outranked, id, true)
 		}
 		h.shelf.entrust(id)
-		if onDisk, _ := h.Store.OnDisk(b.Index, b.Version); isKept(b) && isKept(onDisk) && h.shelf.ReadWhole(b) != nil {
+		if onDisk, _ := h.Store.OnDisk(b.Index, b.Version); isKept(b) && isKept(onDisk) && h.shelf.proves(b, began) {
 			if pinned |= 1 << n; h.shelf.isExtra(b) {
 				copies |= 1 << n
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -109,6 +110,7 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 	if b.Role == store.Pending {
 		return StillHeld
 	}
+	verified := au.shelf.Bound(b) && au.auditChunks(b) == chunks.Verified
 	if au.shelf.Bound(b) && !au.Store.Hung() && au.shelf.ReadWhole(b) != nil {
 		v = StillHeld
 	}
@@ -117,7 +119,7 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 		return v
 	}
 	v, final := au.owner.Rule(claimant, i, id, line, v)
-	if !final && v&^Show == StillHeld && au.shelf.current(b) && au.IsSurplus(b, claimant) {
+	if !final && v&^Show == StillHeld && au.shelf.current(b) && au.IsSurplus(b, claimant) && verified {
 		au.spread.surveys.noteReleased(id, claimant)
 		return Surplus
 	}

@@ -63,6 +63,7 @@ func (s *Store) Hung() bool { return s.running != nil && s.clock.now-s.runningSi
 func (s *Store) noteSpace(space disk.Space) {
 	if space.Remounts != s.space.Remounts { // another process may have had the folder meanwhile
 		s.log.mustRewrite, s.flushes.due = true, s.clock.now
+		s.doubtAll()
 	}
 	s.space = space
 }

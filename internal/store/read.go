@@ -108,6 +108,7 @@ func (s *Store) check(body *slot, key item.Key, data []byte, err error) (*item.S
 		}
 		body.checksum, body.verified = checksum, true
 	}
+	body.sound, body.soundAt = true, s.clock.now
 	return sealed, nil
 }
 

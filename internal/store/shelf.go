@@ -68,6 +68,8 @@ type slot struct {
 	file      string // empty if the slot is free
 	checksum  uint32
 	verified  bool // since Open, so checksum is known
+	sound     bool // it was written or read whole at soundAt, and the disk has not been mounted anew since
+	soundAt   time.Duration
 	listed    bool // the log's catalog is known to have reached this version
 	wasUnread bool // it is only in a change, which writes its version anew
 	outranked bool // it is unread, and has been set aside for a higher version
@@ -91,6 +93,7 @@ type shelf struct {
 	unvouched      []bodyID
 	suspects       []bodyID // are to be read back at once
 	scrubbed       int
+	readBacks      readBacks
 }
 
 func (s *shelf) slot(n slotNumber) *slot { return &s.slots[n-1] }

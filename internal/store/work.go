@@ -42,7 +42,7 @@ func (s *Store) Work() *Batch {
 	if s.running != nil {
 		return nil
 	}
-	busy := waited || s.compactDue || s.inspectDue || s.mendDue || len(s.suspects)+len(s.queue) > 0
+	busy := waited || s.compactDue || s.inspectDue || s.mendDue || len(s.suspects)+len(s.readBacks.asked)+len(s.queue) > 0
 	if w := s.takeTidyWork(busy); w != nil {
 		s.running, s.runningSince = &Batch{tidy: w, unsynced: s.unsynced, bundles: s.bundles, looseNames: s.looseNames}, s.clock.now
 		return s.running
@@ -68,7 +68,7 @@ func (s *Store) Work() *Batch {
 		s.inspectDue, b.probe, b.scrubs, b.rereads = false, s.refusing, s.nextToScrub(), s.takeRereads()
 		b.strayReads = s.takeStrayReads()
 	}
-	b.scrubs = append(b.scrubs, s.takeSuspects()...)
+	b.scrubs = slices.Concat(b.scrubs, s.takeSuspects(), s.takeReadBacks())
 	return b
 }
 

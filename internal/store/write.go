@@ -52,7 +52,7 @@ func (s *Store) Put(b Body, sealed *item.Sealed) error {
 	if s.Entry(b.Index).Version == b.Version {
 		s.NotePacked(b.Index, sealed.PackedBytes())
 	}
-	next := slot{Body: b, checksum: crc32.Checksum(sealed.Bytes, castagnoli), verified: true}
+	next := slot{Body: b, checksum: crc32.Checksum(sealed.Bytes, castagnoli), verified: true, sound: true, soundAt: s.clock.now}
 	next.Bytes = len(sealed.Bytes)
 	return s.install(next, sealed.Bytes)
 }

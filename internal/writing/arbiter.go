@@ -284,7 +284,7 @@ func (a *arbiter) putOnTop(d *dispute, latest order.Saved) {
 		s = nil
 		for _, b := range a.shelf.Of(d.index) {
 			if c := a.shelf.Commit(b); s == nil && c != nil && c.Digest == top.Digest {
-				s = holding.WithBody(top, a.shelf.Read(b))
+				s = holding.WithBody(top, a.shelf.ReadWhole(b))
 			}
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"example.com/cairn/internal/chunks"
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 )
 
 // A large write is its list, here as everywhere. Its chunks are in the store before it begins, and it holds them there.
@@ -42,10 +44,20 @@ func (w *write) parts() []chunks.Part {
 	return w.claim.Parts
 }
 
-// hasChunks reports whether all of a write's chunks are synced. If the disk has lost one, the write cannot go on.
+// hasSeen reports whether this disk has a version's body, or had it when it signed it. A write descends from no other,
+// since that lets every holder erase it.
+func (wr *Writer) hasSeen(b store.Body) bool {
+	return !wr.Chunks.Lacks(b) || wr.receipts.byVersion[holding.VersionID{Key: wr.KeyOf(b.Index), Version: b.Version}] != nil
+}
+
+// hasChunks reports whether all of a write's chunks are synced and verified. If the disk has lost one, the write cannot go on.
 func (wr *Writer) hasChunks(w *write) bool {
-	if wr.Chunks.Count(w.parts()).Lacking == 0 {
+	switch wr.Chunks.VerifyParts(w.parts(), chunks.ThisRun, store.Awaited) {
+	case chunks.Verified:
 		return wr.Chunks.Synced(w.parts())
+	case chunks.Present:
+		wr.WakeBy(wr.Now + holding.UrgentRetry)
+		return false
 	}
 	wr.stopPlacing(w)
 	wr.withdrawBody(w)

@@ -102,7 +102,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		c, parents = order.Again(w.again.Commit, s), []*item.Commit{w.again.Commit}
 		c.Unvouched = w.again.Revoked
 	} else {
-		if head := wr.head(w.key); head != nil && t.verdict == order.Over {
+		if head := wr.head(w.key); head != nil && t.verdict == order.Over && wr.hasSeen(wr.HeldOf(w.key)) {
 			parents = append(parents, head)
 		}
 		c = order.Compose(wr.run, w.forOrder(), s, parents...)

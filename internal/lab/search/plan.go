@@ -97,7 +97,6 @@ func newPlan(seed uint64, wide bool) *Plan {
 		p.drawLarge()
 		p.drawCrewFailures()
 		p.drawFading()
-		p.spareForgottenLarge()
 	}
 	slices.SortStableFunc(p.Writes, func(a, b Write) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(p.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })

@@ -1,8 +1,6 @@
 package search
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -75,17 +73,6 @@ func (p *planner) drawLarge() {
 			Op: scenario.Op{At: p.moment(), Client: p.IntN(4), Device: p.IntN(p.devices), Item: n}, From: from, To: from + pick(p, 1, 70_000, largestBody),
 		})
 	}
-}
-
-// spareForgottenLarge drops the writes over a large body that its owner may have lost. The records do not show
-// a list without its chunks, so the checker could not tell whether the owner had seen it again.
-func (p *planner) spareForgottenLarge() {
-	p.Writes = slices.DeleteFunc(p.Writes, func(w Write) bool {
-		last := w.At + slices.MaxFunc(w.Sendings, func(a, b Sending) int { return cmp.Compare(a.After, b.After) }).After
-		return p.isLarge(w.Item) && slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool {
-			return f.Device == w.Device && f.At <= last && (f.Kind == scenario.Wipe || f.Kind == scenario.Rollback)
-		})
-	})
 }
 
 // drawCrewFailures has several devices fail within a moment of each other.
