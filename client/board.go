@@ -73,7 +73,7 @@ func (c *Client) board(ctx context.Context, query url.Values, wait time.Duration
 	}
 }
 
-// itemsOf gives the saved items that a record's status rests on, and whether the body of each was read.
+// itemsOf gives the saved items that a record's status rests on, and whether each counts as read. A follow-up's news is in its name.
 func itemsOf(r Record) map[*Item]bool {
 	items := map[*Item]bool{}
 	if r.Item != nil {
@@ -81,7 +81,7 @@ func itemsOf(r Record) map[*Item]bool {
 	}
 	for _, f := range r.FollowUps() {
 		if f.Item != nil {
-			items[f.Item] = false
+			items[f.Item] = true
 		}
 	}
 	return items

@@ -47,7 +47,7 @@ and "cairn get" and "cairn put" correct its JSON.`,
 		Short: "Move anybody's victim, hazard or worksite on to another status",
 		Long: `Saves a follow-up whose label is the status. A step back is shown as a dispute,
 and so is cancelling what a follow-up has moved on,
-unless --over names the status that it corrects.
+unless --over names the status that it corrects. It never corrects a follow-up that has yet to reach this device.
 
   victim    reported, found, extricated, evacuated, cancelled
   hazard    active, contained, cleared
@@ -101,10 +101,9 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	o.Type = "text/plain; charset=utf-8"
-	if over := board.TakenBack(kind, record.FollowUps(), self.Device, args[1], o.fields.Status); over != "" {
-		o.Type += "; over=" + over
-	}
+	floorOf := userFloors{}.ofMany(self.IncidentID)
+	hasRead := func(it client.Item) bool { return floorOf(it.Owner, it.Name) >= it.Version }
+	o.Type = "text/plain; charset=utf-8" + board.Reply(kind, record.FollowUps(), self.Device, args[1], o.fields.Status, hasRead)
 	if record.Place != nil { // so that it can still be found if its record is deleted
 		o.place = record.Place.String()
 	}

@@ -739,7 +739,7 @@ components:
           items:
             type: object
             description: It has an item, or is queued on this device.
-            required: [kind, id, owner, name, place, usng, fields, present, disputes, furthest, open]
+            required: [kind, id, owner, name, place, usng, fields, present, disputes, furthest, saw, open]
             properties:
               kind: *text
               id: *text
@@ -752,6 +752,7 @@ components:
               present: {$ref: "#/components/schemas/Claim"}
               disputes: {type: array, description: "They say that it is further on, and nobody has knowingly taken them back.", items: {$ref: "#/components/schemas/Claim"}}
               furthest: {type: string, description: "The furthest status of those. Whoever has seen them gives it as over= in a follow-up's type."}
+              saw: {type: string, description: "Names the follow-ups that give a status, parted by dots. Whoever has seen them gives it as saw= in a follow-up's type. If that is too long, leave off the last names."}
               open: {type: boolean, description: "There is still something to do, or that is not known."}
               item: {$ref: "#/components/schemas/Item"}
               queued: {$ref: "#/components/schemas/QueuedWrite"}

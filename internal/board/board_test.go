@@ -20,7 +20,7 @@ func judged(start string, said ...string) (r schema.Record) {
 	for i, text := range said {
 		text, unsure := strings.CutSuffix(text, "?")
 		label, over, _ := strings.Cut(text, ">")
-		it := &schema.Item{Owner: fmt.Sprint("d", i), Type: "text/plain; over=" + over + "; about=1", AgeAtLeast: unsure}
+		it := &schema.Item{Owner: fmt.Sprint("d", i), Type: "text/plain; over=" + over + "; about=1", AgeMs: int64(i) * 10_000, AgeAtLeast: unsure}
 		thread = append(thread, schema.FollowUp{Label: label, Bearing: schema.Bearing{Subject: schema.SubjectCurrent, Counts: label != "cancelled"}, Item: it})
 	}
 	Judge(&r, victim, schema.Claim{Status: start, By: "ada"}, thread)

@@ -26,13 +26,19 @@ func Followed(followUp string) (owner, name string, ok bool) {
 
 // About returns the version that a follow-up's type says it is about. That is 0 for no record at all.
 func About(contentType string) (_ Version, named bool) {
+	about, _ := Parameter(contentType, "about")
+	version, err := strconv.ParseUint(about, 10, 64)
+	return Version(version), err == nil
+}
+
+// Parameter returns the value of one of a content type's. Unlike package mime, it finds it beside a malformed one.
+func Parameter(contentType, name string) (value string, given bool) {
 	for _, found := range parameter.FindAllStringSubmatch(contentType, -1) {
-		if strings.EqualFold(found[1], "about") {
-			version, err := strconv.ParseUint(found[2]+found[3], 10, 64)
-			return Version(version), err == nil
+		if strings.EqualFold(found[1], name) {
+			return found[2] + found[3], true
 		}
 	}
-	return 0, false
+	return "", false
 }
 
 // WithoutAbout returns a follow-up's type without the version that it says it is about.

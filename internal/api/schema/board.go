@@ -51,6 +51,7 @@ type Record struct {
 	Present  Claim         `json:"present"`
 	Disputes []Claim       `json:"disputes"` // say that it is further on, and nobody has knowingly taken them back
 	Furthest string        `json:"furthest"` // of Present and Disputes: what a follow-up by somebody who has seen them gives as over=
+	Saw      string        `json:"saw"`      // names its follow-ups with a status: what such a follow-up gives as saw=
 	Open     bool          `json:"open"`     // there is still something to do, or that is not known
 	Item     *Item         `json:"item,omitempty"`
 	Queued   *QueuedWrite  `json:"queued,omitempty"`

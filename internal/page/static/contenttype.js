@@ -12,18 +12,18 @@ export const unknownType = "application/octet-stream";
 
 const parameters = /;\s*([\w-]+)=(?:"((?:[^"\\]|\\.)*)"|([^;\s]*))/g;
 
-/** @param {string} type @param {"charset" | "caption" | "about" | "over"} key */
+/** @param {string} type @param {"charset" | "caption" | "about" | "over" | "saw"} key */
 export function parameter(type, key) {
   const found = [...type.matchAll(parameters)].find(([, name]) => name.toLowerCase() === key);
   return found && (found[2]?.replace(/\\(.)/g, "$1") ?? found[3]);
 }
 
-/** Sets a parameter, or with no value removes it. @param {string} type @param {"charset" | "caption" | "about" | "over"} key @param {string} [value] */
+/** Sets a parameter, or with no value removes it. @param {string} type @param {"charset" | "caption" | "about" | "over" | "saw"} key @param {string} [value] */
 export function withParameter(type, key, value = "") {
   if (value === (parameter(type, key) ?? "")) return type;
   const others = type.replace(parameters, (whole, name) => (name.toLowerCase() === key ? "" : whole)) || unknownType;
   if (value === "") return others;
-  return `${others}; ${key}=${/^[\w-]+$/.test(value) ? value : `"${value.replace(/["\\]/g, "\\$&")}"`}`;
+  return `${others}; ${key}=${/^[\w.-]+$/.test(value) ? value : `"${value.replace(/["\\]/g, "\\$&")}"`}`;
 }
 
 /** Returns the type without parameters, if a browser can draw it. @param {string} type */

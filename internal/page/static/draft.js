@@ -12,9 +12,10 @@ import { dropFile, loadFile, storeFile } from "./draftfiles.js";
 
 /**
  * where is the person's choice of place, if they have made one. spot is a place other than the device's, and typedAt where the device was.
+ * position is the text of a typed place, which goes before those for as long as there is one.
  * base is what the writer saw: the fingerprint of what an edit began from, or a follow-up's Seen, after its original if the name is typed out.
  * edits names what the person has changed. The rest follows the item, if that changes meanwhile.
- * @typedef {{name: string, text: string, hasFile: boolean, urgent: boolean, where?: Where, spot: Place | null, typedAt: Place | null,
+ * @typedef {{name: string, text: string, hasFile: boolean, urgent: boolean, where?: Where, spot: Place | null, typedAt: Place | null, position?: string,
  *   located?: Located, base: string, edits?: {text: boolean, file: boolean, urgent: boolean}, sent?: Sent}} Fields
  */
 /**

@@ -3,7 +3,7 @@
 
 import { expected, getOutbox, send } from "./api.js";
 import { bodyElement, captionElement, checksum } from "./body.js";
-import { parameter, unknownType, withParameter } from "./contenttype.js";
+import { parameter, unknownType } from "./contenttype.js";
 import { actions, button, el, notice, show, swapButton, table } from "./dom.js";
 import { Draft } from "./draft.js";
 import { Form, utf8 } from "./form.js";
@@ -11,6 +11,7 @@ import { area, count, degrees, itemLink, link, nameText, way } from "./format.js
 import { extentText, parsePlace, placeText } from "./geo.js";
 import { isAlone } from "./links.js";
 import { keepFresh, refreshMs, remember, sleep } from "./live.js";
+import { Marking } from "./marking.js";
 import { queuedBody, standing, threadOf } from "./outbox.js";
 import { Reader } from "./reader.js";
 import { kindIn, useRecordControls } from "./recordfields.js";
@@ -103,14 +104,12 @@ export async function followUpView(view) {
   const original = { owner: view.parameters.get("owner") ?? "", name: view.parameters.get("name") ?? "" };
   const prefix = followUpPrefix(original);
   show(view.root, notice("plain", "Fetching…"));
-  const record = await standing(original).catch((error) => void expected(error));
+  const [record, marking] = await Promise.all([standing(original).catch((error) => void expected(error)), Marking.of(view, original)]);
   show(view.root);
   const seen = view.parameters.get("seen") ?? seenOf(record);
-  // A record's status panel gives the words, and the status that they take back.
-  const { say = "", over } = Object.fromEntries(view.parameters);
-  if (!view.signal.aborted) remember(link("follow-up", { ...original, seen, ...(say && { say }), ...(over && { over }) }));
+  const say = marking?.given.say ?? "";
+  if (!view.signal.aborted) remember(link("follow-up", { ...original, seen, ...marking?.given }));
   const form = new Form(view, await Draft.open(view, `follow-up/${prefix}${say}`), { place: record?.place }, seen);
-  form.name.value ||= say;
   const changed = el("div", { id: "conflict" });
   const refresh = keepFresh(view.signal, async () => {
     const now = await standing(original);
@@ -122,19 +121,21 @@ export async function followUpView(view) {
   });
   form.element.prepend(
     el("label", {}, "In a few words, which everyone sees in the list", form.name),
-    actions(...(kindIn(original.name) ? [] : commonFollowUps).map((words) => button(words, () => ((form.name.value = words), form.changed())))));
+    marking?.prepare(form) ?? actions(...commonFollowUps.map((words) => button(words, () => ((form.name.value = words), form.changed())))));
   open(view, form, [el("h1", {}, "Add a follow-up"), el("p", {}, "To ", el("b", {}, nameText(original.name)), ", by ", nameText(original.owner)), changed], {
     leave: itemLink(original),
     about: async () => aboutFor(form.fields.base, await standing(original)),
-    async target({ body }) {
+    async target(content) {
       const words = form.name.value.trim();
+      const body = marking ? marking.bodyOf(form, content) : content.body;
+      if (typeof body === "string") return body;
       if (words === "") return "It needs a few words.";
       if (words.includes("/")) return "These few words cannot hold a slash.";
       // Saying the same again is news, and must not replace the details of the first time.
       for (let time = 1; ; time++) {
         const name = prefix + (time === 1 ? words : `${words} (${time})`);
         const problem = nameProblem(name);
-        if (problem || !(await standing({ owner: view.status().device, name }))) return problem ?? { name, over: 0, body: body && { ...body, type: withParameter(body.type, "over", over) } };
+        if (problem || !(await standing({ owner: view.status().device, name }))) return problem ?? { name, over: 0, body };
       }
     },
   });
@@ -261,7 +262,7 @@ function open(view, form, heading, { leave, about, target, onSaved }) {
 
   /** @returns {Promise<Write | string>} */
   async function compose() {
-    const content = form.content(await about?.());
+    const content = await form.content(await about?.());
     if (typeof content === "string") return content;
     const named = await target(content);
     return typeof named === "string" ? named : { ...content, ...named };

@@ -40,7 +40,7 @@ export class Form {
   #urgentProblem = el("div");
   #attachment = el("div");
   #place = el("div");
-  #position = new PositionBox("Or type the place, in USNG or degrees", (spot) => this.changed({ where: "spot", spot }));
+  #position = new PositionBox("Or type the place, in USNG or degrees", () => this.#show());
   #unkept = el("div");
   #chooser = el("input", { id: "file", type: "file", onchange: () => this.#attach() });
   /** What is the matter with the file that was chosen last. */
@@ -83,7 +83,9 @@ export class Form {
       el("label", { className: "choice" }, this.#urgent, el("span", {}, "Urgent", el("small", {}, "A danger that every crew must hear of at once"))),
       this.#urgentProblem,
       this.#unkept);
-    this.#position.input.oninput = () => this.#position.read();
+    this.#position.input.value = this.fields.position ?? "";
+    this.#position.input.oninput = () => this.#position.read().then(() => this.#show());
+    this.#position.read().then(() => this.#show());
     addEventListener("beforeunload", (event) => draft.isKept || event.preventDefault(), { signal: view.signal });
     keepFresh(view.signal, async () => this.#show());
   }
@@ -122,7 +124,7 @@ export class Form {
 
   /** @param {Partial<Fields>} change */
   changed(change = {}) {
-    Object.assign(this.fields, { name: this.name.value, text: this.#text.value, urgent: this.#urgent.checked, typedAt: this.view.status().place }, change);
+    Object.assign(this.fields, { name: this.name.value, text: this.#text.value, urgent: this.#urgent.checked, position: this.#position.text(), typedAt: this.view.status().place }, change);
     const old = partsOf(this.start);
     this.fields.edits = { text: this.fields.text !== old.text, file: this.#file !== old.file, urgent: this.fields.urgent !== (this.start.urgent ?? false) };
     this.draft.store(this.fields, this.#file);
@@ -136,6 +138,14 @@ export class Form {
   replaceText(controls) {
     this.#text.parentElement?.replaceWith(controls);
     this.#chooser.parentElement?.remove();
+  }
+
+  /** Takes away the choice of a place, where it would have no effect. @param {Place | null} place */
+  fixPlace(place) {
+    this.#position.clear();
+    Object.assign(this.fields, { where: place ? "spot" : "nowhere", spot: place, position: "" });
+    this.#place.remove();
+    this.#position.element.remove();
   }
 
   /** @param {string} text */
@@ -188,32 +198,38 @@ export class Form {
       this.#file && bodyElement(this.#file, "attachment"),
       hasFile && !this.#file && notice("warning", "The photo or file is not attached", "The browser could not keep it. Choose it again."),
       hasFile && actions(button("Remove the photo or file", () => ((this.#file = undefined), this.changed({ hasFile: false, located: undefined })))));
-    show(this.#place, ...placeChoice(this.fields, this.start, this.view.status().place, (where) => (this.#position.clear(), this.changed({ where }))));
+    show(this.#place, ...placeChoice(this.fields, this.start, this.view.status().place, this.#position.place(), (where) => (this.#position.clear(), this.changed({ where }))));
     const problems = this.#problems();
     show(this.#textProblem, problems.text && notice("warning", "Too long", problems.text));
     show(this.#urgentProblem, problems.urgent && notice("warning", "Cannot be urgent", problems.urgent));
     show(this.#unkept, !this.draft.isKept && notice("warning", "This browser has no room for the draft", "Save it before you leave this screen."));
   }
 
-  /** Returns what to save, or why that cannot be. @param {string} [about] the version that a follow-up speaks of @returns {Content | string} */
-  content(about) {
+  /** Returns what to save, or why that cannot be. @param {string} [about] the version that a follow-up speaks of @returns {Promise<Content | string>} */
+  async content(about) {
+    return (await this.#position.read())?.message ?? this.#content(about);
+  }
+
+  /** @param {string} [about] @returns {Content | string} */
+  #content(about) {
     if (this.fields.hasFile && !this.#file) return "The photo or file is not attached. Choose one, or remove it.";
     const { bytes, type: bareType } = this.#body();
     const type = withParameter(bareType, "about", about);
     const urgent = this.#urgent.checked;
-    const problem = Object.values(this.#problems()).find(Boolean) || this.#position.problem();
+    const problem = Object.values(this.#problems()).find(Boolean);
     if (problem) return problem;
-    const place = placeOf(this.fields, this.start, this.view.status().place);
+    const place = this.#position.text() ? this.#position.place() : placeOf(this.fields, this.start, this.view.status().place);
+    if (place === undefined) return "The position has not been read. Save again.";
     return { body: { bytes, type }, urgent, place, extent: bytes === this.start.body?.bytes ? (this.start.extent ?? null) : undefined };
   }
 
   /** Reports whether the place is best left to the device, which moves it with an edited layer. @param {Content} content */
   leavesPlaceOpen({ body }) {
-    return body?.bytes !== this.start.body?.bytes && !this.fields.hasFile && !this.fields.where;
+    return body?.bytes !== this.start.body?.bytes && !this.fields.hasFile && !this.fields.where && !this.fields.position;
   }
 
   changesOnlyUrgency() {
-    const [now, old] = [this.content(parameter(this.start.body?.type ?? "", "about")), this.start];
+    const [now, old] = [this.#content(parameter(this.start.body?.type ?? "", "about")), this.start];
     return typeof now !== "string" && now.urgent !== old.urgent && now.body?.bytes === old.body?.bytes && now.body?.type === old.body?.type &&
       JSON.stringify(now.place) === JSON.stringify(old.place ?? null);
   }

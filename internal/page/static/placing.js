@@ -60,16 +60,20 @@ export function restorePlace(fields, start, here) {
   }
 }
 
-/** @param {Fields} fields @param {Content} start @param {Place | null} here @param {(where: Where) => void} choose */
-export function placeChoice(fields, start, here, choose) {
-  const { spot, located } = fields;
-  const where = whereOf(fields, start);
-  /** @type {[Where, string][]} */
+/**
+ * @param {Fields} fields @param {Content} start @param {Place | null} here
+ * @param {Place | undefined} typed what the typed position stands for, if that is known @param {(where: Where) => void} choose
+ */
+export function placeChoice(fields, start, here, typed, choose) {
+  const { spot, located, position } = fields;
+  const where = position ? "typed" : whereOf(fields, start);
+  /** @type {[Where | "typed", string][]} */
   const choices = [["here", "Where I am"], ["nowhere", "No place"]];
   if (spot) choices.unshift(["spot", whereabouts(here, spot)]);
   if (located?.place) choices.unshift(["file", `${located.isPhoto ? "Where it was taken" : "As the file says"}: ${whereabouts(here, located.place)}`]);
+  if (position) choices.unshift(["typed", typed ? whereabouts(here, typed) : "As typed below"]);
   return [
-    el("b", {}, "Place"), toggles(choices, where, choose),
+    el("b", {}, "Place"), toggles(choices, where, (choice) => choice !== "typed" && choose(choice)),
     located?.detail && el("p", {}, located.detail),
     where === "here" && !here && el("p", {}, "This device has no position yet, so the item will have no place."),
   ];

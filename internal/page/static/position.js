@@ -1,7 +1,7 @@
 // @ts-check
 // Positions in USNG. The device converts them, so that the page, the commands and the exports agree.
 
-import { expected, send } from "./api.js";
+import { Refusal, expected, send } from "./api.js";
 import { el, notice, show } from "./dom.js";
 import { placeText } from "./geo.js";
 
@@ -20,34 +20,45 @@ export async function usngOf(place) {
   return answer instanceof Error ? "" : (last = { at, usng: answer.usng.replaceAll(" ", "\u00a0") }).usng;
 }
 
-/** A field in which to type a position. */
+/** A field in which to type a position. It stands for what it holds now, and never for what it held on the way there. */
 export class PositionBox {
   input = el("input", { id: "position", placeholder: "32U NE 6494 3279", autocapitalize: "characters", autocomplete: "off", enterKeyHint: "go" });
   #complaint = el("div");
-  #read = "";
-  #failure = "";
+  /** @type {{text: string, place: Place} | undefined} */
+  #known;
 
-  /** @param {string} label @param {(place: Place) => void} take */
+  /** @param {string} label @param {(place: Place) => void} take is given each position that has been entered */
   constructor(label, take) {
-    this.take = take;
     this.element = el("div", {}, el("label", {}, label, this.input), this.#complaint);
-    this.input.onchange = () => this.read().then(() => show(this.#complaint, this.#failure && notice("warning", "Not a position", this.#failure)));
+    const enter = async () => {
+      const [text, failure] = [this.text(), await this.read()];
+      if (text !== this.text()) return;
+      show(this.#complaint, failure && notice("warning", failure instanceof Refusal ? "Not a position" : "The position cannot be read just now", failure.message));
+      const place = this.place();
+      if (place) take(place);
+    };
+    this.input.onchange = enter;
+    this.input.onkeydown = (event) => void (event.key === "Enter" && enter()); // the same text again is no change
   }
 
+  text() {
+    return this.input.value.trim();
+  }
+
+  /** Returns the place that the text stands for, if that is known. */
+  place() {
+    return this.#known?.text === this.text() ? this.#known.place : undefined;
+  }
+
+  /** Asks the device what the text stands for, and returns the failure if there is one. */
   async read() {
-    const typed = this.input.value.trim();
-    const answer = typed ? await convert(typed).catch(expected) : undefined;
-    if (typed !== this.input.value.trim()) return;
-    [this.#read, this.#failure] = [typed, answer instanceof Error ? answer.message : ""];
-    if (answer instanceof Error) return;
+    const text = this.text();
+    const answer = text && !this.place() ? await convert(text).catch(expected) : undefined;
+    if (answer instanceof Error) return answer;
+    if (text !== this.text()) return undefined;
+    if (answer) this.#known = { text, place: answer.place };
     show(this.#complaint);
-    if (answer) this.take(answer.place);
-  }
-
-  /** Says why what is typed has not been taken, if it has not. */
-  problem() {
-    const typed = this.input.value.trim();
-    return typed !== "" && (typed !== this.#read ? "The position is still being read. Save again." : this.#failure);
+    return undefined;
   }
 
   clear() {

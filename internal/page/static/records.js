@@ -5,6 +5,7 @@ import { send, waitSeconds } from "./api.js";
 import { actions, el, linkButton, notice, show } from "./dom.js";
 import { raiseUnlabelled } from "./floors.js";
 import { age, count, itemLink, link, nameText, way } from "./format.js";
+import { placeText } from "./geo.js";
 import { keepFresh } from "./live.js";
 import { tag } from "./rows.js";
 import { firstVersion } from "./threads.js";
@@ -17,7 +18,7 @@ import { firstVersion } from "./threads.js";
 /** @typedef {{status?: string, sector?: string, people?: number, triage?: string, note?: string}} RecordFields */
 /**
  * @typedef {{kind: string, id: string, owner: string, name: string, place: Place | null, usng: string, fields: RecordFields | null,
- *   problem?: {reason: string, detail: string}, present: Claim, disputes: Claim[], furthest: string, open: boolean}
+ *   problem?: {reason: string, detail: string}, present: Claim, disputes: Claim[], furthest: string, saw: string, open: boolean}
  *   & ({item: Item, queued?: undefined} | {item?: undefined, queued: QueuedWrite})} BoardRecord
  */
 /** @typedef {{kind: string, sector: string, status: string, records: number, people: number}} Count */
@@ -107,10 +108,11 @@ export function statusPanel(view, { owner, name }) {
     const { kinds, records: [record] } = await records.get({ owner, name });
     const statuses = kinds.find((kind) => kind.name === record?.kind)?.statuses;
     if (!statuses) return show(panel);
-    const { present, disputes, furthest, problem } = record;
+    const { present, disputes, furthest, saw, place, problem } = record;
     const seen = firstVersion(record.item ?? record.queued);
     const move = (/** @type {string} */ say, /** @type {number} */ rank) => linkButton(capital(say),
-      link("follow-up", { owner, name, say, ...(seen && { seen: String(seen) }), ...((rank < statuses.indexOf(furthest) || say === "cancelled") && { over: furthest }) }));
+      link("follow-up", { owner, name, say, saw, at: place ? placeText(place) : "", ...(seen && { seen: String(seen) }),
+        ...((rank < statuses.indexOf(furthest) || say === "cancelled") && { over: furthest }) }));
     show(panel,
       el("p", { className: "tags" }, ...statusTags(record), el("span", {}, "says ", ...source(present))),
       problem?.reason === "broken" && notice("warning", "Broken", problem.detail),

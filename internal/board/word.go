@@ -1,0 +1,112 @@
+package board
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/item"
+)
+
+// repeatMark is what the page adds to a label that its device has used before.
+var repeatMark = regexp.MustCompile(` \(\d+\)$`)
+
+func statusWord(label string) string {
+	return strings.ToLower(strings.TrimSpace(repeatMark.ReplaceAllString(label, "")))
+}
+
+// word is a follow-up that gives a status.
+type word struct {
+	schema.Claim
+	follow schema.FollowUp
+	rank   int    // of its status among its kind's
+	over   int    // the rank of the furthest status that its writer meant to take back, or -1
+	first  uint64 // the version that it was first saved as, or 0 in the outbox
+	// saw has the names of the words that its writer had seen. It is nil if the follow-up does not say.
+	saw []string
+	// savedName is how other words name it. Without a version it has only its waitingName, which its own device alone can use.
+	savedName, waitingName string
+}
+
+func (w word) name() string { return cmp.Or(w.savedName, w.waitingName) }
+
+// wordsOf returns the words that count for a record, in the order of its thread.
+func wordsOf(kind schema.Kind, thread []schema.FollowUp) (words []word) {
+	for _, f := range thread {
+		if w, stands := wordOf(kind, f); stands && f.Counts && w.rank >= 0 {
+			words = append(words, w)
+		}
+	}
+	return words
+}
+
+func wordOf(kind schema.Kind, f schema.FollowUp) (w word, stands bool) {
+	w.follow, w.Status, w.BeforeEdit = f, statusWord(f.Label), f.Subject != schema.SubjectCurrent
+	var contentType string
+	if it := f.Item; it != nil {
+		w.By, w.AgeMs, w.AgeAtLeast, w.AgeGuessed, contentType, stands = it.Owner, it.AgeMs, it.AgeAtLeast, it.AgeGuessed, it.Type, !it.Deleted
+		w.Revoked, w.first = it.Revoked, it.Version
+		if it.SameAs != nil {
+			w.AgeMs, w.first = w.AgeMs+it.SameAs.EarlierMs, it.SameAs.Version
+		}
+	} else {
+		q := f.Queued
+		w.By, w.AgeMs, w.AgeAtLeast, w.AgeGuessed, contentType, w.Waiting = q.Owner, q.AgeMs, q.AgeAtLeast, q.AgeGuessed, q.Type, true
+		stands = !q.Delete && q.State == schema.StateWaiting
+		if q.SameAs != nil {
+			w.AgeMs, w.first = w.AgeMs+q.SameAs.EarlierMs, q.SameAs.Version
+		}
+	}
+	over, _ := item.Parameter(contentType, "over")
+	saw, says := item.Parameter(contentType, "saw")
+	w.rank, w.over = slices.Index(kind.Statuses, w.Status), slices.Index(kind.Statuses, over)
+	if says {
+		w.saw = strings.Split(saw, sawSeparator)
+	}
+	// The owner is left out, since another device may restore it. A version has 20 random bits.
+	if w.waitingName = shortName(w.By, f.Label, over, saw); w.first != 0 {
+		w.savedName = shortName(w.Status, w.first)
+	}
+	return w, stands
+}
+
+// shortName has 24 bits, since it only tells one record's follow-ups apart, and a content type has little room.
+func shortName(parts ...any) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%#v", parts))
+	return base64.RawURLEncoding.EncodeToString(sum[:3])
+}
+
+const (
+	sawSeparator = "."
+	// sawNothing stands for an empty list, which a content type cannot hold.
+	sawNothing = "0"
+	// mostNames fit in the type of an urgent text, beside the longest status to take back.
+	mostNames = 15
+)
+
+// Reply returns the parameters for the type of a device's follow-up with this label, whose writer takes back the status over, or "".
+//
+// It names the words of the thread as seen. But where the writer has read some that give one status, it leaves out the others that do:
+// whoever cancels their own "found" does not speak of one that has just come from another crew.
+func Reply(kind schema.Kind, thread []schema.FollowUp, device, label, over string, hasRead func(schema.Item) bool) string {
+	words := wordsOf(kind, thread)
+	isRead := func(w word) bool { return w.By == device || hasRead(*w.follow.Item) }
+	read, overRank := map[string]bool{}, slices.Index(kind.Statuses, over)
+	for _, w := range words {
+		read[w.Status] = read[w.Status] || isRead(w)
+		if w.By == device && w.follow.Label == label { // it is about to be replaced, and the disputes that it settled would come back
+			overRank = max(overRank, w.over)
+		}
+	}
+	words = slices.DeleteFunc(words, func(w word) bool { return read[w.Status] && !isRead(w) })
+	saw := "; saw=" + newOrder(words).names()
+	if overRank < 0 {
+		return saw
+	}
+	return "; over=" + kind.Statuses[overRank] + saw
+}
