@@ -40,15 +40,18 @@ type Label struct {
 var (
 	greens   = strings.Fields("park garden grass forest wood meadow cemetery pitch playground scrub nature_reserve recreation_ground")
 	highways = strings.Fields("highway major_road motorway trunk primary secondary")
-	footways = strings.Fields("path footway steps cycleway track pedestrian")
-	railways = strings.Fields("rail transit tram light_rail subway")
+	streets  = strings.Fields("medium_road minor_road other tertiary minor service residential unclassified living_street busway bus_guideway")
+	footways = strings.Fields("path footway steps cycleway bridleway track pedestrian pier")
+	railways = strings.Fields("rail transit tram light_rail subway narrow_gauge funicular monorail")
 )
+
+func kindOf(f *geojson.Feature) string {
+	return cmp.Or(text(f, "kind"), text(f, "pmap:kind"), text(f, "class"))
+}
 
 // classify goes by the names that Protomaps, OpenMapTiles and Shortbread give their layers and kinds. It returns "" for what is left out.
 func classify(layer string, f *geojson.Feature) string {
-	is := func(kinds []string) bool {
-		return slices.ContainsFunc([]string{"kind", "pmap:kind", "class"}, func(key string) bool { return slices.Contains(kinds, text(f, key)) })
-	}
+	is := func(kinds []string) bool { return slices.Contains(kinds, kindOf(f)) }
 	isArea, isWater := f.Geometry.Dimensions() == 2, strings.HasPrefix(layer, "water") || layer == "ocean"
 	switch {
 	case f.Geometry.Dimensions() == 0, strings.HasPrefix(layer, "boundar"), strings.HasSuffix(layer, "_name"), strings.HasSuffix(layer, "_labels"):
@@ -61,16 +64,26 @@ func classify(layer string, f *geojson.Feature) string {
 		return "green"
 	case isArea:
 		return ""
-	case isWater || layer == "physical_line":
+	case isWater || layer == "physical_line" && kindOf(f) != "cliff":
 		return "stream"
-	case is(railways) || layer == "transit":
+	case is(railways):
 		return "rail"
+	case is(footways):
+		return "path"
+	case !slices.Contains([]string{"roads", "streets", "transportation"}, layer):
+		return ""
 	case is(highways):
 		return "highway"
-	case is(footways) || !slices.Contains([]string{"roads", "streets", "transportation"}, layer):
-		return "path"
+	case is(streets) || kindOf(f) == "":
+		return "road"
 	}
-	return "road"
+	return "" // such as a ferry, a cable car or a road that is yet to be built, along which nobody can drive
+}
+
+// isNamed leaves out the names of lines that are not drawn, which would pass for streets'. Some maps have a layer of their own for names.
+func isNamed(layer string, f *geojson.Feature) bool {
+	named := map[string]string{"transportation_name": "transportation", "street_labels": "streets", "water_name": "water", "water_lines_labels": "water"}
+	return strings.HasPrefix(layer, "place") || f.Geometry.Dimensions() == 1 && classify(cmp.Or(named[layer], layer), f) != ""
 }
 
 func text(f *geojson.Feature, key string) string {
@@ -99,7 +112,7 @@ func sketchOf(tile []byte) (sketch Sketch, err error) {
 			if class := classify(layer.Name, f); class != "" {
 				paths[class] = appendPath(paths[class], f.Geometry, scale)
 			}
-			if name := text(f, "name"); name != "" && (f.Geometry.Dimensions() == 1 || strings.HasPrefix(layer.Name, "place")) {
+			if name := text(f, "name"); name != "" && isNamed(layer.Name, f) {
 				sketch.label(fmt.Sprintf("%.60s", name), f.Geometry, scale)
 			}
 		}

@@ -58,7 +58,7 @@ func (m *markup) closeInEvent(name string) error {
 	if m.ringPositions += len(e.rings) * ringCorners; m.ringPositions > maxPositions {
 		return errTooManyPositions
 	}
-	done := Feature{Geometry: e.geometry(), Properties: e.properties()}
+	done := Feature{Geometry: e.geometry(), Properties: e.properties(m.layer)}
 	if *e = (eventShape{}); done.Geometry == nil {
 		return nil
 	}
@@ -112,10 +112,10 @@ func outline(corners []position, closed bool) *Geometry {
 	return &Geometry{Type: "LineString", Coordinates: points}
 }
 
-func (e *eventShape) properties() map[string]any {
+func (e *eventShape) properties(l *layer) map[string]any {
 	properties := map[string]any{}
 	for property, text := range map[string]string{"cot_type": e.kind, "name": e.said["contact"], "description": e.said["remarks"]} {
-		if text = decoded([]byte(text)); text != "" {
+		if text = l.words([]byte(text)); text != "" {
 			properties[property] = text
 		}
 	}

@@ -56,6 +56,8 @@ func Draw(file []byte) Drawing {
 		drawn.Features, drawn.Remark = nil, err.Error()
 	case l.unusable > 0:
 		drawn.Remark = fmt.Sprintf("a part of it is not drawn, since %v", l.why)
+	case l.garbled != nil:
+		drawn.Remark = fmt.Sprintf("some of its text cannot be read, since %v", l.garbled)
 	case l.hasOverlay:
 		drawn.Remark = "the picture of its overlay is not drawn"
 	}

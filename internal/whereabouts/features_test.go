@@ -9,7 +9,7 @@ import (
 )
 
 const styledKML = `<kml><Document><name>not a feature</name>
-<Placemark><name>Sector &amp; B</name><styleUrl>#zone</styleUrl><ExtendedData><Data name="team"><displayName>Team</displayName><value>K` + "\xf6" + `ln</value></Data></ExtendedData>
+<Placemark><name>Sector &amp; B</name><styleUrl>#zone</styleUrl><ExtendedData><Data name="team"><displayName>Team</displayName><value>Köln</value></Data></ExtendedData>
  <Polygon><innerBoundaryIs><LinearRing><coordinates>2,2 2,3 3,3 2,2</coordinates></LinearRing></innerBoundaryIs>
  <outerBoundaryIs><LinearRing><coordinates>1,1 9,1 9,9</coordinates></LinearRing></outerBoundaryIs></Polygon></Placemark>
 <Placemark><description><![CDATA[<b>keep out</b>]]></description><Style><LineStyle><color>ff00ff00</color></LineStyle></Style><styleUrl>#red</styleUrl>

@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 )
 
 // recordSeparator starts each object of a sequence, in RFC 8142.
@@ -165,11 +164,9 @@ func (l *layer) addGeoFeature(o *object, geometry *Geometry) error {
 		return fmt.Errorf("one of its features has over %d properties", maxProperties)
 	}
 	var properties map[string]json.RawMessage
-	_ = json.Unmarshal(o.Properties, &properties) // anything but an object is none
+	_ = json.Unmarshal([]byte(l.words(o.Properties)), &properties) // anything but an object is none
 	for name, value := range properties {
-		if feature.Properties[name] = value; !utf8.Valid(value) {
-			feature.Properties[name] = json.RawMessage(decoded(value))
-		}
+		feature.Properties[name] = value
 	}
 	return l.addFeature(feature)
 }

@@ -37,6 +37,9 @@ type layer struct {
 	unusable int
 	why      error // of the first of those
 
+	misread error // why its encoding could not be heeded
+	garbled error // why some of its text is not as written
+
 	drawn    bool // its features are wanted too
 	features []*Feature
 	objects  int // of GeoJSON

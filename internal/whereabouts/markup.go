@@ -25,14 +25,15 @@ var formats = map[string]string{
 type markup struct {
 	*layer
 	root    string
-	text    []byte             // since the last tag
+	text    []byte             // since the last tag, or the start of prose
+	prose   string             // the open element, if it holds a person's words
 	numbers map[string]float64 // the parts of a KML box or location
 	marks   *placemarks        // nil unless features are wanted
 	event   eventShape
 }
 
 // readMarkup uses HTML's tokenizer, which passes over what XML forbids and files still
-// have: a bare & or <, control characters, and text in another encoding than is declared.
+// have: a bare & or <, control characters, and tags of HTML in a description.
 func (l *layer) readMarkup(r io.Reader) (isLayer bool, _ error) {
 	seen := func() int { return len(l.positions) + l.unfixed + l.unusable }
 	m, before := markup{layer: l}, seen()
@@ -55,7 +56,18 @@ func (m *markup) read(tokens *html.Tokenizer) error {
 	tokens.SetMaxBuf(maxTokenBytes)
 	for ended := false; ; {
 		var err error
-		switch kind := tokens.Next(); kind {
+		var name string
+		kind := tokens.Next()
+		if kind == html.StartTagToken || kind == html.SelfClosingTagToken || kind == html.EndTagToken {
+			tokens.NextIsNotRawText() // KML's Style is not HTML's
+			var taken bool
+			if name, taken, err = m.readTag(kind, tokens); err != nil {
+				return err
+			} else if taken {
+				continue
+			}
+		}
+		switch kind {
 		case html.ErrorToken:
 			if err = tokens.Err(); err == io.EOF && ended {
 				return nil
@@ -64,11 +76,8 @@ func (m *markup) read(tokens *html.Tokenizer) error {
 			}
 			return fmt.Errorf("its %s cannot be read: %w", formats[m.root], err)
 		case html.TextToken:
-			m.text = append(m.text, tokens.Text()...)
-			m.text = m.text[:min(len(m.text), maxTokenBytes)]
+			m.keepText(tokens.Text())
 		case html.StartTagToken, html.SelfClosingTagToken:
-			tokens.NextIsNotRawText() // KML's Style is not HTML's
-			name := localName(tokens)
 			if m.root == "" && formats[name] == "" {
 				return nil
 			} else if m.root == "" {
@@ -76,9 +85,10 @@ func (m *markup) read(tokens *html.Tokenizer) error {
 			}
 			if err = m.open(name, tokens); err == nil && kind == html.SelfClosingTagToken {
 				err = m.closeFeature(name)
+			} else if isProse(name) {
+				m.prose = name
 			}
 		case html.EndTagToken:
-			name := localName(tokens)
 			ended = ended || m.root != "" && name == m.root
 			err = m.close(name)
 		}
@@ -86,6 +96,17 @@ func (m *markup) read(tokens *html.Tokenizer) error {
 			return err
 		}
 	}
+}
+
+// readTag returns a tag's name, or takes it as part of the open prose.
+func (m *markup) readTag(kind html.TokenType, tokens *html.Tokenizer) (name string, taken bool, err error) {
+	if m.prose == "" {
+		return localName(tokens), false, nil
+	}
+	tag := bytes.Clone(tokens.Raw()) // which the tokenizer is about to put in lower case
+	name = localName(tokens)
+	taken, err = m.takeAsProse(kind, name, tag)
+	return name, taken, err
 }
 
 // localName is in lower case, and has no prefix such as "gx:".
@@ -218,6 +239,9 @@ func (m *markup) addTuples(text string) error {
 	for text != "" {
 		lon, within := next()
 		lat, after := next()
+		if within == "," && after == "," && seemsNextPair(lon, lat, text) {
+			return fmt.Errorf("its coordinates %.40q have commas where spaces belong, so pairs cannot be told from heights", whole)
+		}
 		if rest := text; strings.HasPrefix(after, ",") || after == within {
 			// What is parted like a pair from the number after it, and not from the one before, starts the next tuple.
 			if _, further := next(); further == within && after != within && hasPoint {
@@ -235,6 +259,17 @@ func (m *markup) addTuples(text string) error {
 		}
 	}
 	return nil
+}
+
+// seemsNextPair reports whether what stands in the place of a tuple's height, with the number after it, lies beside the tuple.
+func seemsNextPair(lon, lat, rest string) bool {
+	numbers := strings.SplitN(rest, ",", 3)
+	isNear := func(a, b string) bool {
+		x, _ := parseDegrees(a)
+		y, _ := parseDegrees(b)
+		return strings.Contains(b, ".") && y != 0 && math.Abs(x-y) < 1
+	}
+	return len(numbers) > 1 && isNear(lon, numbers[0]) && isNear(lat, numbers[1])
 }
 
 // addOverlay takes the box of a picture that lies on the ground, and may be turned about its middle.

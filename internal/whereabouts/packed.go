@@ -118,9 +118,10 @@ func (l *layer) mayUnpack(size uint64) bool {
 }
 
 func (l *layer) readUnpacked(content io.Reader) (isLayer bool, _ error) {
-	text := bufio.NewReader(withoutBOM(content))
-	if start, _ := text.Peek(text.Size()); isMarkup(start) { // the next read meets any error again
-		return l.readMarkup(text)
+	text := bufio.NewReader(content)
+	start, _ := text.Peek(text.Size()) // the next read meets any error again
+	if start, _ = io.ReadAll(l.asDeclared(bytes.NewReader(start))); isMarkup(start) {
+		return l.readMarkup(l.asDeclared(text))
 	}
 	file, err := io.ReadAll(io.LimitReader(text, maxWholeBytes+1))
 	if err != nil {

@@ -6,10 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/net/html"
-	"golang.org/x/text/encoding/charmap"
 )
 
 // textProperties gives the property for each element of KML and GPX that describes a feature.
@@ -50,7 +48,7 @@ func (p *placemarks) open(name string, tokens *html.Tokenizer) {
 	case "outerboundaryis", "innerboundaryis", "linestyle", "polystyle", "iconstyle", "labelstyle":
 		p.kind = name
 	case "data", "simpledata":
-		p.field = decoded([]byte(attributes(tokens, "name")[0]))
+		p.field = p.words([]byte(attributes(tokens, "name")[0]))
 	case "style", "stylemap":
 		if id := attributes(tokens, "id")[0]; id != "" && p.feature == nil && len(p.styles) < maxFeatures {
 			p.style, p.styles[id] = id, map[string]any{}
@@ -67,7 +65,7 @@ func (p *placemarks) close(name string, text []byte) error {
 	switch name {
 	case "value", "simpledata":
 		if p.field != "" {
-			p.feature.Properties[p.field], p.field = decoded(text), ""
+			p.feature.Properties[p.field], p.field = p.words(text), ""
 		}
 	case "point", "location", "wpt":
 		for _, point := range p.shape() {
@@ -91,14 +89,18 @@ func (p *placemarks) close(name string, text []byte) error {
 	// The points of a track or a route have names of their own.
 	ofPoint := p.root == "gpx" && len(p.positions) > p.began && !p.inWaypoint
 	if property := textProperties[name]; property != "" && !ofPoint && p.feature.Properties[property] == nil {
-		p.feature.Properties[property] = decoded(text)
+		p.feature.Properties[property] = p.words(text)
 	}
-	if slices.Contains([]string{"placemark", "groundoverlay", "wpt", "trk", "rte"}, name) {
+	if isFeature(name) {
 		done := p.feature
 		done.Geometry, p.feature = joined(p.parts), nil
 		return p.addFeature(done)
 	}
 	return nil
+}
+
+func isFeature(name string) bool {
+	return slices.Contains([]string{"placemark", "groundoverlay", "wpt", "trk", "rte"}, name)
 }
 
 // shape takes the positions since the last one.
@@ -182,7 +184,7 @@ func (p *placemarks) closeStyle(name string, raw []byte) {
 func (p *placemarks) setColour(style map[string]any, text string) {
 	parts, err := hex.DecodeString(text)
 	if p.root == "gpx" {
-		if style["stroke"] = strings.ToLower(decoded([]byte(text))); err == nil && len(parts) == 3 {
+		if style["stroke"] = strings.ToLower(p.words([]byte(text))); err == nil && len(parts) == 3 {
 			style["stroke"] = "#" + hex.EncodeToString(parts)
 		}
 		return
@@ -212,12 +214,4 @@ func (p *placemarks) applyStyles() {
 			}
 		}
 	}
-}
-
-// decoded takes text that is not UTF-8 for the encoding that older programs mostly wrote.
-func decoded(text []byte) string {
-	if !utf8.Valid(text) {
-		text, _ = charmap.Windows1252.NewDecoder().Bytes(text) // every byte decodes
-	}
-	return strings.TrimSpace(string(text))
 }

@@ -7,9 +7,6 @@ import (
 	"bytes"
 	"io"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"example.com/cairn/internal/basemap"
 	"example.com/cairn/internal/item"
 )
@@ -62,7 +59,7 @@ func (l *layer) read(file []byte) (isLayer bool, _ error) {
 	if isPacked(file) {
 		return l.readPacked(file)
 	}
-	text, _ := io.ReadAll(withoutBOM(bytes.NewReader(file))) // bad UTF-16 is replaced, not refused
+	text, _ := io.ReadAll(l.asDeclared(bytes.NewReader(file))) // bad UTF-16 is replaced, not refused
 	if isMarkup(text) {
 		return l.readMarkup(bytes.NewReader(text))
 	}
@@ -72,8 +69,3 @@ func (l *layer) read(file []byte) (isLayer bool, _ error) {
 const spaces = " \t\r\n"
 
 func isMarkup(text []byte) bool { return bytes.HasPrefix(bytes.TrimLeft(text, spaces), []byte("<")) }
-
-// withoutBOM also turns UTF-16 into UTF-8. Other encodings can stay, since only ASCII matters.
-func withoutBOM(r io.Reader) io.Reader {
-	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
-}
