@@ -63,7 +63,7 @@ func describeHandover(progress client.Handover, to []string) string {
 	case progress.Full > 0:
 		return text + `; the devices in reach have no room for more copies, so find others, or carry them with "cairn export"`
 	case progress.Leaving > 0:
-		return text + "; the devices in reach hand over too, so find one that stays, or restart one that is to stay after all"
+		return text + "; the devices in reach hand over too, are low or have no sound disk, so find one that stays, or restart one that is to stay after all"
 	case len(to) > 0:
 		return text + `; no device named by --to is in reach; "cairn status" lists those that are`
 	}

@@ -46,7 +46,7 @@ func (n *Node) SetBattery(clock Clock, b Battery) {
 
 // SwitchOffIn does the same for a shutdown, and tells the neighbours at once.
 func (n *Node) SwitchOffIn(clock Clock, left time.Duration) {
-	n.power.offAt = n.at(clock) + left
+	n.power.offAt = n.at(clock) + min(left, holding.LowWithin)
 	n.keeper.EndsAt(n.now, n.power.endsAt())
 	n.beacons.due, n.power.farewells = n.now, farewells
 }

@@ -47,7 +47,7 @@ func (s *spread) holderOf(b store.Body, id item.DeviceID) aim.Holder {
 func (s *spread) isOnlyAtHome(b store.Body) bool {
 	keeps := func(f fellow) bool { return s.shelf.isAbroad(f.id) && s.shelf.lasts(f) }
 	return s.Owns(b.Index) && s.shelf.current(b) && !s.Store.Entry(b.Index).Deleted &&
-		!s.shelf.fellows.any(b, keeps) && (b.Partner == 0 || !keeps(fellow{id: b.Partner, disk: b.PartnerDisk, at: b.Since}))
+		!s.shelf.fellows.any(b, keeps) && (b.Partner == 0 || !keeps(partnerOf(b)))
 }
 
 // findStrangers lists the neighbours that could take a version abroad.

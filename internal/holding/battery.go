@@ -26,22 +26,34 @@ func (h *Holder) lookAgain() {
 // HandedOver reports whether it has since done what it can for the versions that would be left on one device, or on none.
 func (h *Holder) HandedOver() bool { return h.spread.settled }
 
-func (bs *burdens) isLow() bool { return bs.endsAt <= bs.Now+LowWithin }
+// isLow is always true of a device in memory, which may lose all at any time.
+func (bs *burdens) isLow() bool { return bs.inMemory || bs.endsAt <= bs.Now+LowWithin }
+
+// left is how long a low device lasts.
+func (bs *burdens) left() time.Duration { return min(bs.endsAt, bs.Now+LowWithin) - bs.Now }
 
 // writeEnd tells the seconds that a low device has left, plus 1. Any other tells 0.
 func (bs *burdens) writeEnd(w *wire.Writer) {
 	if bs.isLow() {
-		w.Uint(uint64(max(bs.endsAt-bs.Now, 0)/time.Second) + 1)
+		w.Uint(uint64(max(bs.left(), 0)/time.Second) + 1)
 	} else {
 		w.Uint(0)
 	}
 }
 
-// isSettled reports whether no version that is at risk is being placed, or waits for a survey's answers.
+// isSettled reports whether nothing more can be done for the versions that are at risk. One that only waits for its turn is not settled.
 func (s *spread) isSettled(jobs []job) bool {
 	atRisk := func(n aim.Need) bool { return n.AtRisk || n.Step == aim.Second }
-	return !slices.ContainsFunc(s.underWay, func(p *Placement) bool { return atRisk(p.need) }) &&
-		!slices.ContainsFunc(jobs, func(j job) bool { return atRisk(j.Need) && s.Now < s.surveys.findings[s.idOf(j.Body)].waitUntil })
+	if slices.ContainsFunc(s.underWay, func(p *Placement) bool { return atRisk(p.need) }) {
+		return false
+	}
+	unmeasured := s.Now < s.StartedAt+claimsWithin && !s.Host.Alone() && !slices.ContainsFunc(s.peers, func(p Peer) bool { return p.Quality >= usableLink })
+	return !slices.ContainsFunc(jobs, func(j job) bool {
+		if _, failed := s.resting[s.attemptAt(j.Body, j.Need)]; failed || !atRisk(j.Need) || j.Step == aim.Third && s.burdens.leaving() {
+			return false
+		}
+		return unmeasured || s.prepare(j, s.peers) != nil
+	})
 }
 
 // Amount is so many saved versions.
@@ -55,7 +67,7 @@ func (a *Amount) add(b store.Body) { a.Items, a.Bytes = a.Items+1, a.Bytes+int64
 // onlyHere returns what would be lost with this device, unless there are copies that it does not know of.
 func (s *spread) onlyHere() (only Amount) {
 	for _, b := range s.shelf.Bodies() {
-		if s.needsTwo(b) && !s.Store.Entry(b.Index).Deleted && !slices.ContainsFunc(s.shelf.others(b), s.shelf.lasts) && !s.Chunks.Lacks(b) {
+		if s.needsTwo(b) && !s.Store.Entry(b.Index).Deleted && s.shelf.keepers(b, runs, Anyone) == 0 && !s.Chunks.Lacks(b) {
 			only.add(b)
 		}
 	}

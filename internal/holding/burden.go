@@ -35,6 +35,8 @@ type burdens struct {
 	heaviest     int                   // that a neighbour has lately told
 	heaviestAt   time.Duration
 	endsAt       time.Duration // this device's, see Holder.EndsAt
+	lowSince     time.Duration // when it last counted as sound
+	leaving      func() bool   // it may soon be switched off, or cannot keep what it is given
 	lostNearbyAt time.Duration // when a neighbour or partner was last found to have lost a disk
 	shiftEnds    bool          // see shift.go
 	reliefFrom   time.Duration // those that have started later will outlast it
@@ -51,6 +53,7 @@ type burden struct {
 	room       int64  // within the backups' share, rounded up; 0 until it has been told
 	roomAbroad int64  // for other crews' versions
 	low        bool
+	leaving    bool          // as in burdens
 	endsAt     time.Duration // if it is low
 	startedAt  time.Duration // once room has been told
 
@@ -59,11 +62,11 @@ type burden struct {
 }
 
 func newBurdens(s *Shelf) *burdens {
-	return &burdens{Device: s.Device, shelf: s, told: map[item.DeviceID]burden{}, exposed: map[item.DeviceID]int{}, lostNearbyAt: wire.LongAgo, endsAt: wire.Never}
+	return &burdens{Device: s.Device, shelf: s, told: map[item.DeviceID]burden{}, exposed: map[item.DeviceID]int{}, lostNearbyAt: wire.LongAgo, endsAt: wire.Never, lowSince: s.Now}
 }
 
 // AppendBeacon tells how much would have to be sent if this disk were lost, and how much is pinned on it for good.
-// Now and then, and always if either is near its end, it adds its battery's time, how long it has run and its room for backups, with what would be lost with its crew.
+// Now and then, and always if either is near its end, it adds its battery's time, how long it has run and its room for backups, with what would be lost with its crew, and whether it is leaving.
 func (h *Holder) AppendBeacon(w *wire.Writer) {
 	backups, thirds := h.Shelf.pinnedBytes()
 	pinned := -int(thirds)
@@ -73,13 +76,14 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 	w.Uint(uint64(h.Shelf.burdens.total / burdenUnit))
 	w.Uint(uint64(pinned / burdenUnit))
 	bs, room := h.Shelf.burdens, max(h.Shelf.backupAllowance()-backups, 0)
-	if bs.beacons++; bs.beacons%slowEvery == 1 || bs.isLow() || room < h.reserve {
+	if bs.beacons++; bs.beacons%slowEvery == 1 || bs.isLow() || bs.leaving() || room < h.reserve {
 		bs.writeEnd(w)
 		w.Uint(uint64(bs.atHome.Items))
 		w.Uint(uint64((bs.atHome.Bytes + atHomeUnit - 1) / atHomeUnit))
 		w.Uint(uint64(min(room/roomUnit, maxTold-1) + 1))
 		w.Uint(uint64(min(max(h.Shelf.roomForThirds(true), 0)/roomUnit, maxTold)))
 		w.Uint(uint64(min((h.Now-h.StartedAt)/runningUnit, longestRun)))
+		WriteFlag(w, bs.leaving())
 	}
 }
 
@@ -94,6 +98,7 @@ func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Dur
 		b.low, b.endsAt = left > 0, h.Now+left
 		b.atHome, b.room = Amount{int(r.Uint(maxTold)), atHomeUnit * int64(r.Uint(maxTold))}, roomUnit*int64(r.Uint(maxTold))
 		b.roomAbroad, b.startedAt = roomUnit*int64(r.Uint(maxTold)), h.Now-runningUnit*time.Duration(r.Uint(longestRun))
+		b.leaving = ReadFlag(r)
 	}
 	if !r.OK() {
 		return
@@ -193,7 +198,7 @@ func (bs *burdens) holder(id item.DeviceID) aim.Holder {
 	switch {
 	case h.Standing != aim.Fading:
 	case id == bs.Self:
-		h.Left = min(bs.endsAt-bs.Now, LowWithin)
+		h.Left = bs.left()
 	case bs.told[id].low:
 		h.Left = bs.told[id].endsAt - bs.Now
 	default: // it is of a shift that ends

@@ -133,18 +133,23 @@ func (fs *fellows) isLost(f fellow) bool {
 	return f.lostAt != 0 || max(lostAt, fs.Host.RevokedAt(f.id)) >= f.at || heard && last >= f.at && f.disk != 0 && disk != f.disk
 }
 
-// noteFellow takes a device's own word that it has a body pinned. If there are too many, one that is not sound is forgotten, or else the latest.
+// fellowNow describes a device that has just said that it has a body.
+func (s *Shelf) fellowNow(id item.DeviceID) fellow {
+	_, disk, _, _ := s.Host.Word(id)
+	return fellow{id: id, disk: disk, at: s.Now}
+}
+
+// noteFellow takes a device's own word that it has a body pinned. If there are too many, one that does not count is forgotten, or else the latest.
 func (s *Shelf) noteFellow(b store.Body, id item.DeviceID) {
 	if id == b.Partner || id == s.Self {
 		return
 	}
-	_, disk, _, _ := s.Host.Word(id)
-	list, noted := slices.Clone(s.fellows.all(b)), fellow{id: id, disk: disk, at: s.Now}
+	list, noted := slices.Clone(s.fellows.all(b)), s.fellowNow(id)
 	if n := slices.IndexFunc(list, func(f fellow) bool { return f.id == id }); n >= 0 {
 		list[n] = noted
 	} else if len(list) < maxFellows {
 		list = append(list, noted)
-	} else if n = slices.IndexFunc(list, func(f fellow) bool { return !s.lasts(f) }); n >= 0 {
+	} else if n = slices.IndexFunc(list, func(f fellow) bool { return !s.lasts(f) || s.awaitsConfirmation(b, f.id) }); n >= 0 {
 		list = append(slices.Delete(list, n, n+1), noted)
 	} else {
 		list[maxFellows-1] = noted
@@ -152,22 +157,22 @@ func (s *Shelf) noteFellow(b store.Body, id item.DeviceID) {
 	s.fellows.set(b, list)
 }
 
-// lasts reports whether there is no word against a holder.
-func (s *Shelf) lasts(f fellow) bool { return !s.fellows.isLost(f) && s.burdens.standing(f.id).Lasts() }
-
-// others lists the holders of a body beside this device, its partner first.
+// others lists the holders of a body beside this device, its partner first. A displaced one has fellows only while it needs them.
 func (s *Shelf) others(b store.Body) (others []fellow) {
 	if b.Partner != 0 && b.Partner != s.Self {
-		others = append(others, fellow{id: b.Partner, disk: b.PartnerDisk, at: b.Since})
+		others = append(others, partnerOf(b))
+	}
+	if s.isDisplaced(b) {
+		return append(others, s.record(b).confirmed...)
 	}
 	return slices.AppendSeq(others, s.fellows.of(b))
 }
 
-// tellFellows names a body's other holders to one of them, those that last first.
+// tellFellows names a body's other holders to one of them: its partner, and then those that last.
 func (s *Shelf) tellFellows(w *wire.Writer, b store.Body, to item.DeviceID) {
 	var lasting, rest []fellow
 	for _, f := range s.others(b) {
-		if f.id != to && s.lasts(f) {
+		if f.id != to && (f.id == b.Partner || s.lasts(f)) {
 			lasting = append(lasting, f)
 		} else if f.id != to {
 			rest = append(rest, f)
@@ -180,8 +185,8 @@ func (s *Shelf) tellFellows(w *wire.Writer, b store.Body, to item.DeviceID) {
 // overhearStored notes who has taken a version from one of its other holders.
 func (s *Shelf) overhearStored(m Heard) {
 	version, _, _ := ReadVersion(&m.Reader), readIncarnation(&m.Reader), ReadFlag(&m.Reader)
-	if b := s.Find(VersionID{item.Key(m.Fixed(8)), version}); m.OK() && s.current(b) && s.fellows.holds(b, m.To) && !s.isExtra(b) {
-		s.noteFellow(b, m.From)
+	if b, countedOn := s.Find(VersionID{item.Key(m.Fixed(8)), version}), ReadFlag(&m.Reader); m.OK() && s.Bound(b) && s.fellows.holds(b, m.To) && !s.isExtra(b) {
+		s.confirm(b, m.From, countedOn)
 	}
 }
 
@@ -194,6 +199,7 @@ func (s *spread) watchFellows() {
 		}
 	}
 	for _, b := range s.shelf.Bodies() {
+		s.shelf.reviewConfirmed(b)
 		list := s.shelf.fellows.all(b)
 		for n := range list {
 			if f := &list[n]; f.lostAt == 0 && s.shelf.fellows.isLost(*f) {

@@ -28,7 +28,7 @@ const (
 // Holdup says what keeps a handover from its end.
 type Holdup struct {
 	Missing []string // OWNER/NAME of the first few that are left
-	Leaving int      // devices in reach that do not count, since they hand over too
+	Leaving int      // devices in reach that do not count, since they hand over too, are low or have no sound disk
 	Full    int      // devices in reach that have had no room for a copy
 }
 

@@ -53,6 +53,7 @@ func New(c Config, now time.Duration, newOwner func(*Holder) Owner) *Holder {
 	h.mending = &mending{Device: d, shelf: h.Shelf, partners: h.Partners, damaged: map[store.Index]store.Body{}}
 	h.Auditor = &auditor{Device: d, shelf: h.Shelf, partners: h.Partners, spread: h.spread}
 	h.Intake.onKept, h.Intake.calledSafe = h.kept, h.spread.handover.calledSafe
+	h.Shelf.burdens.leaving = func() bool { return h.spread.handover.leaving() || h.Host.Twin() || h.Store.Hung() }
 	for i := range store.Index(h.Store.Len()) {
 		if e := h.Store.Entry(i); h.holdsDeleted(i) || e.Deleted && h.Shelf.keepsAny(i) || e.OwnerID == h.Self || h.Shelf.HasDisplaced(i) {
 			h.learned = append(h.learned, i)

@@ -129,18 +129,20 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 		return 0
 	case v.isLarge() && !in.fitsDisk(v):
 		return refuseNoRoom
-	case v.motive == forThird && (in.calledSafe() || in.shelf.burdens.isLow() || in.reservedBeside(v)+int64(v.size) > in.shelf.roomForThirds(v.terms&termAbroad != 0)):
+	case v.motive == forThird && !in.shelf.stays():
 		return refuseNoRoom
-	case v.motive == forThird:
+	case v.motive == forThird && in.reservedBeside(v)+int64(v.size) <= in.shelf.roomForThirds(v.terms&termAbroad != 0):
 		return 0
+	case v.isSpare():
+		return refuseNoRoom
 	case in.calledSafe() && v.motive == forRelief:
 		return refuseNoRoom
 	case in.calledSafe() && v.motive == forSafety && !v.insists:
 		return refuseLeaving
 	}
-	before := in.shelf.backupBytes()
+	before := in.shelf.firmBytes(min(in.shelf.backupAllowance(), in.shelf.uncrowdedBytes()) - in.reservedBeside(v) - int64(v.size))
 	total := before + int64(v.size)
-	if held := in.HeldOf(v.key); held.Role == store.Pinned && !in.shelf.isThird(held) && v.motive != forDisplaced {
+	if held := in.HeldOf(v.key); held.Role == store.Pinned && in.shelf.isFirm(held) && v.motive != forDisplaced {
 		total -= int64(held.Bytes) // which the new version replaces
 	}
 	// A crew that is past its share must be able to delete or edit its way back. An unsigned write is counted with the largest commit.
@@ -154,10 +156,18 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 	return 0
 }
 
-// reservedBeside returns the room that is promised to other items. That of a third holds back only thirds.
+// isSpare reports whether the version has two holders that last. Any other gets the room of a repair, whatever its motive.
+func (v *reservation) isSpare() bool { return v.motive == forThird && v.terms&termNeeded == 0 }
+
+// isCountedOn reports whether its sender is short of sound holders, see reliance.go.
+func (v *reservation) isCountedOn() bool {
+	return v.motive != forThird || v.terms&(termNeeded|termAtRisk) != 0
+}
+
+// reservedBeside returns the room that is promised to other items. That of a spare version holds back only its like.
 func (in *intake) reservedBeside(v *reservation) (bytes int64) {
 	for _, other := range in.reservations {
-		if other.key != v.key && other.stage < storing && (other.motive != forThird || v.motive == forThird) {
+		if other.key != v.key && other.stage < storing && (!other.isSpare() || v.isSpare()) {
 			bytes += int64(other.size)
 		}
 	}
@@ -166,6 +176,9 @@ func (in *intake) reservedBeside(v *reservation) (bytes int64) {
 
 // makeRoom lets a version fit the budget, if evictions can. A device that is over a lowered one still takes the deletion of a backup.
 func (in *intake) makeRoom(v *reservation, bytes int) bool {
+	if v.motive == forSafety || v.motive == forDisplaced || v.terms&termNeeded != 0 { // it is at more risk than a third whose partners have just left
+		in.shelf.dropThirds(int64(bytes)-in.Host.SpareRoom(), confirmedInNeedFor)
+	}
 	return in.shelf.makeRoom(bytes) ||
 		in.Store.UsedBytes() > in.budget && v.motive == ForWrite && bytes <= item.MaxHeadBytes && in.HeldOf(v.key).Role == store.Pinned
 }
@@ -202,7 +215,7 @@ func (in *intake) turnAway(from item.DeviceID) time.Duration {
 }
 
 func (in *intake) refuse(v *reservation, why refusal) {
-	if in.release(v); v.motive != forThird && (why == refuseNoRoom || why == refuseLeaving) {
+	if in.release(v); !v.isSpare() && (why == refuseNoRoom || why == refuseLeaving) {
 		in.Counters["backups_refused"]++
 	}
 	if why == refuseLeaving { // it looks elsewhere now, and need not do so again for lack of room
@@ -391,6 +404,9 @@ func (in *intake) saved(v *reservation, s *item.Sealed, err error) {
 		if _, _, session, _ := in.Host.Word(v.from); session != v.session { // the body may have come from another, since the sender lost it
 			in.shelf.toCompare = append(in.shelf.toCompare, v.from)
 		}
+		if v.isCountedOn() && b.Version != 0 {
+			in.shelf.record(b).askedAt = in.Now
+		}
 		if v.stage = stored; v.motive != forThird {
 			in.Counters["backups_taken"]++
 		}
@@ -447,5 +463,6 @@ func (in *intake) confirm(v *reservation) {
 	in.Incarnation().Write(&w)
 	WriteFlag(&w, in.calledSafe() || in.Host.Twin())
 	w.Fixed(uint64(v.key), 8)
+	WriteFlag(&w, v.isCountedOn())
 	in.say(w, v.motive == ForWrite)
 }

@@ -19,7 +19,7 @@ const (
 	opRefuse                    // refusal
 	OpOffer                     // ticket, version, timing, and a third's fellows or a parcel's key and commit: come and get it
 	opWorking                   // the body is being collected
-	OpStored                    // version, session, disk, whether it is to be switched off, key: it is synced here
+	OpStored                    // version, session, disk, whether it is to be switched off, key, whether it is counted on: it is synced here
 	OpClaim                     // whether to claim back, then the key, version and line of each body held
 	OpVerdict                   // session, disk, then a verdict for each, a signature if any lets a body go, and the fellows of each own one
 	opMove                      // key, whether it has no room to read: this device holds too many backups, so move this one

@@ -48,7 +48,7 @@ const (
 )
 
 // The terms of a request for room, which reservation describes.
-const termIfHeard, termInsists, termAbroad, termLastRoom, termAtRisk = 1, 2, 4, 8, 16
+const termIfHeard, termInsists, termAbroad, termLastRoom, termAtRisk, termNeeded = 1, 2, 4, 8, 16, 32
 
 type refusal byte
 
@@ -96,7 +96,8 @@ type Placement struct {
 	Staged *item.Sealed // nil while a write is unsigned
 	head   []byte       // the real commit, if a parcel is staged
 
-	turn // the peer of the moment
+	turn           // the peer of the moment
+	countedOn bool // the one that has stored it knows that it is
 
 	// A round asks each peer once.
 	tried              []item.DeviceID
@@ -284,6 +285,9 @@ func (pl *Placer) request(p *Placement) []byte {
 		if p.need.Presses() {
 			terms |= termAtRisk
 		}
+		if p.need.Short {
+			terms |= termNeeded
+		}
 		if p.ifHeard {
 			terms |= termIfHeard
 		}
@@ -354,6 +358,7 @@ func (pl *Placer) hear(m *Heard) {
 		pl.hearWorking(p)
 	case m.Op == OpStored && p.Staged != nil:
 		if version, in, leaves := ReadVersion(&m.Reader), readIncarnation(&m.Reader), ReadFlag(&m.Reader); m.OK() && version == p.body.Version {
+			_, p.countedOn = m.Fixed(8), ReadFlag(&m.Reader)
 			pl.partners.met(m.From, in, leaves)
 			p.Stored(m.From, in.Disk)
 		}

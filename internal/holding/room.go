@@ -43,6 +43,20 @@ func (s *Shelf) backupBytes() int64 {
 	return backups
 }
 
+// firmBytes is the backups, with the thirds that could not give way just now. It spares that search while all fit within a limit.
+func (s *Shelf) firmBytes(limit int64) int64 {
+	backups, thirds := s.pinnedBytes()
+	if backups+thirds <= limit {
+		return backups
+	}
+	for _, b := range s.Bodies() {
+		if s.isThird(b) && s.isFirm(b) {
+			backups += int64(b.Bytes)
+		}
+	}
+	return backups
+}
+
 // roomForThirds leaves writes so much that thirds seldom have to give way.
 func (s *Shelf) roomForThirds(abroad bool) int64 {
 	_, thirds := s.pinnedBytes()
@@ -61,7 +75,7 @@ func (s *Shelf) roomForThirds(abroad bool) int64 {
 
 // makeRoom lets saved data of this size fit the budget, at the cost of copies, and then of thirds.
 func (s *Shelf) makeRoom(bytes int) bool {
-	s.dropThirds(int64(bytes) - s.Host.SpareRoom())
+	s.dropThirds(int64(bytes)-s.Host.SpareRoom(), confirmedFor)
 	return s.Host.MakeRoom(bytes)
 }
 

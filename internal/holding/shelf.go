@@ -49,6 +49,9 @@ type record struct {
 	latest  time.Duration // see Latest
 	descent descent
 	atStart bool // it was on the disk when this run began
+
+	confirmed []fellow      // see reliance.go
+	askedAt   time.Duration // when a holder that was short of others last asked for it
 }
 
 func newShelf(d *Device, notices *notices) *Shelf {

@@ -105,7 +105,9 @@ func (s *spread) review() {
 	}
 	maps.DeleteFunc(s.resting, func(_ attempt, until time.Duration) bool { return s.Now >= until })
 	s.peers = s.Host.Peers()
-	s.burdens.watchShift(s.peers)
+	if s.burdens.watchShift(s.peers); s.burdens.standing(s.Self) == aim.Sound {
+		s.burdens.lowSince = s.Now
+	}
 	s.findStrangers()
 	s.watchFellows()
 	s.surveys.forgetOld()
@@ -117,10 +119,10 @@ func (s *spread) review() {
 	s.reconsider(channel)
 	jobs := s.jobs()
 	s.measureBacklog(jobs)
+	s.settled = s.burdens.isLow() && s.isSettled(jobs)
 	if jobs = slices.DeleteFunc(jobs, func(j job) bool { return s.waits(j, channel) }); len(jobs) > 0 {
 		s.begin(jobs)
 	}
-	s.settled = s.isSettled(jobs)
 	if s.Now >= s.pinAt && !slices.ContainsFunc(s.underWay, func(p *Placement) bool { return p.ifHeard }) {
 		s.pinAt = s.After(pinEvery)
 	}
@@ -248,14 +250,25 @@ func (s *spread) take(j job, peers []Peer) {
 	switch {
 	case j.Step == aim.Pin:
 		s.ownerless.adopt(b)
-		return
-	case j.Step == aim.Third && !j.Abroad && s.surveys.stillPinned(found) && s.burdens.standing(found.holder) == aim.Sound:
-		s.shelf.noteFellow(b, found.holder)
+	case j.Step == aim.Third && !j.Abroad && s.surveys.stillPinned(found) && s.canStandIn(found.holder):
+		s.shelf.confirm(b, found.holder, found.countedOn)
 		delete(s.surveys.findings, s.idOf(b))
-		return
-	case len(peers) == 0 || s.of(s.idOf(b)) != nil:
-		return
+		s.reviewBy(s.Now + surveyWait) // it may need one more
+	case len(peers) > 0 && s.of(s.idOf(b)) == nil:
+		if p := s.prepare(j, peers); p != nil {
+			s.start(b, p)
+		}
 	}
+}
+
+// canStandIn reports whether a neighbour is fit to be a further holder.
+func (s *spread) canStandIn(id item.DeviceID) bool {
+	return s.burdens.standing(id) == aim.Sound && s.shelf.lasts(s.shelf.fellowNow(id))
+}
+
+// prepare returns the placement for a step, or nil if no peer will do.
+func (s *spread) prepare(j job, peers []Peer) *Placement {
+	b, found := j.Body, s.surveys.findings[s.idOf(j.Body)]
 	p := &Placement{Size: b.Bytes, Motive: forSafety, Preferred: []item.DeviceID{found.holder}, need: j.Need}
 	if owner := s.Store.Entry(b.Index).OwnerID; findPeer(peers, owner).Quality >= GoodLink || !s.shelf.current(b) {
 		p.Preferred = append(p.Preferred, owner)
@@ -278,9 +291,10 @@ func (s *spread) take(j job, peers []Peer) {
 		p.suits = nil
 		_, chosen = s.placer.choose(p, peers)
 	}
-	if chosen {
-		s.start(b, p)
+	if !chosen {
+		return nil
 	}
+	return p
 }
 
 // aimAtThird prefers the third holder of the version before, which has the base of an edit, and then those who have a copy.
@@ -293,8 +307,8 @@ func (s *spread) aimAtThird(p *Placement, j job) {
 		}
 	}
 	p.suits = func(peer Peer) bool {
-		return !s.shelf.fellows.holds(j.Body, peer.ID) && (peer.Member || j.Pace > aim.Idle) && (peer.Quality >= GoodLink || j.Pace > aim.Idle && j.AtRisk) &&
-			s.burdens.standing(peer.ID) == aim.Sound && (!s.partners.isLeaving(peer.ID) || j.Presses()) && (!p.ifHeard || len(p.tried)-p.Refusals < triesForThird)
+		return !s.shelf.knownToHold(j.Body, peer.ID) && (peer.Member || j.Pace > aim.Idle) && (peer.Quality >= GoodLink || j.Pace > aim.Idle && j.AtRisk) &&
+			s.canStandIn(peer.ID) && (!s.partners.isLeaving(peer.ID) || j.Presses()) && (!p.ifHeard || len(p.tried)-p.Refusals < triesForThird)
 	}
 }
 
@@ -387,9 +401,9 @@ func (s *spread) stillCallsFor(p *Placement, b store.Body) bool {
 }
 
 func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
-	if b := s.shelf.Find(s.idOf(p.body)); p.Motive == forThird {
-		if s.shelf.current(b) {
-			s.shelf.noteFellow(b, by)
+	if b := s.shelf.Find(s.idOf(p.body)); p.Motive == forThird || p.need.Step == aim.Third && b.Partner != 0 {
+		if s.shelf.Bound(b) {
+			s.shelf.confirm(b, by, p.countedOn)
 		}
 		if p.need.Pace == aim.Fair && !p.need.Free() {
 			s.fairAt = s.Now + s.airtime(p.Size)*fairPart*time.Duration(len(s.peers)+1)

@@ -129,8 +129,7 @@ func isKept(b store.Body) bool { return b.Role == store.Pinned || b.Role.SetAsid
 // An extra counts as both pinned and a copy.
 func (h *handover) hearStock(m *Heard) {
 	var pinned, copies uint64
-	began := h.Now - m.Age(time.Millisecond)
-	stays := !h.leaving() && !h.Host.Twin() && !h.Store.Hung() && !h.inMemory
+	began, stays := h.Now-m.Age(time.Millisecond), h.shelf.stays()
 	for n := 0; stays && m.More() && n < claimsPerMessage; n++ {
 		id := readVersionID(&m.Reader)
 		b := h.shelf.Find(id)

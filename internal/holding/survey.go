@@ -45,6 +45,7 @@ type finding struct {
 	holder             item.DeviceID
 	rank               int
 	waitUntil, expires time.Duration
+	countedOn          bool            // a partner would not last, when it was sent
 	released           []item.DeviceID // since the survey was sent. Their answers may still be on the way
 }
 
@@ -67,9 +68,9 @@ func (ss *surveys) forgetOld() {
 	maps.DeleteFunc(ss.findings, func(_ VersionID, f finding) bool { return ss.Now > f.expires+latestSurvey })
 }
 
-// isNews reports whether a holder could give a body what it lacks. A fellow can only if that is a partner, and so can one that is low.
+// isNews reports whether a holder could give a body what it lacks. One that is known, or low, can only if that is a partner.
 func (ss *surveys) isNews(b store.Body, holder item.DeviceID) bool {
-	return b.Partner == 0 || !ss.shelf.fellows.holds(b, holder) && ss.burdens.standing(holder) != aim.Fading
+	return b.Partner == 0 || !ss.shelf.knownToHold(b, holder) && ss.burdens.standing(holder) != aim.Fading
 }
 
 // ask asks about the bodies that have not been asked about lately.
@@ -92,7 +93,7 @@ func (ss *surveys) ask(bodies []store.Body) {
 		w := Message(opSurvey, Anyone, s.token)
 		for _, b := range batch {
 			s.ids = append(s.ids, ss.idOf(b))
-			f := finding{waitUntil: ss.Now + surveyWait, expires: ss.Now + min(max(ss.Now-b.Since, soonestSurvey), latestSurvey)}
+			f := finding{waitUntil: ss.Now + surveyWait, expires: ss.Now + min(max(ss.Now-b.Since, soonestSurvey), latestSurvey), countedOn: ss.shelf.restsOnFellows(b)}
 			if holder := ss.Host.Holder(b.Index); ss.shelf.current(b) && ss.isNews(b, holder) && !ss.burdens.silent(holder) {
 				f.holder = holder
 			}
@@ -114,6 +115,7 @@ func (ss *surveys) hearSurvey(m *Heard) {
 			continue
 		} else if ss.shelf.Bound(b) {
 			here, bound = here|1<<n, bound|1<<n
+			ss.shelf.record(b).askedAt = ss.Now
 		} else if anyCopy && b.Version != 0 && b.Role == store.Copy {
 			here |= 1 << n
 		}

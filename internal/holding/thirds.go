@@ -6,7 +6,6 @@ import (
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/wire"
 )
 
 // A version's two partners count on each other, durably. Nobody counts on its third holder: when a partner
@@ -18,8 +17,8 @@ func (s *Shelf) admitThird(b store.Body, id item.DeviceID, willing bool) bool {
 	known := slices.ContainsFunc(lasting, func(f fellow) bool { return f.id == id })
 	first := slices.IndexFunc(lasting, func(f fellow) bool { return s.isAbroad(f.id) == s.isAbroad(id) })
 	// One at home and one abroad are enough, unless one stands in for a partner that will not last. Groups change, so two that are known both stay.
-	needed := first < 0 || lasting[first].id == id || known && len(lasting) <= 2 || !s.burdens.standing(s.Self).Lasts() || !s.burdens.standing(b.Partner).Lasts()
-	if !needed || !willing {
+	needed := first < 0 || lasting[first].id == id || known && len(lasting) <= 2 || s.restsOnFellows(b)
+	if (!needed || !willing) && !s.standsIn(b, id) {
 		s.fellows.forget(b, func(f fellow) bool { return f.id == id })
 		return false
 	}
@@ -27,36 +26,46 @@ func (s *Shelf) admitThird(b store.Body, id item.DeviceID, willing bool) bool {
 	return true
 }
 
+// standsIn reports whether a body would lack two holders that last, were it not for a device.
+func (s *Shelf) standsIn(b store.Body, id item.DeviceID) bool {
+	needed := 1
+	if !s.burdens.standing(s.Self).Lasts() {
+		needed++
+	}
+	return s.restsOnFellows(b) && s.keepers(b, runs, id) < needed
+}
+
 // isThird reports whether a body is pinned here as a third, and has yet to be counted on.
 func (s *Shelf) isThird(b store.Body) bool {
 	return b.Role == store.Pinned && b.Partner != 0 && s.third.has[s.idOf(b)]
 }
 
-// maySpare reports whether a third knows of two other holders, and has no word against them.
-// The review of partners may come too late for that.
-func (s *Shelf) maySpare(b store.Body) bool {
-	return len(slices.DeleteFunc(s.others(b), func(f fellow) bool { return !s.lasts(f) })) >= 2
+// maySpare reports whether a third's two partners have said that they stay, since it was last needed, and one of them within a time.
+// Other thirds do not count, since they may be giving way too.
+func (s *Shelf) maySpare(b store.Body, within time.Duration) bool {
+	others, owner := s.others(b), s.Store.Entry(b.Index).OwnerID
+	first := slices.IndexFunc(others, func(f fellow) bool { return f.id == owner })
+	second := slices.IndexFunc(others, func(f fellow) bool { return f.id != owner })
+	if first < 0 || second < 0 {
+		return false
+	}
+	stay := func(n int, since time.Duration) bool { return s.relianceOn(others[n], since) == stays }
+	asked, lately := s.record(b).askedAt, s.Now-within
+	return stay(first, asked) && stay(second, asked) && (stay(first, lately) || stay(second, lately))
 }
 
-// dropThirds turns at least so many bytes of thirds into copies, and reports whether there were any.
-// Those of a partner that has not been heard of lately go last, since it may be lost.
-func (s *Shelf) dropThirds(bytes int64) (some bool) {
+// isFirm reports whether a body could not give way just now, even to a repair.
+func (s *Shelf) isFirm(b store.Body) bool { return !s.isThird(b) || !s.maySpare(b, confirmedInNeedFor) }
+
+// dropThirds turns at least so many bytes of thirds into copies, on word that is no older than a time, and reports whether there were any.
+func (s *Shelf) dropThirds(bytes int64, within time.Duration) (some bool) {
 	if bytes <= 0 { // as for most backups, each of which would have all bodies listed anew
 		return false
 	}
-	for _, since := range []time.Duration{s.Now - nearlyInReach, wire.LongAgo} {
-		for _, b := range slices.Backward(s.Bodies()) {
-			if bytes <= 0 {
-				return some
-			}
-			if last, _, _, heard := s.Host.Word(b.Partner); s.isThird(b) && (heard && last > since || since == wire.LongAgo) {
-				if !s.maySpare(b) {
-					s.third.set(s.idOf(b), false) // it is a backup from now on
-					continue
-				}
-				s.release(b)
-				bytes, some = bytes-int64(b.Bytes), true
-			}
+	for _, b := range slices.Backward(s.Bodies()) {
+		if bytes > 0 && s.isThird(b) && s.maySpare(b, within) {
+			s.release(b)
+			bytes, some = bytes-int64(b.Bytes), true
 		}
 	}
 	return some
@@ -65,7 +74,7 @@ func (s *Shelf) dropThirds(bytes int64) (some bool) {
 // trimThirds drops those that take the room of reads, of kept items or of the log.
 func (s *Shelf) trimThirds() {
 	if backups, thirds := s.pinnedBytes(); thirds > 0 {
-		s.dropThirds(max(backups+thirds-s.uncrowdedBytes(), -s.Host.SpareRoom(), s.Store.Shortfall()))
+		s.dropThirds(max(backups+thirds-s.uncrowdedBytes(), -s.Host.SpareRoom(), s.Store.Shortfall()), confirmedFor)
 	}
 }
 
@@ -76,4 +85,4 @@ func (h *Holder) IsThird(i store.Index) bool {
 }
 
 // DropThirds lets a full disk evict so many bytes of thirds, and reports whether there were any.
-func (h *Holder) DropThirds(bytes int64) bool { return h.Shelf.dropThirds(bytes) }
+func (h *Holder) DropThirds(bytes int64) bool { return h.Shelf.dropThirds(bytes, confirmedFor) }

@@ -130,7 +130,7 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 func (au *auditor) IsSurplus(b store.Body, claimant item.DeviceID) bool {
 	willing := !au.partners.get(claimant).short && !au.spread.pleas.needsRoom(claimant) && !au.partners.isLeaving(claimant)
 	isThird := claimant != b.Partner && au.shelf.admitThird(b, claimant, willing)
-	if isThird && !au.partners.isLeaving(b.Partner) {
+	if isThird && (!au.partners.isLeaving(b.Partner) || au.shelf.standsIn(b, claimant)) {
 		return false
 	}
 	if au.Store.Writing(b.Index) {

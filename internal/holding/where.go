@@ -67,11 +67,19 @@ func (s *spread) need(b store.Body) aim.Need {
 		v.Holders = nil
 	}
 	if b.Partner != 0 && !v.Extra {
-		e, partner := s.Store.Entry(b.Index), s.partner(b)
-		v.Holders, v.Own = append(v.Holders, partner), e.OwnerID == s.Self
-		v.Leads = s.shelf.current(b) && s.goesBefore(b.Partner, e.OwnerID)
-		for f := range s.shelf.fellows.of(b) {
-			v.Holders, v.Leads = append(v.Holders, s.holderOf(b, f.id)), v.Leads && s.goesBefore(f.id, e.OwnerID)
+		e, current := s.Store.Entry(b.Index), s.shelf.current(b)
+		v.Own, v.Leads = current && e.OwnerID == s.Self, current || s.shelf.restsOnFellows(b)
+		for _, f := range s.shelf.others(b) {
+			h := s.holderOf(b, f.id)
+			if f.id == b.Partner {
+				h = s.partner(b)
+			}
+			if h.Standing == aim.Sound && s.isUnproven(b, f) {
+				h.Standing = aim.Unproven
+			} else {
+				v.Leads = v.Leads && s.goesBefore(f.id, e.OwnerID)
+			}
+			v.Holders = append(v.Holders, h)
 		}
 		if e.Deleted { // every catalog has it whole
 			v.Own, v.Air = false, 0
@@ -82,7 +90,7 @@ func (s *spread) need(b store.Body) aim.Need {
 	}
 	scene := aim.Scene{Wary: s.burdens.wary(), Heaviest: s.airtime(s.burdens.heaviest)}
 	need := aim.Of(v, scene)
-	if need.Step == aim.Third && (s.wasOverheard(b) || s.isCopied(b)) {
+	if need.Step == aim.Third && s.shelf.current(b) && (s.wasOverheard(b) || s.isCopied(b)) {
 		v.Air = 0
 		return aim.Of(v, scene)
 	}
@@ -117,7 +125,7 @@ func (s *spread) wasOverheard(b store.Body) bool {
 // copies counts the members that list a body and could be its third holder, up to plenty.
 func (s *spread) copies(b store.Body) (count int) {
 	for id := range s.Host.Copies(b.Index) {
-		if !s.shelf.fellows.holds(b, id) && s.burdens.standing(id) == aim.Sound && !s.placer.isShort(id) {
+		if !s.shelf.knownToHold(b, id) && s.burdens.standing(id) == aim.Sound && !s.placer.isShort(id) {
 			if count++; count == plenty {
 				break
 			}
@@ -134,7 +142,7 @@ func (s *spread) weigh() {
 	bs.total, bs.atHome = 0, Amount{}
 	clear(bs.exposed)
 	for _, b := range s.shelf.Bodies() {
-		if s.needsTwo(b) && len(s.shelf.fellows.all(b)) == 0 && !s.shelf.isThird(b) && !(s.shelf.current(b) && s.isCopied(b)) {
+		if s.needsTwo(b) && !s.shelf.fellows.any(b, s.shelf.lasts) && !s.shelf.isThird(b) && !(s.shelf.current(b) && s.isCopied(b)) {
 			bs.exposed[b.Partner] += b.Bytes
 			bs.total += b.Bytes
 		}

@@ -11,6 +11,4 @@ The step then takes the usual handshake.
 
 **Not built.** A handshake for every pin that a survey finds would need no such rule, but costs air. Neither way was measured on whole runs.
 
-**Limit.** A third that gives way for lack of room still tells nobody, and is still counted: [bug 854](854-third-that-gave-way-still-counted.md).
-
 **Tests.** `TestLaterWordOutweighsASurveysAnswer`, and the same seed.

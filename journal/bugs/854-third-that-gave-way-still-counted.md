@@ -1,21 +1,19 @@
 # 854. A third that gave way is still counted, so a handover stops short
 
-**Open.** **Found** by reading the code for [bug 853](853-released-third-still-counted.md), and then shown in a story.
+**Found** by reading the code for [bug 853](853-released-third-still-counted.md), and then shown in a story.
 
-**The story.** An item of 60 KB is pinned on three devices. The third gives way, by the call that a full card makes. Two more devices walk up.
-75 s after it gave way, the owner and its partner are told that their batteries are low. Two devices with charge should then pin the item.
+**Showed** with an item of 60 KB on three devices. The third gave way, as on a full card. When the owner and its partner ran low 75 s later, only one device with charge pinned the item.
+The same happened when the partner died beside its crew: the owner stayed alone with the item.
 
-| Seeds 1 to 6 | Charge left | Devices with charge that have it pinned |
-| --- | --- | --- |
-| the third stays | 10 minutes | two within a minute |
-| the third gives way | 10 minutes | one after a minute, and two after 514 to 534 s |
-| the third gives way | 5 minutes | one, when the time is up |
+**Cause.** A third that gives way tells nobody, so the others asked for one holder too few.
 
-Nothing was lost. On this idle air at least one other device with charge had an unpinned copy, but a copy may be evicted at any time.
+**Fix.** Once a partner will not last, a fellow counts only after it has confirmed its pin, by a survey or a handshake (`holding/reliance.go`). A third that was asked gives way only on later beacons from both partners. A handshake that began earlier confirms nothing.
+Beside a low battery a fellow that is out of reach does not count. Otherwise it does, or splits would start repairs.
 
-**Cause**, from the code. `dropThirds` in `holding/thirds.go` tells nobody, so the other holders keep the device among their fellows and ask for one holder too few.
-`settleLosses` in `holding/fellows.go` forgets it after half an hour. What mended it after ten minutes here is not traced.
+**Failed attempts.** The taker first noted that it was counted on before it had the body, and that note was dropped. On one seed of twelve it gave way 0.8 s later, before it had heard of the low batteries.
+Announcing the drop was not built: it does not reach a holder in another island.
 
-**Next**, neither built nor measured: a third says that it gives way, or a low device confirms each fellow before it counts on it. Only the second covers a third that gave way out of reach.
+**Cost.** One survey for each 64 versions when a partner goes, and a further holder for versions whose third is out of reach of a low device. Frames are of format 10.
 
-**Test.** `TestAHandoverCountsNoThirdThatGaveWay`. The case in which the third gives way is marked.
+**Tests.** `TestAHandoverCountsNoThirdThatGaveWay` and `TestAThirdThatGaveWayDoesNotStandInForADeadPartner`.
+The search's eight `not-handed-over` seeds (66200277, 66201312, 66300536, 66302795, 66304765, 66306058, 66306276, 66306671) pass since this change and those of bugs 1001 to 1004. They were not traced one by one.

@@ -26,6 +26,6 @@ type Handover struct {
 	Missing []string `json:"missing"` // OWNER/NAME of the first few that are left
 	Queued  int      `json:"queued"`  // of those left, writes that wait in the outbox
 	Refused int      `json:"refused"` // and those that it keeps because they were refused
-	Leaving int      `json:"leaving"` // devices in reach that do not count, since they hand over too
+	Leaving int      `json:"leaving"` // devices in reach that do not count, since they hand over too, are low or have no sound disk
 	Full    int      `json:"full"`    // devices in reach that have no room for the copies
 }

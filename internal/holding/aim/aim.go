@@ -29,14 +29,15 @@ type Standing uint8
 
 // The standings.
 const (
-	Sound   Standing = iota
-	Silent           // it fell silent while it stood close by
-	Missing          // the same, for long, and most who stood with it did not
-	Unheard          // there has been no word of it for half an hour
-	Fading           // its battery is low, or it is being switched off
-	Crowded          // it has asked to be rid of the version
-	Full             // the same, and its backups leave it no room to receive what it reads
-	Leaving          // it hands over, and no device that stays has the version
+	Sound    Standing = iota
+	Unproven          // nothing is against it, but another will not last, and it has yet to say that it stands in
+	Silent            // it fell silent while it stood close by
+	Missing           // the same, for long, and most who stood with it did not
+	Unheard           // there has been no word of it for half an hour
+	Fading            // its battery is low, or it is being switched off
+	Crowded           // it has asked to be rid of the version
+	Full              // the same, and its backups leave it no room to receive what it reads
+	Leaving           // it hands over, and no device that stays has the version
 )
 
 // Lasts reports whether a holder is likely to be there when its version is needed.
@@ -99,6 +100,7 @@ type Need struct {
 	Pace
 	Burden time.Duration // of the holder that sets the pace
 	AtRisk bool          // it has two holders, but they are not both sound
+	Short  bool          // nor are two known to last
 	Abroad bool          // the Third is to be in another crew
 
 	since       time.Duration // 0 unless it is Due
@@ -121,16 +123,17 @@ func Of(v Version, s Scene) Need {
 	case v.count(Crowded) > 0:
 		n.Step, n.Pace = Move, Ahead
 	case v.Leads && (v.count(Sound) < saved || v.Own && v.lasting() < safe):
-		n.Step, n.AtRisk = Third, v.count(Sound) < saved
+		n.Step, n.AtRisk, n.Short = Third, v.count(Sound) < saved, v.lasting()-v.count(Unproven) < saved
+		likely := v.count(Sound) + v.count(Unproven)
 		for _, h := range v.Holders {
 			if v.Air == 0 && h.Standing == Sound || count > saved && !n.AtRisk {
 				continue // it is no part of that burden
 			}
-			if pace := h.pace(s, v.count(Sound)); pace > n.Pace || pace == n.Pace && h.Burden > n.Burden {
+			if pace := h.pace(s, likely); pace > n.Pace || pace == n.Pace && h.Burden > n.Burden {
 				n.Pace, n.Burden = pace, h.Burden
 			}
 		}
-		if v.count(Sound) == 0 && v.count(Fading) > 0 {
+		if likely == 0 && v.count(Fading) > 0 {
 			n.Burden = race(n.riskPerByte)
 		}
 	}
@@ -193,7 +196,7 @@ func (h Holder) pace(s Scene, sound int) Pace {
 func risk(holders []Holder) float64 {
 	chance := 1.0
 	for _, h := range holders {
-		if h.Standing == Sound {
+		if h.Standing <= Unproven {
 			chance *= min(deviceRisk*(1+h.Burden.Seconds()), fadingRisk)
 		} else if h.Standing == Fading && !h.IsEnding() {
 			chance *= fadingRisk

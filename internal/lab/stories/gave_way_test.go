@@ -4,20 +4,17 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 )
 
 func TestAHandoverCountsNoThirdThatGaveWay(t *testing.T) {
 	t.Parallel()
-	t.Run("the third stays", func(t *testing.T) { handOverBesideAThird(t, t, false) })
-	t.Run("the third gives way", func(t *testing.T) {
-		handOverBesideAThird(t, knownbug.Expect(t, 854, "^the handover stopped at 1 "), true)
-	})
+	t.Run("the third stays", func(t *testing.T) { handOverBesideAThird(t, false) })
+	t.Run("the third gives way", func(t *testing.T) { handOverBesideAThird(t, true) })
 }
 
-func handOverBesideAThird(t *testing.T, judge testing.TB, givesWay bool) {
+func handOverBesideAThird(t *testing.T, givesWay bool) {
 	const bytes, last, charge = 60_000, 4, 5 * time.Minute
 	sc := unwritten(crew(5, bytes))
 	for _, device := range []int{newcomer, last} {
@@ -41,7 +38,7 @@ func handOverBesideAThird(t *testing.T, judge testing.TB, givesWay bool) {
 	s.warn(charge, owner, partner)
 	s.RunFor(charge)
 	if pins := s.backupsOn(third, newcomer, last); pins < 2 {
-		judge.Errorf("the handover stopped at %d of two devices with charge, and the bytes are on %v", pins, s.Holders(note, saved.Version))
+		t.Errorf("the handover stopped at %d of two devices with charge, and the bytes are on %v", pins, s.Holders(note, saved.Version))
 	}
 	s.End()
 }
