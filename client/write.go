@@ -27,17 +27,19 @@ type SameAs = schema.SameAs
 
 // WriteOptions adjust Put and Delete.
 type WriteOptions struct {
-	Type           string        // the body's content type
-	Urgent         bool          // sends it to every device ahead of other items; for bodies of up to 10,240 bytes
-	Preview        []byte        // a JPEG of up to 8,000 bytes that goes ahead of a body of over 262,144
-	IfVersion      uint64        // writes only over this version; 0 sets no condition, so use IfAbsent for an item that was not found
-	IfAbsent       bool          // writes only if the item does not exist
-	After          string        // writes only over the write that has this IdempotencyKey, such as one in the outbox
-	Queue          bool          // if it cannot be saved now, it waits in the device's outbox
-	Wait           time.Duration // for a second device, on each try; if 0, 5 s, and twice its airtime for a large body
-	Settle         time.Duration // how long an unconfirmed write is repeated once its body has stopped moving; DefaultSettle if 0, not at all if NoWait
-	IdempotencyKey string        // of an unconfirmed write, to go on settling it; a new one if empty
-	FirstTry       bool          // IdempotencyKey is the caller's own, and has never been sent
+	Type           string                      // the body's content type
+	Urgent         bool                        // sends it to every device ahead of other items; for bodies of up to 10,240 bytes
+	Preview        []byte                      // a JPEG of up to 8,000 bytes that goes ahead of a body of over 262,144
+	IfVersion      uint64                      // writes only over this version; 0 sets no condition, so use IfAbsent for an item that was not found
+	IfAbsent       bool                        // writes only if the item does not exist
+	After          string                      // writes only over the write that has this IdempotencyKey, such as one in the outbox
+	Seen           *Seen                       // writes only over what is no later than this
+	Queue          bool                        // if it cannot be saved now, it waits in the device's outbox
+	Wait           time.Duration               // for a second device, on each try; if 0, 5 s, and twice its airtime for a large body
+	Settle         time.Duration               // how long an unconfirmed write is repeated once its body has stopped moving; DefaultSettle if 0, not at all if NoWait
+	IdempotencyKey string                      // of an unconfirmed write, to go on settling it; a new one if empty
+	FirstTry       bool                        // IdempotencyKey is the caller's own, and has never been sent
+	Sending        func(idempotencyKey string) // if set, it is called before the first try, so that the key can outlive a crash. It may add to Seen
 
 	// What these leave open comes from the body if that is a photo or a map layer, or else from the earlier version.
 	Place    *Place  // that the item is about
@@ -87,7 +89,9 @@ func (c *Client) write(ctx context.Context, method, name string, body []byte, op
 	// As on the device, only a plain Put takes its name as it is spelled.
 	anySpelling := method == http.MethodDelete || options.IfVersion != 0 || options.IfAbsent || options.After != ""
 	sent := c.sendingOf(ctx, ItemID{device.incident, device.name, name}, anySpelling, options)
-	options.IdempotencyKey = sent.key
+	if options.IdempotencyKey = sent.key; options.Sending != nil {
+		options.Sending(sent.key)
+	}
 	// Naming the owner keeps a repeat from being saved by another device that has taken over the URL.
 	written := Written{Owner: device.name, Name: name}
 	r := options.request(method, schema.ItemPath(device.name, name))
@@ -150,6 +154,9 @@ func (o WriteOptions) request(method, path string) request {
 	}
 	if o.After != "" {
 		r.header.Set(schema.HeaderAfter, o.After)
+	}
+	if o.Seen != nil {
+		r.header.Set(schema.HeaderSeen, o.Seen.String())
 	}
 	if o.Queue {
 		r.query.Set("queue", "ok")

@@ -9,10 +9,8 @@ import (
 	"example.com/cairn/client"
 )
 
-// userFloors are the floors of whoever runs the command.
-type userFloors struct{}
-
-func (userFloors) folder() (client.FolderFloors, error) {
+// stateFolder returns one of the folders of whoever runs the command.
+func stateFolder(name string) (string, error) {
 	state := os.Getenv("XDG_STATE_HOME")
 	if state == "" {
 		home, err := os.UserHomeDir()
@@ -21,11 +19,22 @@ func (userFloors) folder() (client.FolderFloors, error) {
 		}
 		state = filepath.Join(home, ".local", "state")
 	}
-	return client.FolderFloors(filepath.Join(state, "cairn", "floors")), nil
+	return filepath.Join(state, "cairn", name), nil
+}
+
+// userFloors are that user's floors.
+type userFloors struct{}
+
+func (userFloors) folder() (client.FolderFloors, error) {
+	folder, err := stateFolder("floors")
+	return client.FolderFloors(folder), err
 }
 
 func (u userFloors) Raise(id client.ItemID, version uint64) (uint64, error) {
 	folder, err := u.folder()
+	if err == nil && version != 0 {
+		_, err = shownVersions{}.begin()
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -56,10 +65,17 @@ type commandFloors struct {
 func (f *commandFloors) Raise(id client.ItemID, version uint64) (uint64, error) {
 	floor, err := userFloors{}.Raise(id, version)
 	if err != nil && f.optional {
-		f.failure.CompareAndSwap(nil, &err)
+		f.note(err)
 		return version, nil
 	}
 	return floor, err
+}
+
+// note takes the result of a change that no write depends on.
+func (f *commandFloors) note(err error) {
+	if err != nil {
+		f.failure.CompareAndSwap(nil, &err)
+	}
 }
 
 // unkept is for a command that has saved something, once it has said so.

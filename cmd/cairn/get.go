@@ -51,11 +51,7 @@ func (o *getOptions) run(s *session, args []string) error {
 		o.Wait = o.wait.option()
 	}
 	stop := s.transferring("Waiting for "+args[0], owner, name, false)
-	get := s.Get
-	if o.Preview { // which is not the body, so no later write may count on it
-		get = s.Client.Get
-	}
-	got, err := get(s.ctx, owner, name, o.ReadOptions)
+	got, err := s.Get(s.ctx, owner, name, o.ReadOptions)
 	if stop(); err == nil && o.Preview && got.Type == "" && !got.Unchanged {
 		return fmt.Errorf("%s/%s is large, and has no preview", got.Owner, name)
 	}
@@ -71,10 +67,23 @@ func (o *getOptions) run(s *session, args []string) error {
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%s/%s was %w by its owner: %s", got.Owner, name, client.ErrDeleted, describeVersion(got))
+		return errors.Join(fmt.Errorf("%s/%s was %w by its owner: %s", got.Owner, name, client.ErrDeleted, describeVersion(got)), s.noteShown(got))
 	}
 	fmt.Fprintf(s.log, "%s/%s: owner %[1]s, %[3]s\n", got.Owner, name, describeVersion(got))
 	s.tellFollowUps(followUps)
+	if err := o.deliver(s, got); err != nil || o.Preview && !s.isWhole(got) { // no later write may count on a preview
+		return err
+	}
+	return s.noteShown(got)
+}
+
+// isWhole reports whether a version is known to have come with all of its body.
+func (s *session) isWhole(got client.Version) bool {
+	listed, _ := s.Entry(s.ctx, got.Owner, got.Name) // which is empty if that fails
+	return listed.Version == got.Version && listed.Bytes == len(got.Body)
+}
+
+func (o *getOptions) deliver(s *session, got client.Version) error {
 	switch {
 	case got.Unchanged:
 		return nil

@@ -82,9 +82,6 @@ func (o *putOptions) run(s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	if err := o.guardUnseen(s, name, content{body: body}, ahead.queued); err != nil {
-		return s.failedOn(client.Me, name, err)
-	}
 	d := o.newDraft(s, name, file, body, ahead.queued)
 	o.complete(&d, o.relabels())
 	if err := cmp.Or(o.guardKept(s, &d, ahead), o.nameSubject(s, &d, ahead.queued)); err != nil {
@@ -94,7 +91,7 @@ func (o *putOptions) run(s *session, args []string) error {
 	o.warn(s, &d)
 	o.unplaced.report(s)
 	stop := s.transferring("Saving "+name, client.Me, name, true)
-	written, err := s.Put(s.ctx, name, body, d.options)
+	written, err := o.writeOverSeen(s, name, content{body: body}, d.options)
 	stop()
 	if other := written.OtherLabels; other != "" && (other != "place" || o.place != "here") { // "here" is where the first try was made
 		return s.failedOn(written.Owner, written.Name, &client.Error{

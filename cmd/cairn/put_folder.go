@@ -136,7 +136,7 @@ func (o *putOptions) saveFile(s *session, f *folderFile, ahead writesAhead) erro
 	o.complete(&d, true)
 	if o.warn(s, &d); d.changesNothing() && !ahead.has(f.Name) {
 		f.Owner, f.Version, f.Outcome = d.earlier.Owner, d.earlier.Version, "unchanged"
-		return s.noteSeen(d.earlier)
+		return s.noteShown(d.earlier)
 	}
 	if err := o.guardKept(s, &d, ahead); err != nil {
 		return err
@@ -145,13 +145,10 @@ func (o *putOptions) saveFile(s *session, f *folderFile, ahead writesAhead) erro
 		f.Owner, f.Queued, f.Outcome = q.Owner, q, "queued"
 		return nil
 	}
-	if err := o.guardUnseen(s, f.Name, content{body: body}, ahead.queued); err != nil {
-		return err
-	}
 	if err := o.nameSubject(s, &d, ahead.queued); err != nil {
 		return err
 	}
-	written, err := s.Put(s.ctx, f.Name, body, d.options)
+	written, err := o.writeOverSeen(s, f.Name, content{body: body}, d.options)
 	if err != nil {
 		return err
 	}

@@ -29,15 +29,8 @@ func init() {
 		if name, err = s.StoredName(s.ctx, client.Me, name); err != nil {
 			return err
 		}
-		queued, err := s.Outbox(s.ctx)
-		if err != nil {
-			return err
-		}
-		if err := flags.guardUnseen(s, name, content{deleted: true}, queued); err != nil {
-			return s.failedOn(client.Me, name, err)
-		}
 		stop := s.waiting("Saving the deletion of " + name)
-		written, err := s.Delete(s.ctx, name, flags.options())
+		written, err := flags.writeOverSeen(s, name, content{deleted: true}, flags.options())
 		stop()
 		return s.reportWrite("Deleted", written, err)
 	})

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -10,12 +9,11 @@ import (
 	"slices"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/preview"
 )
 
-// What a user has seen of an item is their floor, and the notes below. Those are kept
+// Reads and writes leave their user's past with an item, and the notes below. Those are kept
 // among the floors, under names with a line break, which no item's name has.
 
 // firstOfVersion names the note of which version another only repeats. The catalog tells that of the latest alone.
@@ -60,7 +58,7 @@ func (s *session) itemID(ctx context.Context, owner, name string) (client.ItemID
 	return client.ItemID{Incident: device.IncidentID, Owner: owner, Name: name}, nil
 }
 
-// Get notes what the user is shown. A command that only writes shows nothing, so its reads keep to the floor without raising it.
+// Get notes which version another only repeats. A command that only writes shows nothing, so its reads keep to the floor without raising it.
 func (s *session) Get(ctx context.Context, owner, name string, options client.ReadOptions) (client.Version, error) {
 	if s.floors.optional {
 		id, err := s.itemID(ctx, owner, name)
@@ -81,38 +79,65 @@ func (s *session) Get(ctx context.Context, owner, name string, options client.Re
 	return got, err
 }
 
-// noteSeen is for a version that has turned out to be what the user was about to write.
-func (s *session) noteSeen(v client.Version) error {
+// noteShown is for a version that has been delivered to the user, or has turned out to be what they were about to write.
+func (s *session) noteShown(v client.Version) error {
 	id, err := s.itemID(s.ctx, v.Owner, v.Name)
 	if err == nil {
 		_, err = s.floors.Raise(id, v.Version)
 	}
+	if err == nil && v.SameAs != nil && s.floors.optional { // or Get has done so
+		_, err = s.floors.Raise(firstOfVersion(id, v.Version), v.SameAs.Version)
+	}
+	if err == nil {
+		err = shownVersions{}.raise(id, v.Version)
+	}
+	if s.floors.optional {
+		s.floors.note(err)
+		return nil
+	}
 	return err
 }
 
-// Put notes a write that may get its version only later. It gives a large photo its preview.
+// Put notes the write as the user's own.
 func (s *session) Put(ctx context.Context, name string, body []byte, options client.WriteOptions) (client.Written, error) {
-	if len(body) > item.MaxBodyBytes {
-		options.Preview = preview.Of(body)
-	}
-	return s.noting(ctx, name, content{body: body}, func() (client.Written, error) { return s.Client.Put(ctx, name, body, options) })
+	return s.write(ctx, name, content{body: body}, options)
 }
 
 // Delete does so too.
 func (s *session) Delete(ctx context.Context, name string, options client.WriteOptions) (client.Written, error) {
-	return s.noting(ctx, name, content{deleted: true}, func() (client.Written, error) { return s.Client.Delete(ctx, name, options) })
+	return s.write(ctx, name, content{deleted: true}, options)
 }
 
-func (s *session) noting(ctx context.Context, name string, c content, write func() (client.Written, error)) (client.Written, error) {
+// write gives a large photo its preview. The write stands whatever becomes of its notes: without them, it only passes for somebody else's.
+func (s *session) write(ctx context.Context, name string, c content, options client.WriteOptions) (written client.Written, _ error) {
 	id, err := s.itemID(ctx, client.Me, name)
 	if err != nil {
-		return client.Written{}, err
+		return written, err
 	}
-	written, err := write()
-	if written.Queued != nil || errors.Is(err, client.ErrUnconfirmed) {
-		// The write stands whatever fails here. Without the note, it only passes for somebody else's.
+	own, fresh := ownKeys{id}, ""
+	options.Sending = func(key string) {
+		if !slices.Contains(own.list(), key) {
+			fresh = key
+			s.floors.note(own.add(key))
+		}
+		own.addTo(options.Seen) // as late as can be, since another of the user's commands may be writing too
+	}
+	if len(c.body) > item.MaxBodyBytes {
+		options.Preview = preview.Of(c.body)
+	}
+	if c.deleted {
+		written, err = s.Client.Delete(ctx, name, options)
+	} else {
+		written, err = s.Client.Put(ctx, name, c.body, options)
+	}
+	switch {
+	case written.Version != 0:
+		s.floors.note(shownVersions{}.raise(id, written.Version))
+	case written.Queued != nil || errors.Is(err, client.ErrUnconfirmed):
 		floor, _ := userFloors{}.Raise(id, 0)
 		_, _ = userFloors{}.Raise(sentOver(id, c), floor)
+	case fresh != "":
+		own.remove(fresh)
 	}
 	return written, err
 }
@@ -128,57 +153,4 @@ func (s *session) wasQueued(id client.ItemID, version, floor uint64) bool {
 	saved, known := s.savedContent(id, version)
 	over, _ := userFloors{}.Raise(sentOver(id, saved), 0)
 	return known && over == floor
-}
-
-// guardUnseen stops a write of an item that somebody else has changed since this user last read or wrote it.
-func (w *writeFlags) guardUnseen(s *session, name string, next content, queued []client.QueuedWrite) error {
-	if w.overwrite || w.IfVersion != 0 || w.IfAbsent || w.isRepeat() {
-		return nil
-	}
-	id, err := s.itemID(s.ctx, client.Me, name)
-	floor, _ := userFloors{}.Raise(id, 0) // where no floor can be kept, nothing has been seen
-	if err != nil || floor == 0 {
-		return err
-	}
-	last, err := s.changeSince(id, floor, queued)
-	if err != nil || last == nil {
-		return err
-	}
-	if sent, _ := (userFloors{}).Raise(sentOver(id, last.content), 0); last.known && (last.equal(next) || sent == floor || sent != 0 && !last.deleted) {
-		return nil
-	}
-	return &client.Error{
-		Kind: client.ErrConditionFailed, Reason: "changed-unseen",
-		Detail: "Not written. Since you last read or wrote it, " + last.told + ". --overwrite writes over that.",
-	}
-}
-
-// change is an item's last write.
-type change struct {
-	content
-	known bool // content could be read
-	told  string
-}
-
-// changeSince returns nil if an own item says what it did at a version, and no write of it waits.
-func (s *session) changeSince(id client.ItemID, version uint64, queued []client.QueuedWrite) (*change, error) {
-	for _, q := range slices.Backward(queued) {
-		if q.Name != id.Name || q.State != schema.StateWaiting {
-			continue
-		}
-		if body, err := s.QueuedBody(s.ctx, q.ID); err == nil { // or it has been saved since
-			return &change{content{body, q.Delete}, true, fmt.Sprintf(`another write of it has been queued, which "cairn outbox %d" prints`, q.ID)}, nil
-		}
-		break
-	}
-	listed, err := s.Entry(s.ctx, id.Owner, id.Name)
-	first, _ := userFloors{}.Raise(firstOfVersion(id, version), 0)
-	if err != nil || listed.Version <= version || listed.SameAs != nil && listed.SameAs.Version == cmp.Or(first, version) {
-		return nil, err
-	}
-	last := &change{told: fmt.Sprintf(`version %d has been saved, which "cairn get" prints`, listed.Version)}
-	if last.content, last.known = s.savedContent(id, listed.Version); listed.Deleted {
-		last.told = "it has been deleted"
-	}
-	return last, nil
 }

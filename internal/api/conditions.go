@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/writing"
 )
 
 // tags is the content of If-Match or If-None-Match.
@@ -56,6 +57,13 @@ func parseConditions(header http.Header, write *core.WriteRequest) error {
 	}
 	if write.After != "" && (match.sent || none.sent) {
 		return badRequest("%s takes the place of If-Match and If-None-Match.", schema.HeaderAfter)
+	}
+	if values := header.Values(schema.HeaderSeen); values != nil {
+		seen, err := schema.ParseSeen(strings.Join(values, "&"))
+		if err != nil {
+			return badRequest("%v.", err)
+		}
+		write.Seen = &writing.Seen{Versions: each(seen.Versions, func(v uint64) item.Version { return item.Version(v) }), Keys: seen.Keys}
 	}
 	write.IfAbsent, write.IfPresent = none.any, match.any
 	for _, version := range match.strong {

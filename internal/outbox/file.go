@@ -67,6 +67,7 @@ type fileHead struct {
 	IfPresent     bool           `json:"if_present"`
 	EvenIfUnknown bool           `json:"even_if_unknown,omitempty"`
 	After         string         `json:"after"`
+	Seen          *writing.Seen  `json:"seen,omitempty"`
 	Subject       string         `json:"subject,omitempty"`
 
 	QueuedMs   int64          `json:"queued_unix_ms"`
@@ -82,7 +83,7 @@ func headOf(w writing.Request, h handover) fileHead {
 	return fileHead{
 		Key: w.IdempotencyKey, Ticket: &w.Ticket,
 		Name: w.Name, Delete: w.Delete, LargeBytes: w.LargeBytes, Type: w.Type, Place: w.Place, KeepPlace: w.KeepPlace, GivenPlace: w.GivenPlace, NoExtent: w.NoExtent,
-		IfMatch: w.IfMatch, OrMatch: w.OrMatch, IfAbsent: w.IfAbsent, IfPresent: w.IfPresent, EvenIfUnknown: w.EvenIfUnknown, After: w.After, Subject: w.Subject,
+		IfMatch: w.IfMatch, OrMatch: w.OrMatch, IfAbsent: w.IfAbsent, IfPresent: w.IfPresent, EvenIfUnknown: w.EvenIfUnknown, After: w.After, Seen: w.Seen, Subject: w.Subject,
 		QueuedMs: h.came.wall.UnixMilli(), QueuedAt: h.came.time, Guessed: h.came.guessed, AgeGuessed: h.guessed, LostTime: h.lostTime,
 	}
 }
@@ -91,7 +92,7 @@ func (h fileHead) queued(id uint64, state string, body []byte) *queued {
 	write := writing.Request{
 		IdempotencyKey: h.Key, Body: body, LargeBytes: h.LargeBytes,
 		Name: h.Name, Delete: h.Delete, Type: h.Type, Place: h.Place, KeepPlace: h.KeepPlace, GivenPlace: h.GivenPlace, NoExtent: h.NoExtent,
-		IfMatch: h.IfMatch, OrMatch: h.OrMatch, IfAbsent: h.IfAbsent, IfPresent: h.IfPresent, EvenIfUnknown: h.EvenIfUnknown, After: h.After, Subject: h.Subject,
+		IfMatch: h.IfMatch, OrMatch: h.OrMatch, IfAbsent: h.IfAbsent, IfPresent: h.IfPresent, EvenIfUnknown: h.EvenIfUnknown, After: h.After, Seen: h.Seen, Subject: h.Subject,
 	}
 	came := moment{time.UnixMilli(h.QueuedMs), h.QueuedAt, h.Guessed}
 	q := &queued{

@@ -29,6 +29,7 @@ type Request struct {
 	RefuseTaken    bool // with IfAbsent, Accept refuses it if its name is known to be taken
 	IfPresent      bool
 	After          string // the key of the write that it was made over
+	Seen           *Seen  // a further condition, or nil
 	Wait           time.Duration
 	Arrived        time.Duration // the device time at which Waited and RepeatAfter held; now if 0
 	Unseen         time.Duration // how much earlier it may have arrived, while the device stood still

@@ -64,7 +64,7 @@ func (wr *Writer) meets(w *write, t tip) (holds, names bool) {
 	for {
 		switch {
 		case w.After != "":
-			names = wr.isAfter(w, t)
+			names = wr.isWriteOf(w.After, w, t)
 			holds = names
 		case w.IfMatch != 0:
 			names = t.exists && (t.Version == w.IfMatch || slices.Contains(w.OrMatch, t.Version))
@@ -72,6 +72,7 @@ func (wr *Writer) meets(w *write, t tip) (holds, names bool) {
 		default:
 			holds = !(w.IfAbsent && t.exists || w.IfPresent && !t.exists && !w.cancels)
 		}
+		holds = holds && wr.isOverSeen(w, t)
 		// A write that was signed cannot be called back, and must not get its correction refused.
 		r := t.receipt
 		if holds || r == nil || r.ending != takenBack || r.version == 0 {
@@ -81,18 +82,18 @@ func (wr *Writer) meets(w *write, t tip) (holds, names bool) {
 	}
 }
 
-// isAfter reports whether a tip is the write that another names by its key. Without a receipt, only the tip's body can tell.
-func (wr *Writer) isAfter(w *write, t tip) bool {
-	name := hashKey(w.After)
+// isWriteOf reports whether a tip is the write that w names by its key. Without a receipt, only the tip's body can tell.
+func (wr *Writer) isWriteOf(key string, w *write, t tip) bool {
+	name := hashKey(key)
 	if r := wr.receiptOf(name); r != nil && (r == t.receipt || r.version != 0 && r.version == t.Version && r.key == 0) {
 		return true
 	}
-	if t.Commit != nil && w.afterChecked != t.Version {
+	if t.Commit != nil && w.tipRead != t.Version {
 		if s := wr.shelf.Read(wr.HeldOf(w.key)); s != nil {
-			w.afterChecked, w.afterMatches = t.Version, s.Mark == markOf(name, identity(w.key, s.Deleted, s.Body(), s.List()))
+			w.tipRead, w.tipRequest = t.Version, identity(w.key, s.Deleted, s.Body(), s.List())
 		}
 	}
-	return t.Commit != nil && w.afterChecked == t.Version && w.afterMatches
+	return t.Commit != nil && w.tipRead == t.Version && t.Commit.Mark == markOf(name, w.tipRequest)
 }
 
 // Tip returns the number that stands for an item's last write, saved or not, or 0.

@@ -30,7 +30,7 @@ func (wr *Writer) Accept(r Request) (order.Ticket, Result) {
 	if w == nil {
 		return order.Ticket{}, result
 	}
-	if r.RefuseTaken && r.IfAbsent && w.held && wr.isBoundToFail(w) {
+	if (r.RefuseTaken && r.IfAbsent || r.Seen != nil) && w.held && wr.isBoundToFail(w) {
 		wr.Withdraw(r.IdempotencyKey, false)
 		return order.Ticket{}, Result{Outcome: ConditionFailed}
 	}
@@ -78,7 +78,8 @@ func (wr *Writer) Queue(id uint64, r Request) {
 	}
 	w.id, w.held, wr.changed = id, false, true
 	// A deletion that cannot be refused need not have succeeded first.
-	if w.Delete && w.IfMatch == 0 && w.After == "" && !w.IfAbsent && w.ticket.IsNewIn(wr.run) && !wr.isPassed(w) {
+	// Accept has held it against what its user has seen of the waiting writes.
+	if w.Delete && w.IfMatch == 0 && w.After == "" && !w.IfAbsent && w.ticket.IsNewIn(wr.run) && !wr.isPassed(w) && wr.isOverSeen(w, wr.tip(w.key)) {
 		wr.drop(slices.DeleteFunc(wr.ahead(w), func(p *write) bool {
 			return !p.queued || p.sealed != nil || !p.mayBePassed() || !p.ticket.Before(w.ticket)
 		}), w)

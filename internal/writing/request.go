@@ -19,7 +19,7 @@ func (r *Request) AwaitsNote(waited time.Duration) time.Duration {
 	return max(r.Wait-waited, noteWithin)
 }
 
-// IsConditional reports whether the request has a condition.
+// IsConditional reports whether the request has a condition that names what it goes over, as Seen does not.
 func (r *Request) IsConditional() bool {
 	return r.IfMatch != 0 || r.IfAbsent || r.IfPresent || r.After != ""
 }

@@ -57,8 +57,8 @@ type write struct {
 	waiters  []waiter
 	queueing
 
-	afterChecked item.Version // the last that has been read to see whether After names it
-	afterMatches bool
+	tipRead    item.Version // the last that has been read to see whether a condition's key names it
+	tipRequest uint64       // as in its receipt
 
 	recoverBy  time.Duration // until when it waits for the version that it will replace
 	hurriedTo  time.Duration // until when that has been asked for

@@ -16,6 +16,6 @@ That covers a deletion and a write in the outbox. It does not stop for a version
 
 **Cost.** A script whose items others edit too needs `--overwrite`.
 
-**Limit.** The check comes just before the write, and is no condition of it. `--if-version` is.
+**Limit.** The check came just before the write, and was no condition of it, until [1024](1024-two-puts-at-once.md).
 
 **Test.** `unseen.txtar` in `cmd/cairn`.

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
+)
+
+// maxGuardedTries bounds how often a write is sent anew because what it was refused for has turned out to be no news to its user.
+const maxGuardedTries = 8
+
+// writeOverSeen writes on the condition that nobody else has changed the item since this user last read or wrote it.
+func (w *writeFlags) writeOverSeen(s *session, name string, next content, options client.WriteOptions) (client.Written, error) {
+	id, err := s.itemID(s.ctx, client.Me, name)
+	if err != nil {
+		return client.Written{}, err
+	}
+	options.Seen = w.condition(id)
+	for tries := 1; ; tries++ {
+		written, refusal := s.write(s.ctx, name, next, options)
+		if options.Seen == nil || !errors.Is(refusal, client.ErrConditionFailed) {
+			return written, refusal
+		}
+		last, err := s.lastChange(id)
+		switch {
+		case err != nil || last.isIn(*options.Seen): // another condition has failed
+			return written, refusal
+		case tries == maxGuardedTries || !widen(options.Seen, id, last, next):
+			return written, &client.Error{
+				Kind: client.ErrConditionFailed, Reason: "changed-unseen",
+				Detail: "Not written. Since you last read or wrote it, " + last.told + ". --overwrite writes over that.",
+			}
+		}
+	}
+}
+
+// condition returns nil for a write that has its own, or whose user has had nothing to do with the item.
+func (w *writeFlags) condition(id client.ItemID) *client.Seen {
+	keys := ownKeys{id}.list()
+	if w.overwrite || w.IfVersion != 0 || w.IfAbsent || w.isRepeat() && !slices.Contains(keys, w.IdempotencyKey) {
+		return nil
+	}
+	version := shownVersions{}.of(id)
+	if version == 0 && len(keys) > 0 { // what the user's first write went over
+		version = schema.ClientKeys.Over(keys[0])
+	} else if version == 0 { // they have not read the body, but may know the item from the board
+		if version, _ = (userFloors{}).Raise(id, 0); version == 0 {
+			return nil
+		}
+	}
+	seen := &client.Seen{Versions: []uint64{version}, Keys: keys}
+	if first, _ := (userFloors{}).Raise(firstOfVersion(id, version), 0); first != 0 {
+		seen.Versions = append(seen.Versions, first)
+	}
+	return seen
+}
+
+// widen adds to a condition what the user cannot have missed, and reports whether there was any:
+// a write that says the same as theirs, or one that another of their commands has sent meanwhile.
+func widen(seen *client.Seen, id client.ItemID, last change, next content) (widened bool) {
+	sentAt, _ := userFloors{}.Raise(sentOver(id, last.content), 0)
+	ownBeforeKeys := len(ownKeys{id}.list()) == 0 && sentAt != 0 && sentAt == seen.Versions[0] // earlier releases noted a queued write only by its text
+	if widened = last.known && (last.equal(next) || ownBeforeKeys); widened && last.key != "" {
+		seen.Keys = append(seen.Keys, last.key)
+	} else if widened {
+		seen.Versions = append(seen.Versions, last.version)
+	}
+	return ownKeys{id}.addTo(seen) || widened
+}
+
+// change is an item's last write.
+type change struct {
+	content
+	known   bool   // content could be read
+	key     string // if it waits in the outbox
+	version uint64 // if it does not
+	told    string
+}
+
+func (c change) isIn(seen client.Seen) bool {
+	if c.key != "" {
+		return slices.Contains(seen.Keys, c.key)
+	}
+	return c.version <= slices.Max(seen.Versions)
+}
+
+func (s *session) lastChange(id client.ItemID) (change, error) {
+	queued, err := s.Outbox(s.ctx)
+	if err != nil {
+		return change{}, err
+	}
+	for _, q := range slices.Backward(queued) {
+		if q.Name != id.Name || q.State != schema.StateWaiting {
+			continue
+		}
+		if body, err := s.QueuedBody(s.ctx, q.ID); err == nil { // or it has been saved since
+			told := fmt.Sprintf(`another write of it has been queued, which "cairn outbox %d" prints`, q.ID)
+			return change{content: content{body, q.Delete}, known: true, key: q.IdempotencyKey, told: told}, nil
+		}
+		break
+	}
+	listed, err := s.Entry(s.ctx, id.Owner, id.Name)
+	last := change{version: listed.Version, told: fmt.Sprintf(`version %d has been saved, which "cairn get" prints`, listed.Version)}
+	if last.content, last.known = s.savedContent(id, listed.Version); listed.Deleted {
+		last.told = "it has been deleted"
+	}
+	return last, err
+}

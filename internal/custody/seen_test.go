@@ -1,0 +1,52 @@
+package custody
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/writing"
+)
+
+func overSeen(r writing.Request, version item.Version, keys ...string) writing.Request {
+	r.Seen = &writing.Seen{Versions: []item.Version{version}, Keys: keys}
+	return r
+}
+
+func TestAWriteGoesOnlyOverWhatItsUserHasSeenOrWritten(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	read := owner.save("note", "not searched")
+	mine, theirs := owner.begin(overSeen(firstTry("empty", "a"), read)), owner.begin(overSeen(firstTry("locked", "b"), read))
+	if first, second := c.await(mine), c.await(theirs); first.Outcome != writing.Saved || second.Outcome != writing.ConditionFailed {
+		t.Fatalf("two writes at once got %+v and %+v", first, second)
+	}
+	owner.expect(writing.Saved, overSeen(firstTry("2 trapped", "c"), read, "a"))
+	owner.wipe() // so that only the version's commit names its write
+	c.run(time.Minute)
+	owner.expect(writing.ConditionFailed, overSeen(firstTry("locked", "d"), read, "a"))
+	owner.expect(writing.Saved, overSeen(firstTry("3 trapped", "e"), read, "a", "c"))
+}
+
+func TestAWipedOwnerTakesAWriteOverWhatItHasForgotten(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	read := owner.save("note", "not searched")
+	c.run(time.Minute)
+	owner.wipeApart(0)
+	owner.expect(writing.Saved, overSeen(firstTry("2 trapped", "a"), read))
+}
+
+func TestAQueuedWriteIsRefusedForAnEditThatTurnsUpLater(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	read := owner.save("note", "not searched")
+	owner.save("note", "2 trapped")
+	owner.island = 1
+	owner.wipe()
+	c.run(10 * time.Second)
+	try := owner.queue(overSeen(firstTry("empty", "a"), read))
+	owner.island = 0
+	c.run(10 * time.Second)
+	owner.expect(writing.ConditionFailed, try())
+}

@@ -1,0 +1,13 @@
+# 1026. After a `get --out` that failed, `put` erases the edit that it did not deliver
+
+**Found** by a model testing the commands from outside.
+
+**Showed** with a full stick: the old file stayed, and its user put that over a colleague's lines.
+
+**Cause.** The floor stood for what was seen, and rises as soon as an answer comes. `cairn board` and `get --preview` raise it too.
+
+**Fix.** What was shown is kept in a folder of its own, and rises only once the whole body has been delivered, or a write is saved. That folder begins as a copy of the floors, so the guard holds across the upgrade.
+
+**Cost.** One more small file and sync for each version that `get` delivers.
+
+**Test.** `seen.txtar` in `cmd/cairn`.
