@@ -61,7 +61,7 @@ type Written struct {
 	Name    string       `json:"name"`
 	Version uint64       `json:"version,omitempty"` // set if it is saved on two devices
 	Queued  *QueuedWrite `json:"queued,omitempty"`  // set if it waits in the outbox
-	// Dropped says that a queued deletion found only queued writes, which will never be published.
+	// Dropped says that a queued deletion was made, by After, over a queued creation and its edits, which will never be published.
 	Dropped bool `json:"dropped,omitempty"`
 	// OtherLabels lists, with commas, which of urgency, type, place and extent a repeat gave otherwise than its first try. They are not taken.
 	OtherLabels string `json:"other_labels,omitempty"`

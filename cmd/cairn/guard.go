@@ -13,7 +13,8 @@ import (
 const maxGuardedTries = 8
 
 // writeOverSeen writes on the condition that nobody else has changed the item since this user last read or wrote it.
-func (w *writeFlags) writeOverSeen(s *session, name string, next content, options client.WriteOptions) (client.Written, error) {
+// It may also go over a write that it only repeats.
+func (w *writeFlags) writeOverSeen(s *session, name string, next content, options client.WriteOptions, repeats func(change) bool) (client.Written, error) {
 	id, err := s.itemID(s.ctx, client.Me, name)
 	if err != nil {
 		return client.Written{}, err
@@ -25,10 +26,13 @@ func (w *writeFlags) writeOverSeen(s *session, name string, next content, option
 			return written, refusal
 		}
 		last, err := s.lastChange(id)
-		switch {
-		case err != nil || last.isIn(*options.Seen): // another condition has failed
+		if err != nil || options.After != "" && last.isIn(*options.Seen) { // then that condition has failed
 			return written, refusal
-		case tries == maxGuardedTries || !widen(options.Seen, id, last, next):
+		}
+		if last.isIn(*options.Seen) {
+			last = change{told: "another write of it has been sent, and is unconfirmed"}
+		}
+		if tries == maxGuardedTries || !widen(options.Seen, id, last, repeats(last)) {
 			return written, &client.Error{
 				Kind: client.ErrConditionFailed, Reason: "changed-unseen",
 				Detail: "Not written. Since you last read or wrote it, " + last.told + ". --overwrite writes over that.",
@@ -59,11 +63,11 @@ func (w *writeFlags) condition(id client.ItemID) *client.Seen {
 }
 
 // widen adds to a condition what the user cannot have missed, and reports whether there was any:
-// a write that says the same as theirs, or one that another of their commands has sent meanwhile.
-func widen(seen *client.Seen, id client.ItemID, last change, next content) (widened bool) {
+// a write that theirs repeats, or one that another of their commands has sent meanwhile.
+func widen(seen *client.Seen, id client.ItemID, last change, repeated bool) (widened bool) {
 	sentAt, _ := userFloors{}.Raise(sentOver(id, last.content), 0)
 	ownBeforeKeys := len(ownKeys{id}.list()) == 0 && sentAt != 0 && sentAt == seen.Versions[0] // earlier releases noted a queued write only by its text
-	if widened = last.known && (last.equal(next) || ownBeforeKeys); widened && last.key != "" {
+	if widened = last.known && (repeated || ownBeforeKeys); widened && last.key != "" {
 		seen.Keys = append(seen.Keys, last.key)
 	} else if widened {
 		seen.Versions = append(seen.Versions, last.version)

@@ -91,7 +91,7 @@ func (o *putOptions) run(s *session, args []string) error {
 	o.warn(s, &d)
 	o.unplaced.report(s)
 	stop := s.transferring("Saving "+name, client.Me, name, true)
-	written, err := o.writeOverSeen(s, name, content{body: body}, d.options)
+	written, err := o.writeOverSeen(s, name, content{body: body}, d.options, o.repeats(d))
 	stop()
 	if other := written.OtherLabels; other != "" && (other != "place" || o.place != "here") { // "here" is where the first try was made
 		return s.failedOn(written.Owner, written.Name, &client.Error{

@@ -209,6 +209,16 @@ func (d *draft) earlierPlace() item.Place {
 // changesNothing is false behind a queued write, which is not saved yet.
 func (d *draft) changesNothing() bool { return d.earlier.Version != 0 && d.repeatsEarlier() }
 
+// repeats returns a test of whether a draft has the body and labels of an item's last write, but for an urgency that its user has chosen.
+func (o *putOptions) repeats(d draft) func(change) bool {
+	if o.urgencyGiven() {
+		d.earlier.Urgent = d.options.Urgent
+	}
+	return func(last change) bool {
+		return last.key == d.queuedAs && last.version == d.earlier.Version && d.repeatsEarlier()
+	}
+}
+
 func (d *draft) repeatsEarlier() bool {
 	sameType := d.options.Type == d.earlier.Type || d.options.Type == item.WithoutAbout(d.earlier.Type)
 	return d.hasSameBody() && sameType && d.options.Urgent == d.earlier.Urgent && d.place == d.earlierPlace()

@@ -148,7 +148,7 @@ func (o *putOptions) saveFile(s *session, f *folderFile, ahead writesAhead) erro
 	if err := o.nameSubject(s, &d, ahead.queued); err != nil {
 		return err
 	}
-	written, err := o.writeOverSeen(s, f.Name, content{body: body}, d.options)
+	written, err := o.writeOverSeen(s, f.Name, content{body: body}, d.options, o.repeats(d))
 	if err != nil {
 		return err
 	}

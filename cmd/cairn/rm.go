@@ -30,7 +30,7 @@ func init() {
 			return err
 		}
 		stop := s.waiting("Saving the deletion of " + name)
-		written, err := flags.writeOverSeen(s, name, content{deleted: true}, flags.options())
+		written, err := flags.writeOverSeen(s, name, content{deleted: true}, flags.options(), func(last change) bool { return last.deleted })
 		stop()
 		return s.reportWrite("Deleted", written, err)
 	})

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -36,10 +35,6 @@ func sentOver(id client.ItemID, c content) client.ItemID {
 type content struct {
 	body    []byte
 	deleted bool
-}
-
-func (c content) equal(other content) bool {
-	return c.deleted == other.deleted && bytes.Equal(c.body, other.body)
 }
 
 func (s *session) itemID(ctx context.Context, owner, name string) (client.ItemID, error) {

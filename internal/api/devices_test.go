@@ -252,9 +252,11 @@ func TestANoteDiscardedDuringATryIsNeverPublished(t *testing.T) {
 	ada.want(202, "PUT /v1/items/me/last?queue=ok&wait=0", "fact")
 	adaEnd.plugged.Store(true)
 	bo.want(200, "GET /v1/items/ada/last?wait=1m&min=1", "")
-	for _, name := range []string{"discarded", "deleted"} {
-		if e := decode[schema.Error](ada.want(503, "GET /v1/items/me/"+name+"?wait=0&min=0", "")); e.Reason != core.UnknownItem {
-			t.Errorf("%s: %+v", name, e)
-		}
+	if e := decode[schema.Error](ada.want(503, "GET /v1/items/me/discarded?wait=0&min=0", "")); e.Reason != core.UnknownItem {
+		t.Errorf("%+v", e)
+	}
+	ada.want(410, "GET /v1/items/me/deleted?wait=0&min=0", "")
+	if saved := ada.server.device.Status().Counters["writes_saved"]; saved > 2 {
+		t.Errorf("%d versions were saved, and not only the deletion and the last note", saved)
 	}
 }

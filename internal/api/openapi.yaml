@@ -139,7 +139,7 @@ paths:
             Cairn-Other-Labels: *other_labels
           content: &queued
             application/json: {schema: {$ref: "#/components/schemas/QueuedWrite"}}
-        "204": {description: "A queued deletion has dropped the item's queued writes, and no version of it was ever saved."}
+        "204": {description: "A queued deletion was made over the item's queued creation, and has dropped that and the writes after it. None was saved."}
         "404": {description: "A deletion of a name that the owner does not know.", content: *error}
         "409": {description: "An earlier write of this item, or of the one that it follows up, waits in the outbox. Send queue=ok to follow it.", content: *error}
         "412": {description: The condition failed., content: *error}

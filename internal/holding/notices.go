@@ -109,13 +109,14 @@ func (n *notices) Conflict(key item.Key) bool {
 	return slices.ContainsFunc(n.KeptOf[key], func(v item.Version) bool { return v < n.Highest(key) && n.States[VersionID{key, v}] == Kept })
 }
 
-// Settle ends an item's conflicts below a new write. One that turned up after the write was sent may be a twin's, and later.
-func (n *notices) Settle(below VersionID, sent time.Duration) {
-	for _, version := range n.KeptOf[below.Key] {
-		if id := (VersionID{below.Key, version}); version < below.Version && n.keptAt[id] <= sent {
-			n.Set(id, Settled)
+// Conflicts returns those of an item that a new write ends. One that turned up after the write was sent may be a twin's, and later.
+func (n *notices) Conflicts(key item.Key, sent time.Duration) (versions []item.Version) {
+	for _, version := range n.KeptOf[key] {
+		if id := (VersionID{key, version}); n.States[id] == Kept && n.keptAt[id] <= sent {
+			versions = append(versions, version)
 		}
 	}
+	return versions
 }
 
 // Changed returns the items whose displaced versions or conflicts have changed since the last call.

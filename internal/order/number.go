@@ -53,6 +53,9 @@ func clockNumber(wall time.Time) item.Version {
 	return second<<item.VersionRandomBits + item.Version(wall.Nanosecond())<<item.VersionRandomBits/item.Version(time.Second)
 }
 
+// IsPast reports whether a clock would give a new write a higher number than this.
+func IsPast(v item.Version, wall time.Time) bool { return v < clockNumber(wall) }
+
 // draw returns a number within a step of from, which is odd if that is, or 0 if none is left.
 func draw(from item.Version, random uint64) item.Version {
 	if v := from + item.Version(random)%stepAbove(from)&^1; v <= item.MaxVersion {

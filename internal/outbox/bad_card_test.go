@@ -155,7 +155,7 @@ func TestPowerLossNeverLeavesADeletedWriteToBeSavedFirst(t *testing.T) {
 		if slices.Equal(d.keys(false), texts{"wrong"}) {
 			d.ends(texts{"wrong"})
 		} else {
-			d.ends(nil)
+			d.ends(texts{"deletion"})
 		}
 	}
 }

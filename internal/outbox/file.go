@@ -49,8 +49,10 @@ func refusalOf(result writing.Result) string {
 var errDamaged = errors.New("the queued write's file is damaged")
 
 type fileHead struct {
-	Key    string        `json:"idempotency_key"`
-	Ticket *order.Ticket `json:"ticket"`
+	Key      string        `json:"idempotency_key"`
+	Ticket   *order.Ticket `json:"ticket"`
+	SentOver item.Version  `json:"base,omitempty"`
+	Keyless  bool          `json:"keyless,omitempty"`
 
 	Name       string     `json:"name"`
 	Delete     bool       `json:"delete"`
@@ -81,7 +83,7 @@ type fileHead struct {
 
 func headOf(w writing.Request, h handover) fileHead {
 	return fileHead{
-		Key: w.IdempotencyKey, Ticket: &w.Ticket,
+		Key: w.IdempotencyKey, Ticket: &w.Ticket, SentOver: w.SentOver, Keyless: w.Keyless,
 		Name: w.Name, Delete: w.Delete, LargeBytes: w.LargeBytes, Type: w.Type, Place: w.Place, KeepPlace: w.KeepPlace, GivenPlace: w.GivenPlace, NoExtent: w.NoExtent,
 		IfMatch: w.IfMatch, OrMatch: w.OrMatch, IfAbsent: w.IfAbsent, IfPresent: w.IfPresent, EvenIfUnknown: w.EvenIfUnknown, After: w.After, Seen: w.Seen, Subject: w.Subject,
 		QueuedMs: h.came.wall.UnixMilli(), QueuedAt: h.came.time, Guessed: h.came.guessed, AgeGuessed: h.guessed, LostTime: h.lostTime,
@@ -90,7 +92,7 @@ func headOf(w writing.Request, h handover) fileHead {
 
 func (h fileHead) queued(id uint64, state string, body []byte) *queued {
 	write := writing.Request{
-		IdempotencyKey: h.Key, Body: body, LargeBytes: h.LargeBytes,
+		IdempotencyKey: h.Key, SentOver: h.SentOver, Keyless: h.Keyless, Body: body, LargeBytes: h.LargeBytes,
 		Name: h.Name, Delete: h.Delete, Type: h.Type, Place: h.Place, KeepPlace: h.KeepPlace, GivenPlace: h.GivenPlace, NoExtent: h.NoExtent,
 		IfMatch: h.IfMatch, OrMatch: h.OrMatch, IfAbsent: h.IfAbsent, IfPresent: h.IfPresent, EvenIfUnknown: h.EvenIfUnknown, After: h.After, Seen: h.Seen, Subject: h.Subject,
 	}

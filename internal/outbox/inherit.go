@@ -61,7 +61,7 @@ func (o *Outbox) inherit(q *queued) {
 	if _, name, _ := item.Followed(q.Write.Name); old.About != "" {
 		q.Write.Subject, _ = o.Spelling(name)
 	}
-	q.Write.EvenIfUnknown, q.Write.IfPresent = old.UndoesSent, q.Write.IfPresent && !old.Cancels
+	q.Write.EvenIfUnknown, q.Write.IfPresent = old.UndoesSent || old.Cancels, q.Write.IfPresent && !old.Cancels
 
 	write := q.dated(o.host)
 	write.Inherited, write.SentOver, write.First = true, old.Stamp.Over, !old.Resent && old.Stamp.Sending != oldDated
@@ -83,12 +83,4 @@ func (o *Outbox) endedUnder(key string) *queued {
 		return nil
 	}
 	return o.find(func(q *queued) bool { return q.Write.IdempotencyKey == key })
-}
-
-// amend allows for the queued writes that a deletion had dropped, of which the core knows nothing.
-func (h oldHead) amend(result writing.Result) writing.Result {
-	if h.Cancels && result.Outcome == writing.NotFound {
-		result.Outcome = writing.Emptied
-	}
-	return result
 }

@@ -35,7 +35,7 @@ func TestAnOutboxOfFormat3EndsAsItWouldHave(t *testing.T) {
 			c.readOnly = false
 			d.meet()
 			for name, want := range map[string]string{
-				"first": "first", "victims": "correction", "victims/@ada/evacuated": "follow-up", "plain": "undated", "wrong": "", "removed": "",
+				"first": "first", "victims": "correction", "victims/@ada/evacuated": "follow-up", "plain": "undated", "wrong": "deletion", "removed": "",
 			} {
 				if got := d.says(name); got != want {
 					t.Errorf("%s says %q", name, got)

@@ -27,19 +27,20 @@ func TestQueuedWritesEndAsTheirConditionsSay(t *testing.T) {
 		"one of the version under it does not":  {"old", writes{edit("a"), over(itsVersion, deletion("d"))}, texts{"a"}, texts{"d"}},
 		"nor one of a wrong version":            {"old", writes{edit("a"), over(5, deletion("d"))}, texts{"a"}, texts{"d"}},
 		"nor one after a stale edit":            {"old", writes{edit("a"), over(itsVersion, edit("b")), after("b", deletion("d"))}, texts{"a"}, texts{"b", "d"}},
-		"a new item is dropped":                 {"", writes{edit("a"), deletion("d"), note("other")}, texts{"other"}, nil},
-		"it counts as present":                  {"", writes{edit("a"), ifPresent}, nil, nil},
+		"a new item is dropped":                 {"", writes{edit("a"), deletion("d"), note("other")}, texts{"deletion", "other"}, nil},
+		"it counts as present":                  {"", writes{edit("a"), ifPresent}, texts{"deletion"}, nil},
 		"it has no version":                     {"", writes{edit("a"), over(5, deletion("d"))}, texts{"a"}, texts{"d"}},
 		"it is not absent":                      {"", writes{edit("a"), ifAbsent(deletion("d"))}, texts{"a"}, texts{"d"}},
 		"edits of a new item":                   {"", append(chain[:2:2], after("b", edit("c"))), texts{"a", "b", "c"}, nil},
 		"edits of one that exists":              {"old", append(chain[:2:2], after("b", edit("c"))), nil, texts{"a", "b", "c"}},
 		"the deletion of a new item":            {"", append(chain[:2:2], after("b", deletion("d"))), nil, nil},
+		"that of one that may exist elsewhere":  {"", writes{edit("a"), after("a", deletion("d"))}, texts{"deletion"}, nil},
 		"that of one that exists":               {"old", append(chain[:2:2], after("b", deletion("d"))), nil, texts{"a", "b", "d"}},
 		"an edit that another passed":           {"", writes{edit("a"), edit("b"), after("a", edit("c"))}, texts{"a", "b"}, texts{"c"}},
 		"a deletion that an edit did":           {"", writes{edit("a"), edit("b"), after("a", deletion("d"))}, texts{"a", "b"}, texts{"d"}},
 		"an edit of an unknown write":           {"", writes{after("removed", edit("b"))}, nil, texts{"b"}},
-		"an edit after a deletion of nothing":   {"", writes{edit("a"), deletion("d"), after("d", edit("b"))}, texts{"b"}, nil},
-		"a deletion that is dated too early":    {"", writes{edit("a"), after("a", edit("b")), dated(time.Hour, after("b", deletion("d")))}, nil, nil},
+		"an edit after a deletion of nothing":   {"", writes{ifAbsent(edit("a")), after("a", deletion("d")), after("d", edit("b"))}, texts{"b"}, nil},
+		"a deletion that is dated too early":    {"", writes{ifAbsent(edit("a")), after("a", edit("b")), dated(time.Hour, after("b", deletion("d")))}, nil, nil},
 		"an unplaced deletion and rival edits":  {"old", writes{note("photo"), over(itsVersion, edit("a")), over(itsVersion, edit("b")), guessed(after("a", deletion("d")))}, texts{"photo", "a"}, texts{"b", "d"}},
 		"one with an edit in between":           {"old", writes{over(itsVersion, edit("a")), after("a", edit("b")), guessed(after("a", deletion("d")))}, texts{"a", "b"}, texts{"d"}},
 		"one after edits without conditions":    {"old", writes{edit("a"), edit("b"), guessed(after("b", deletion("d")))}, texts{"deletion"}, nil},
@@ -47,7 +48,7 @@ func TestQueuedWritesEndAsTheirConditionsSay(t *testing.T) {
 		"a follow-up goes after its record":     {"old", writes{note("photo"), edit("a"), urgent(followUp(edit("f"))), edit("b")}, texts{"a", "f", "photo", "b"}, nil},
 		"it falls if that is refused":           {"old", writes{note("photo"), ifAbsent(edit("a")), urgent(followUp(edit("f")))}, texts{"photo"}, texts{"a", "f"}},
 		"it falls if that is deleted":           {"old", writes{edit("a"), urgent(followUp(edit("f"))), deletion("d")}, texts{"deletion"}, texts{"f"}},
-		"its deletion needs no wait for either": {"", writes{edit("a"), followUp(edit("f")), edit("b"), followUp(after("f", edit("g"))), of("victims/@ada/evacuated", after("g", deletion("d")))}, texts{"a", "b"}, nil},
+		"its deletion needs no wait for either": {"", writes{edit("a"), followUp(ifAbsent(edit("f"))), edit("b"), followUp(after("f", edit("g"))), of("victims/@ada/evacuated", after("g", deletion("d")))}, texts{"a", "b"}, nil},
 	} {
 		for _, restart := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", restart ", restart), func(t *testing.T) {
@@ -103,12 +104,12 @@ func TestAWriteThatIsDeletedOrRemovedWhileItWaitsIsNeverSaved(t *testing.T) {
 	d := newOwner(t)
 	d.queues(edit("wrong"), note("removed"), note("stays"), deletion("deleted"))
 	d.discards("removed")
-	d.ends(texts{"stays"})
+	d.ends(texts{"stays", "deletion"})
 }
 
 func TestAWriteCanBeMadeOverADeletionThatHasLeftTheOutboxWithNoVersion(t *testing.T) {
 	d := newOwner(t)
-	d.queues(edit("wrong person"), deletion("first"))
+	d.queues(ifAbsent(edit("wrong person")), after("wrong person", deletion("first")))
 	d.ends(nil)
 	d.queues(after("first", edit("right person")))
 	d.ends(texts{"right person"})
@@ -156,7 +157,7 @@ func TestAWriteThatWasSignedMayBeSavedAndDoesNotBlockItsCorrection(t *testing.T)
 
 func TestAWriteOverADeletionThatMadeNoVersionPassesNoLaterDeletion(t *testing.T) {
 	d := newOwner(t)
-	d.queues(edit("wrong person"), deletion("first"))
+	d.queues(ifAbsent(edit("wrong person")), after("wrong person", deletion("first")))
 	d.ends(nil)
 	d.saved("somebody")
 	d.queues(deletion("second"))

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -43,20 +44,20 @@ func TestARepeatDoesNotBringBackWhatWasDroppedOrRemoved(t *testing.T) {
 	began := d.now - time.Second
 	d.queues(edit("wrong person"), deletion("deleted"), note("removed"))
 	d.discards("removed")
-	for range 2 { // while the deletion waits, and when it has found nothing
+	for range 2 { // while the deletion waits, and when it is saved
 		d.restart()
 		for _, repeat := range []writing.Request{edit("wrong person"), note("removed")} {
 			if got := d.answers(repeat); got.Reason != writing.Superseded {
 				t.Errorf("%q got %+v", repeat.Body, got)
 			}
 		}
-		d.ends(nil)
+		d.ends(texts{"deletion"})
 	}
 	d.queues(dated(d.now-began, edit("its first try was lost")), edit("right person"))
-	if got := d.answers(deletion("deleted")); got.Outcome != writing.Emptied {
+	if got := d.answers(deletion("deleted")); got.Outcome != writing.Saved {
 		t.Errorf("the deletion's repeat got %+v", got)
 	}
-	d.ends(texts{"right person"}, "its first try was lost")
+	d.ends(texts{"deletion", "right person"}, "its first try was lost")
 }
 
 func TestARepeatThatWaitsBehindADeletionOfNoVersionStaysUnpublished(t *testing.T) {
@@ -64,7 +65,7 @@ func TestARepeatThatWaitsBehindADeletionOfNoVersionStaysUnpublished(t *testing.T
 		writing.Superseded: dated(time.Hour, edit("last")), writing.OrderUnknown: guessed(edit("last")), "": edit("last"),
 	} {
 		d := newOwner(t)
-		d.queues(edit("corrected"), deletion("deleted"), write)
+		d.queues(ifAbsent(edit("corrected")), after("corrected", deletion("deleted")), write)
 		if write.First {
 			d.ends(texts{"last"})
 		} else if d.ends(nil, "last"); !t.Failed() && d.List()[0].Result.Reason != reason {
@@ -76,7 +77,7 @@ func TestARepeatThatWaitsBehindADeletionOfNoVersionStaysUnpublished(t *testing.T
 func TestAWriteThatWasMetBeforeIsNotPublishedPastADeletionThatMayBeLater(t *testing.T) {
 	d := newOwner(t)
 	d.writes(edit("old"))
-	d.queues(edit("corrected"), guessed(after("corrected", deletion("deleted"))))
+	d.queues(ifAbsent(edit("corrected")), guessed(after("corrected", deletion("deleted"))))
 	d.ends(nil)
 	d.queues(edit("old"))
 	d.ends(nil, "old")
@@ -104,7 +105,7 @@ func TestALateTryStaysBelowADeletionOfNoVersionAfterARestart(t *testing.T) {
 	d := newOwner(t)
 	sent := d.now
 	d.run(5 * time.Second)
-	d.queues(edit("corrected"), deletion("deleted"))
+	d.queues(ifAbsent(edit("corrected")), after("corrected", deletion("deleted")))
 	d.run(4 * time.Second)
 	d.queues(edit("wrong person"))
 	d.writes(dated(d.now-sent, edit("wrong person"))) // it need not ask to be queued
@@ -130,7 +131,7 @@ func TestAFirstTryThatIsReadAfterItsQueuedRepeatKeepsThatBelowADeletion(t *testi
 		at := func(s time.Duration, w writing.Request) writing.Request { w.Arrived = paused + s*time.Second; return w }
 		d.queues(at(1, edit("unsearched")), at(5, deletion("deleted")), at(8, edit("wrong person")))
 		host{d}.Note(at(2, first))
-		if d.meet(); len(d.published) > 0 {
+		if d.meet(); !slices.Equal(d.published, texts{"deletion"}) {
 			t.Errorf("%q were published", d.published)
 		}
 	}

@@ -64,7 +64,7 @@ func (o *Outbox) settle(results func() []writing.Result) (tidy bool) {
 }
 
 func (o *Outbox) end(q *queued, result writing.Result) {
-	q.Result, q.Write.Body = q.old.amend(result), nil
+	q.Result, q.Write.Body = result, nil
 	close(o.settled)
 	o.settled = make(chan struct{})
 }

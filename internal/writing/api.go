@@ -42,6 +42,7 @@ type Request struct {
 	SentOver       item.Version  // one that the item had before the first sending, or 0
 	Restores       *item.Commit  // that it says it brings back, unverified, or nil
 	First          bool          // it is known not to be a repeat
+	Keyless        bool          // the device has made its key, so it is nobody's request that is sent again unchanged
 	Subject        string        // the own item that it follows up without naming a version, if any
 	Ticket         order.Ticket  // from Accept, for Queue
 	Inherited      bool          // an earlier release has queued it
@@ -63,7 +64,7 @@ const (
 	NeedsDate    // its key is unknown, and nothing tells it from the repeat of a forgotten write
 	Behind       // it is not queued, and an earlier write of its item is
 	SubjectWaits // the same for a write of the item that it follows up
-	Emptied      // it is a deletion that found only queued writes, and dropped those
+	Emptied      // it is a deletion of a queued creation, and has dropped that
 	Dropped      // it was queued, and a deletion has undone it
 )
 

@@ -151,11 +151,16 @@ func (a *arbiter) written(i store.Index, w *write) {
 	if old := w.Restores; old != nil && history.Outlives(c, old, a.Host.Flags) { // its holders may erase it before they hear of its notice
 		notices.Clear(holding.VersionID{Key: w.key, Version: old.Version})
 	}
-	if w.ticket.IsNewIn(a.writer.run) && !w.ticket.Restore && !w.beside {
-		if over := (holding.VersionID{Key: w.key, Version: w.over}); notices.States[over] == holding.Kept { // it was judged against that one
-			notices.Set(over, holding.Settled)
+	if t := w.ticket; t.IsNewIn(t.Run) && !t.Restore && !w.beside {
+		settles := w.settles
+		if t.Run == a.writer.run { // it was judged against the version below it
+			settles = append(notices.Conflicts(w.key, t.Latest), w.over)
 		}
-		notices.Settle(holding.VersionID{Key: w.key, Version: c.Version}, w.ticket.Latest)
+		for _, version := range settles {
+			if id := (holding.VersionID{Key: w.key, Version: version}); version < c.Version && notices.States[id] == holding.Kept {
+				notices.Set(id, holding.Settled)
+			}
+		}
 	}
 	if d := a.disputes[i]; d != nil {
 		if d.fates = nil; !c.Again {

@@ -1,6 +1,7 @@
 package writing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -96,6 +97,21 @@ func (wr *Writer) isWriteOf(key string, w *write, t tip) bool {
 	return t.Commit != nil && w.tipRead == t.Version && t.Commit.Mark == markOf(name, w.tipRequest)
 }
 
+// namedBase returns the number of what a request's condition says that it was made over, or 0.
+// A version that the owner does not know counts only as far as the clock bears it out, since later writes go above it.
+func (wr *Writer) namedBase(r Request) item.Version {
+	key := wr.keyOfName(r.Name)
+	if after := wr.receiptOf(hashKey(r.After)); r.After != "" && after != nil && after.key == key {
+		return cmp.Or(after.version, after.ticket.Ceiling())
+	}
+	if highest := wr.Highest(key); slices.Contains(r.OrMatch, highest) || r.IfMatch == highest {
+		return highest
+	} else if r.IfMatch > highest && order.IsPast(r.IfMatch, wr.Wall) {
+		return r.IfMatch
+	}
+	return 0
+}
+
 // Tip returns the number that stands for an item's last write, saved or not, or 0.
 func (wr *Writer) Tip(name string) item.Version {
 	key := wr.keyOfName(name)
@@ -111,7 +127,7 @@ func (wr *Writer) Tip(name string) item.Version {
 // unsavedBase returns the ticket of the write that Tip gave as another's base, if that is above a tip and was never signed.
 func (wr *Writer) unsavedBase(w *write, t tip) (base *order.Ticket) {
 	for after := &w.ticket; after.Kind != order.First && after.Base > t.Version; after = base {
-		r := holding.First(wr.receipts.all, func(r *receipt) bool {
+		r := wr.receipts.first(func(r *receipt) bool {
 			return r.key == w.key && r.version == 0 && r.ticket.Seq < after.Seq && r.ticket.Ceiling() == after.Base
 		})
 		if r == nil || r == t.receipt {

@@ -21,7 +21,7 @@ const stampNotes = "sent/"
 // dropOldNotes frees the log of what is no longer read. Those two stay for as long as their writes may be repeated.
 func (wr *Writer) dropOldNotes() {
 	prefixes := []string{"gap/", "cut/", "rulings/"}
-	if r := holding.First(wr.receipts.all, func(r *receipt) bool { return r.ticket.Run.ID != 0 }); r != nil && wr.Now > r.ticket.Latest+history.RepeatFor {
+	if r := wr.receipts.first(func(r *receipt) bool { return r.ticket.Run.ID != 0 }); r != nil && wr.Now > r.ticket.Latest+history.RepeatFor {
 		prefixes = append(prefixes, stampNotes, holding.ListNotes)
 	}
 	for _, prefix := range prefixes {
@@ -76,7 +76,7 @@ func leavesOutWrites(c *item.Commit) bool {
 
 // hidesRepeats reports whether a tip may have replaced such a write, whose client can still send it again.
 func (wr *Writer) hidesRepeats(t tip) bool {
-	return leavesOutWrites(t.Commit) && wr.Now <= t.At+history.RepeatFor && !slices.ContainsFunc(wr.receipts.all, func(r *receipt) bool { return r.version == t.Version })
+	return leavesOutWrites(t.Commit) && wr.Now <= t.At+history.RepeatFor && wr.receipts.first(func(r *receipt) bool { return r.version == t.Version }) == nil
 }
 
 // followsListed reports whether a tip is so close above an earlier release's list that a write which only that names can still be sent again.

@@ -136,6 +136,9 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 		try.Random = wr.Rand.Uint64()
 		known.lastBefore = wr.receipts.last[known.key]
 		known.ticket = order.Admit(wr.run, try, wr.tip(known.key).Tip, known.lastBefore)
+		if known.settles = nil; known.ticket.IsNewIn(wr.run) {
+			known.settles = wr.shelf.Notices.Conflicts(known.key, known.ticket.Latest)
+		}
 	}
 	if wr.receipts.put(known); known.ticket != before && r.IdempotencyKey != "" {
 		wr.Store.Flush() // now, since it may wait for long, and after a crash nothing else need show that it is old
@@ -150,6 +153,9 @@ func (wr *Writer) tryOf(r Request) order.Try {
 	try := order.Try{
 		Kind: r.kind(), Base: r.SentOver, Arrived: min(cmp.Or(r.Arrived, wr.Now), wr.Now), Unseen: r.Unseen, After: r.RepeatAfter,
 		Connection: r.Connection, Wall: wr.Wall, Creates: r.IfAbsent,
+	}
+	if try.Kind != order.First {
+		try.Base = max(try.Base, wr.namedBase(r))
 	}
 	if same := item.SameAsOf(r.Type); same.Restored {
 		if try.Restores = same.Version; r.Restores != nil && r.Restores.Key() == wr.keyOfName(r.Name) {

@@ -15,7 +15,7 @@ func (wr *Writer) nameOvertaken(t turn, c *item.Commit, parents []*item.Commit) 
 	if t.namesTip && !t.ticket.IsNewIn(wr.run) && t.tip.Commit == nil || slices.ContainsFunc(parents, func(p *item.Commit) bool { return p.Overtakes(c.Mark) }) {
 		c.Overtake(c.Mark)
 	}
-	for _, r := range slices.Backward(wr.receipts.all) {
+	for _, r := range slices.Backward(wr.receipts.recent) {
 		if r.key == t.key && r.version == 0 && r.ending != found && wr.byName[r.name] == nil && r.ticket.Before(t.ticket) {
 			c.Overtake(r.mark())
 		}

@@ -18,7 +18,7 @@ import (
 
 const (
 	receiptNotes = "write/"
-	// maxReceipts is how many idempotency keys a device remembers. The oldest goes first.
+	// maxReceipts is how many idempotency keys a device remembers, beside those that it still needs. The oldest goes first.
 	maxReceipts = 16_384
 
 	aboveAnyVersion = 1 << 63 // in a mark, since a commit of format 1 goes by its number
@@ -51,25 +51,30 @@ type receipt struct {
 	// An earlier release noted none of these.
 	key         item.Key
 	ticket      order.Ticket
-	about       keyHash // the queued write that it follows up, if any
-	cancels     bool    // it is a deletion that has dropped queued writes
-	overUnknown bool    // it was signed over a version that this disk had not signed
-	overUnnamed bool    // that one left out writes which could still be repeated
-	undoesSent  bool    // one of those may have left the device
+	about       keyHash        // the queued write that it follows up, if any
+	cancels     bool           // it is a deletion that has dropped queued writes
+	overUnknown bool           // it was signed over a version that this disk had not signed
+	overUnnamed bool           // that one left out writes which could still be repeated
+	undoesSent  bool           // one of those may have left the device
+	settles     []item.Version // the conflicts that the owner knew of when it met the write as new
 
 	lastBefore order.Ticket // what its ticket was drawn above. It is not noted on the disk
+	counted    bool         // in receipts.tickets
 }
 
 // receipts are durable. The maps may lack those of earlier releases.
 type receipts struct {
 	store     *store.Store
-	all       []*receipt // oldest first
+	isNeeded  func(*receipt) bool
+	recent    []*receipt // oldest first
+	kept      []*receipt // older ones, which were needed when they were last looked at
 	byName    map[keyHash]*receipt
 	byMark    map[item.Mark]*receipt
 	byVersion map[holding.VersionID]*receipt
 	emptied   map[item.Key]*receipt     // the latest with that ending
 	forgot    map[item.Key]*receipt     // the latest that is overUnknown
 	last      map[item.Key]order.Ticket // as order.Admit takes it
+	tickets   map[item.Key]int          // how many receipts have had one
 }
 
 func hash(parts ...[]byte) (sum [8]byte) {
@@ -103,27 +108,33 @@ func (r *receipt) mark() item.Mark { return markOf(r.name, r.request) }
 // mayHaveLeft reports whether this disk has signed the write, or one that is gone may have.
 func (r *receipt) mayHaveLeft() bool { return r.version != 0 || !r.ticket.IsNewIn(r.ticket.Run) }
 
-func loadReceipts(s *store.Store) *receipts {
+func loadReceipts(s *store.Store, isNeeded func(*receipt) bool) *receipts {
 	rs := &receipts{
-		store: s, byName: map[keyHash]*receipt{}, byMark: map[item.Mark]*receipt{}, byVersion: map[holding.VersionID]*receipt{},
+		store: s, isNeeded: isNeeded, tickets: map[item.Key]int{}, byName: map[keyHash]*receipt{}, byMark: map[item.Mark]*receipt{}, byVersion: map[holding.VersionID]*receipt{},
 		emptied: map[item.Key]*receipt{}, last: map[item.Key]order.Ticket{}, forgot: map[item.Key]*receipt{},
 	}
+	var all []*receipt
 	for name, note := range s.Notes(receiptNotes) {
 		r := &receipt{}
 		if sum, err := hex.DecodeString(name[len(receiptNotes):]); err == nil && copy(r.name[:], sum) == len(r.name) && r.decode(note) {
-			rs.all = append(rs.all, r)
+			all = append(all, r)
 		}
 	}
-	slices.SortStableFunc(rs.all, func(a, b *receipt) int { return cmp.Compare(a.at, b.at) })
-	for _, r := range rs.all {
+	slices.SortStableFunc(all, func(a, b *receipt) int { return cmp.Compare(a.at, b.at) })
+	for _, r := range all {
 		rs.index(r)
 	}
+	older := max(len(all)-maxReceipts, 0)
+	rs.kept, rs.recent = all[:older:older], all[older:]
 	return rs
 }
 
 func (rs *receipts) index(r *receipt) {
 	if rs.byName[r.name] = r; r.ticket.Seq == 0 {
 		return
+	}
+	if !r.counted {
+		rs.tickets[r.key], r.counted = rs.tickets[r.key]+1, true
 	}
 	if r.request != 0 {
 		rs.byMark[r.mark()] = r
@@ -158,14 +169,16 @@ func (rs *receipts) put(r *receipt) {
 	}
 	if old := rs.byName[r.name]; old != r {
 		if old != nil {
+			rs.kept, rs.recent = holding.Without(rs.kept, old), holding.Without(rs.recent, old)
 			rs.forget(old)
 		}
-		if rs.all = append(rs.all, r); len(rs.all) > maxReceipts {
-			rs.forget(rs.all[0])
-		}
+		rs.recent = append(rs.recent, r)
 	}
 	rs.index(r)
 	rs.store.SetNote(r.noteName(), r.encode())
+	if len(rs.recent) > maxReceipts {
+		rs.makeRoom()
+	}
 }
 
 // sign notes the version of a write. It is 0 once that has been taken back unseen.
@@ -184,20 +197,43 @@ func (rs *receipts) withdrawTicket(r *receipt) {
 	r.ticket = order.Ticket{}
 }
 
+// makeRoom forgets the oldest receipt, or keeps it while it is needed. Two of those are looked at anew, so that they cannot pile up.
+func (rs *receipts) makeRoom() {
+	again := min(len(rs.kept), 2)
+	due := append(slices.Clone(rs.kept[:again]), rs.recent[0])
+	rs.kept, rs.recent = rs.kept[again:], rs.recent[1:]
+	for _, r := range due {
+		if rs.isNeeded(r) {
+			rs.kept = append(rs.kept, r)
+		} else {
+			rs.forget(r)
+		}
+	}
+}
+
+// forget is for a receipt that has left its list.
 func (rs *receipts) forget(r *receipt) {
-	at := slices.Index(rs.all, r)
-	rs.all = slices.Delete(rs.all, at, at+1)
 	delete(rs.byName, r.name)
 	delete(rs.byMark, r.mark())
 	delete(rs.byVersion, r.signed())
-	if rs.emptied[r.key] == r {
-		delete(rs.emptied, r.key)
+	for _, latest := range []map[item.Key]*receipt{rs.emptied, rs.forgot} {
+		if latest[r.key] == r {
+			delete(latest, r.key)
+		}
 	}
-	if rs.last[r.key].Seq == r.ticket.Seq && at == 0 { // so the item has no other
-		delete(rs.last, r.key)
-		delete(rs.forgot, r.key)
+	if r.counted {
+		if rs.tickets[r.key]--; rs.tickets[r.key] == 0 { // only then may the item's count begin anew
+			delete(rs.tickets, r.key)
+			delete(rs.last, r.key)
+		}
 	}
+	r.counted = false
 	rs.store.SetNote(r.noteName(), nil)
+}
+
+// first returns a receipt that suits, or nil.
+func (rs *receipts) first(suits func(*receipt) bool) *receipt {
+	return cmp.Or(holding.First(rs.kept, suits), holding.First(rs.recent, suits))
 }
 
 func (r *receipt) noteName() string { return receiptNotes + hex.EncodeToString(r.name[:]) }
@@ -233,6 +269,9 @@ func (r *receipt) encode() (w wire.Writer) {
 	}
 	w.Raw(r.about[:])
 	w.Uint(r.ticket.Connection)
+	for _, version := range r.settles {
+		holding.WriteVersion(&w, version)
+	}
 	return w
 }
 
@@ -252,6 +291,9 @@ func (r *receipt) decode(note []byte) (ok bool) {
 	}
 	if copy(r.about[:], in.Raw(len(r.about))); in.More() { // format 4 ended here
 		r.ticket.Connection = in.Uint(math.MaxUint64)
+	}
+	for in.More() {
+		r.settles = append(r.settles, holding.ReadVersion(&in))
 	}
 	return in.OK()
 }

@@ -13,7 +13,7 @@ const startsNote = "recent-starts"
 func (wr *Writer) noteStart() (firstBegan time.Duration) {
 	r := wire.NewReader(wr.Store.Note(startsNote))
 	firstBegan, last := time.Duration(r.Int()), time.Duration(r.Int())
-	if !r.OK() && len(wr.receipts.all) > 0 { // an earlier release has written here, and may have started at any time
+	if !r.OK() && len(wr.receipts.byName) > 0 { // an earlier release has written here, and may have started at any time
 		firstBegan = wr.Now - history.RepeatFor
 	} else if !r.OK() || wr.Now > last+history.RepeatFor {
 		firstBegan = wr.Now

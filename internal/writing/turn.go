@@ -211,6 +211,8 @@ func (wr *Writer) conclude(t turn) bool {
 	w, result := t.write, Result{Outcome: ConditionFailed, Version: t.tip.Version}
 	findsNothing := w.Delete && t.tip.Version == 0 && !w.EvenIfUnknown && !w.escaped && !w.undoesSent &&
 		!slices.ContainsFunc(t.passed, func(p *write) bool { return p.mayHaveLeft() })
+	// No disk can tell that it is its owner's first. So the deletion of a name that its client has written or seen is signed.
+	mayExist := w.cancels || len(t.passed) > 0 || w.SentOver != 0
 	failsAsNew := wr.failsAsNew(t)
 	switch {
 	case t.verdict == order.IsTip:
@@ -220,17 +222,22 @@ func (wr *Writer) conclude(t turn) bool {
 		result = Result{Outcome: Unconfirmed, Reason: Superseded}
 	case (t.verdict == order.Unordered || t.verdict == order.AwaitTip) && !failsAsNew:
 		result = Result{Outcome: Unconfirmed, Reason: OrderUnknown, Cause: NoProof}
-	case findsNothing && t.holds && (w.cancels || len(t.passed) > 0):
+	case findsNothing && t.holds && t.undoesCreation():
 		wr.drop(t.passed, w)
 		w.ending, result = emptied, Result{Outcome: Emptied}
 		wr.receipts.put(w.receipt)
-	case findsNothing && w.After == "":
+	case findsNothing && w.After == "" && !(t.holds && mayExist):
 		result = Result{Outcome: NotFound}
 	case t.holds:
 		return false
 	}
 	wr.finish(w, result)
 	return true
+}
+
+// undoesCreation reports whether a deletion could only ever remove an item that the writes ahead of it would make.
+func (t turn) undoesCreation() bool {
+	return t.After != "" && len(t.passed) > 0 && t.passed[0].IfAbsent && !slices.ContainsFunc(t.passed[1:], func(p *write) bool { return p.After == "" })
 }
 
 // failsAsNew reports whether a write may be told that its condition has failed. That says that nothing changed, which is not known of one that may have been saved before.
@@ -246,7 +253,7 @@ func (wr *Writer) isPassed(w *write) bool {
 // mayBeResent reports whether a write that names no base may be one that the disk has forgotten, and that no commit
 // here names. A proxy sends a first try again as it was.
 func (wr *Writer) mayBeResent(w *write, over tip) bool {
-	if over.Commit == nil || w.IdempotencyKey == "" || w.ticket.Kind == order.Dated || w.SentOver >= over.Version || w.IfMatch != 0 || w.After != "" {
+	if over.Commit == nil || w.IdempotencyKey == "" || w.Keyless || w.ticket.Kind == order.Dated || w.SentOver >= over.Version || w.IfMatch != 0 || w.After != "" {
 		return false
 	}
 	return (over.Ticket == nil || wr.forgotLately(w.key) != nil) && wr.shelf.MissingLink(w.key) != 0 || wr.mayBeListed(w.key, over)

@@ -81,10 +81,11 @@ type write struct {
 // New resumes the writes that an earlier run has signed.
 func New(h *holding.Holder) *Writer {
 	wr := &Writer{
-		Device: h.Device, shelf: h.Shelf, placer: h.Placer, beforeStaging: h.EndRepairs, receipts: loadReceipts(h.Store),
+		Device: h.Device, shelf: h.Shelf, placer: h.Placer, beforeStaging: h.EndRepairs,
 		run: order.Run{ID: max(h.Rand.Uint32(), 1), Began: h.Now, Off: int64(h.Store.Guessed())}, aloneAt: h.Now,
 		queues: map[item.Key][]*write{}, byName: map[keyHash]*write{}, signed: map[item.Key]item.Ancestor{},
 	}
+	wr.receipts = loadReceipts(h.Store, wr.needsReceipt)
 	wr.arbiter, wr.firstBegan = newArbiter(h, wr), wr.noteStart()
 	for _, b := range h.Shelf.Bodies() {
 		switch {
@@ -97,6 +98,7 @@ func New(h *holding.Holder) *Writer {
 	}
 	slices.SortStableFunc(wr.unread, func(a, b store.Body) int { return cmp.Compare(b.Version, a.Version) })
 	wr.resumePending()
+	wr.mendEndings()
 	wr.dropOldNotes()
 	return wr
 }
@@ -115,7 +117,7 @@ func (wr *Writer) resumePending() {
 		w := &write{Request: requestFor(s), since: order.Unknown, timing: wr.shelf.Timing(b), sealed: s, body: b, escaped: true}
 		request := identity(s.Key(), s.Deleted, s.Body(), s.List())
 		w.receipt = cmp.Or(
-			holding.First(wr.receipts.all, func(r *receipt) bool { return r.version == s.Version && r.request == request }),
+			wr.receipts.first(func(r *receipt) bool { return r.version == s.Version && r.request == request }),
 			&receipt{request: request, version: s.Version},
 		)
 		if w.key = s.Key(); w.ticket.Seq == 0 {
