@@ -61,6 +61,9 @@ func (ws *witnesses) consider(s *item.Sealed, last *item.Commit) {
 	if n := len(s.Passed); last != nil && n == item.MaxPassed && s.Passes(last.Mark) && ws.link(s.Key(), item.Mark(s.Passed[n-1])) == nil {
 		ws.keep(last)
 	}
+	if last != nil && ws.revoked(last) && !ws.revoked(&s.Commit) { // which names none of the writes before it
+		ws.keep(last)
+	}
 	var oldest []*item.Commit
 	if n := len(s.Ancestry); n == item.MaxAncestors {
 		oldest = append(oldest, &item.Commit{Line: s.Ancestry[n-1].Line, Version: s.Ancestry[n-1].Last})

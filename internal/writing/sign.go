@@ -92,7 +92,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		Wall: time.Unix(w.placement.Clock, 0), Random: wr.Rand.Uint64(),
 		Sent: time.Unix(min(w.placement.Clock, wr.Wall.Unix()), 0).Add(w.timing.At - wr.Now),
 	}
-	var parents []*item.Commit
+	var parents, restored []*item.Commit
 	for _, p := range slices.Backward(t.passed) { // a disk that is gone may have saved those too
 		if s.Highest = max(s.Highest, p.version, p.ticket.Ceiling()); p.sealed != nil {
 			parents = append(parents, &p.sealed.Commit)
@@ -105,10 +105,13 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		if head := wr.head(w.key); head != nil && t.verdict == order.Over && wr.hasSeen(wr.HeldOf(w.key)) {
 			parents = append(parents, head)
 		}
-		c = order.Compose(wr.run, w.forOrder(), s, parents...)
+		c = order.Compose(wr.run, w.forOrder(), s, wr.trusted(parents)...)
+		if len(parents) > 0 {
+			c.Parent = parents[0].Version
+		}
 		at, replaces := wr.tookOver()
 		c.Supplants = replaces && (w.timing.At >= at || t.verdict == order.Over && t.tip.Commit != nil && t.tip.Commit.Supplants && wr.Identity.Signed(t.tip.Commit))
-		wr.markRestored(w, &c, s.Highest)
+		restored = wr.markRestored(w, &c, s.Highest)
 		wr.nameOvertaken(t, &c, parents)
 		if t := w.ticket; t.IsNewIn(t.Run) && t.Run.ID != 0 && !t.Restore || slices.ContainsFunc(parents, wr.isAfterUnmarked) {
 			c.Extra = c.Extra.With(item.TagAfterUnmarked, "")
@@ -125,15 +128,35 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 	for _, p := range slices.Backward(t.passed[max(len(t.passed)+1-item.MaxPassed, 0):]) { // the saved parent's links the chain of witnesses
 		c.Pass(p.mark())
 	}
-	wr.passParents(&c, parents)
+	if w.again == nil {
+		wr.passParents(&c, wr.trusted(parents))
+		wr.passFlagged(&c, slices.Concat(parents, restored))
+	} else {
+		wr.passParents(&c, parents) // it keeps their flag
+	}
 	return c
 }
 
-// markRestored records in c what its write brings back, if anything.
-func (wr *Writer) markRestored(w *write, c *item.Commit, highest item.Version) {
+// trusted returns the commits whose word on their past a new one may repeat. A revoked key's may be a finder's,
+// which erases nothing, and would erase all that it names once a sound key had signed the same.
+func (wr *Writer) trusted(commits []*item.Commit) []*item.Commit {
+	return slices.DeleteFunc(slices.Clone(commits), wr.Host.Flags)
+}
+
+// passFlagged has c replace the others too, but only themselves. So it names their writes, and not their lines.
+func (wr *Writer) passFlagged(c *item.Commit, seen []*item.Commit) {
+	for _, old := range seen {
+		if mark := history.MarkOf(old); wr.Host.Flags(old) && mark != c.Mark {
+			c.Pass(mark)
+		}
+	}
+}
+
+// markRestored records in c what its write brings back, if anything. It returns the own version that it has thus seen, if any.
+func (wr *Writer) markRestored(w *write, c *item.Commit, highest item.Version) (seen []*item.Commit) {
 	same := item.SameAsOf(w.Type)
 	if !same.Restored {
-		return
+		return nil
 	}
 	c.Restore = item.Restore{
 		Over: max(highest, min(max(same.Version, w.SentOver), item.MaxUnsignedVersion)), Age: min(w.keptAge(), item.MaxRestoredAge).Truncate(time.Millisecond),
@@ -141,8 +164,10 @@ func (wr *Writer) markRestored(w *write, c *item.Commit, highest item.Version) {
 	}
 	// With the very bytes of an own version, it has seen that one.
 	if old := w.Restores; old != nil && old.Key() == w.key && old.Version < c.Version && old.Digest == sha256.Sum256(w.Body) && wr.Identity.VerifyCommit(old) == nil {
-		order.Follow(c, old)
+		seen = append(seen, old)
 	}
+	order.Follow(c, wr.trusted(seen)...)
+	return seen
 }
 
 // keptPlace returns the place that a write takes over from the item's highest version.

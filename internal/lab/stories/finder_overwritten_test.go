@@ -1,0 +1,50 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+)
+
+func TestASparesWriteOverAFindersErasesOnlyThatOne(t *testing.T) { // bug 1203
+	t.Parallel()
+	for name, deletes := range map[string]bool{"a deletion": true, "an edit": false} {
+		t.Run(name, func(t *testing.T) {
+			b := begin(t, crew(4, 5000)).withBase()
+			correction := b.Save(owner, note)
+			b.Play(newcomer, scenario.Kill, scenario.Wipe)
+			b.walk(hill, owner, newcomer)
+			b.revoke(owner, colleague)
+			b.awaitRevocation(10*time.Second, backup, colleague)
+			b.Play(newcomer, scenario.Start)
+			b.RunFor(15 * time.Second)
+			write := b.Edit
+			if deletes {
+				write = func(device, item int) *sim.Call { return b.Delete(device, device, item) }
+			}
+			finders := b.Expect(write(owner, note), record.Saved)
+			b.Play(owner, scenario.Kill, scenario.Wipe)
+			b.walk(camp, owner, newcomer)
+			b.awaitRevocation(10*time.Second, newcomer)
+			b.replace(owner, owner)
+			for range 2 {
+				b.RunFor(time.Minute)
+				b.Save(owner, note)
+			}
+			b.RunFor(6 * time.Minute)
+			if keepers := b.keepers(correction.Version); len(keepers) < 2 {
+				t.Errorf("the owner's last write is kept on %v", keepers)
+			}
+			if keepers := b.keepers(finders.Version); len(keepers) > 0 {
+				t.Errorf("the finder's is kept on %v", keepers)
+			}
+			if told := b.Get(colleague, note).ReadResult.Displaced; told != item.Version(correction.Version) {
+				t.Errorf("readers are told of version %d, want %d", told, correction.Version)
+			}
+		})
+	}
+}
