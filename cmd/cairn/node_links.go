@@ -69,3 +69,7 @@ func (o *linkOptions) open(device *node.Device, log io.Writer) (serve func(conte
 		return device.Link(ctx, links)
 	}, nil
 }
+
+func (o *linkOptions) expected() core.ExpectedLinks {
+	return core.ExpectedLinks{Dials: len(o.dial), Listens: o.listen != ""}
+}

@@ -68,6 +68,8 @@ type Config struct {
 	// NoRadio lets a device save over its links alone, with a far end as the second device. Set it on a base that has no radio.
 	// It is off so that a forgotten interface stays an error. See journal/links.md.
 	NoRadio bool
+	// Links are waited for at each start, since a far end may have what an old disk has forgotten.
+	Links ExpectedLinks
 	// WithholdPosition keeps the device's position off the air. Set it where a found device must not show where this one is. It is off since
 	// maps show crews by positions, and on waypoint groups change 3.6 times as often with no fix. See journal/tak.md and journal/groups.md.
 	WithholdPosition bool
@@ -187,6 +189,7 @@ func (n *Node) assemble() error {
 	n.news = news.New(news.Config{
 		Store: n.store, Identity: c.Identity, Links: n.links, Air: n.air, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
 		BitsPerSecond: c.BitsPerSecond, NoRadio: c.NoRadio, Proven: n.presence.Proven, Telling: n.telling, Items: lookedUp{n},
+		Connecting: func(now, since time.Duration) bool { return n.uplinks.Connecting(now, since) },
 	}, n.now)
 	n.assembleExchange(int(scratch))
 	n.keeper = custody.New(holding.Config{

@@ -21,6 +21,8 @@ type FarEnd struct {
 	peer    item.DeviceID
 	metAt   time.Duration
 	levelAt time.Duration // this catalog has every edit that it had then
+	// When it first said that it was settled, since this device's start, and last that it had told all of this device's own items.
+	settledAt, ownAt time.Duration
 	// Its oldest state that is still worth looking for. The same news may come by a quicker way, and the link would not know.
 	theirs   state
 	theirsAt time.Duration
@@ -36,13 +38,14 @@ func (f *FarEnd) Behind(now time.Duration) time.Duration {
 
 // Meet begins to count a far end, which may have been in reach since a time.
 func (n *News) Meet(peer item.DeviceID, since time.Duration) *FarEnd {
-	f := &FarEnd{peer: peer, metAt: since, levelAt: wire.LongAgo, theirsAt: wire.LongAgo}
+	f := &FarEnd{peer: peer, metAt: since, levelAt: wire.LongAgo, settledAt: wire.LongAgo, ownAt: wire.LongAgo, theirsAt: wire.LongAgo}
 	n.farEnds = append(n.farEnds, f)
 	return f
 }
 
 // Part ends Meet.
-func (n *News) Part(f *FarEnd) {
+func (n *News) Part(now time.Duration, f *FarEnd) {
+	n.awaitRedial(now, f)
 	n.farEnds = slices.DeleteFunc(n.farEnds, func(other *FarEnd) bool { return other == f })
 }
 
@@ -87,10 +90,9 @@ func (n *News) Alarmed(now time.Duration) bool {
 
 // AppendState writes the catalog's state for a far end.
 func (n *News) AppendState(now time.Duration, w *wire.Writer, to *FarEnd) {
-	awaitsAnother := slices.ContainsFunc(n.farEnds, func(f *FarEnd) bool { return f != to && f.levelAt < n.start.at })
 	n.order.write(w, n.digestBytes(now))
 	raised, cleared := n.alarm.toTell(now, n.mendedAt)
-	settled, displaced := (n.start.level || n.Unvouched(now) && !awaitsAnother) && !n.Items.AwaitsDisplaced(), n.Items.DisplacedSum()
+	settled, displaced := (n.start.level || n.HearsNobody(now)) && !n.awaitsFarEnds(now, to) && !n.Items.AwaitsDisplaced(), n.Items.DisplacedSum()
 	if w.Uint(uint64(n.ages.count<<2 | b2i(displaced != 0)<<1 | b2i(settled))); displaced != 0 {
 		w.Fixed(uint64(displaced), 4)
 	}
@@ -119,7 +121,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 	if !r.OK() {
 		return FarState{}
 	}
-	n.Items.HearDisplacedSum(f.peer, theirs.displaced, !n.start.level)
+	n.Items.HearDisplacedSum(f.peer, theirs.displaced, !n.Level())
 	if f.levelAt = max(f.levelAt, sentAt-owed); f.theirsAt <= f.levelAt || sentAt > f.theirsAt+digestSpan {
 		f.theirs, f.theirsAt = theirs, sentAt
 	}
@@ -157,13 +159,6 @@ func (n *News) hearFarQuotes(now time.Duration, f *FarEnd, quotes []quote, heed 
 		if q.peer != n.self && !n.Links.Linked(n.self, q.peer) {
 			n.noteQuote(now, f.peer, q, heed && n.isCarried(q.peer))
 		}
-	}
-}
-
-// LevelWith ends the levelling of a start that has found no neighbour, once a far end's news has come.
-func (n *News) LevelWith(now time.Duration, f *FarEnd) {
-	if s := &n.start; f.levelAt >= s.at && !s.level && (n.NoRadio || n.Unvouched(now)) && !n.Items.AwaitsDisplaced() {
-		n.becomeLevel(now)
 	}
 }
 

@@ -27,7 +27,9 @@ const (
 type start struct {
 	at, helloDue    time.Duration
 	token           uint32
-	level           bool
+	level           bool          // with the neighbours, or with a far end if there are none
+	levelAfar       bool          // and with all far ends, see linked_start.go
+	dialledFrom     time.Duration // when links that are down began to connect
 	heardAt, echoAt time.Duration
 	gatherUntil     time.Duration   // wire.Never before the first echo of this attempt
 	joinedAt        time.Duration   // the first echo since the device last heard nobody
@@ -45,7 +47,7 @@ type start struct {
 
 func newStart(now time.Duration, random *rand.Rand) start {
 	return start{
-		at: now, helloDue: now + time.Duration(random.Int64N(int64(helloInterval))), token: random.Uint32(),
+		at: now, dialledFrom: now, helloDue: now + time.Duration(random.Int64N(int64(helloInterval))), token: random.Uint32(),
 		heardAt: wire.LongAgo, echoAt: wire.LongAgo, gatherUntil: wire.Never, joinedAt: wire.Never, matchedAt: wire.Never,
 	}
 }
@@ -59,11 +61,16 @@ func (n *News) Resume(now time.Duration) {
 	}
 }
 
-// Level reports whether the catalog has been brought level with the neighbours' since the start.
-func (n *News) Level() bool { return n.start.level }
+// Level reports whether the catalog has been brought level with those of the neighbours and far ends since the start.
+func (n *News) Level() bool { return n.start.levelAfar }
 
-// Unvouched reports that the device has found nobody to get level with.
+// Unvouched reports that the device has found nobody to get level with, by radio or link.
 func (n *News) Unvouched(now time.Duration) bool {
+	return n.HearsNobody(now) && !n.awaitsFarEnds(now, nil)
+}
+
+// HearsNobody reports that a starting device has found no neighbour to get level with.
+func (n *News) HearsNobody(now time.Duration) bool {
 	s := &n.start
 	if s.level || now < s.at+ListenFor {
 		return false
@@ -107,7 +114,7 @@ func (n *News) stepStart(now time.Duration) {
 	if now > s.gatherUntil && (s.matched > s.target && told || now < min(s.echoAt+ListenFor, s.heardAt+ListenFor/2)) {
 		return
 	}
-	if n.Unvouched(now) {
+	if n.HearsNobody(now) {
 		if s.helloDue = wire.Never; now > s.heardAt+ListenFor {
 			return // the next neighbour heard is greeted
 		}
@@ -202,7 +209,7 @@ func (n *News) hearEcho(now time.Duration, from item.DeviceID, token uint32, the
 
 // catchingUp reports whether this device knows of news that is not just in flight, and so should not yet vouch for one that starts.
 func (n *News) catchingUp(now time.Duration) bool {
-	return n.Items.AwaitsDisplaced() || slices.ContainsFunc(n.gaps.list, func(g *gap) bool {
+	return n.Items.AwaitsDisplaced() || n.lacksFarNews(now) || slices.ContainsFunc(n.gaps.list, func(g *gap) bool {
 		l := n.Links.Link(g.peer)
 		if l == nil || l.OneWay() || l.Silent() || g.greeting || g.theirs.mass <= n.order.mass {
 			return false

@@ -82,8 +82,8 @@ type owedLookup struct {
 // LevelIn reports whether this catalog has, since the start, been brought level with the neighbours' in one item. If not, it sees to that.
 // An item that nobody has never is: only the whole catalog can tell whether another spelling is meant.
 func (n *News) LevelIn(now time.Duration, key item.Key) bool {
-	if n.start.level {
-		return true
+	if n.start.level || n.awaitsFarEnds(now, nil) { // a link has no lookups
+		return n.Level()
 	}
 	l := n.lookups.find(key)
 	if l == nil {

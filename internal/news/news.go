@@ -45,6 +45,8 @@ type Config struct {
 	BitsPerSecond int
 	// NoRadio says that the device has only links over IP.
 	NoRadio bool
+	// Connecting, unless nil, reports whether a link that has been dialled since a time may be about to work.
+	Connecting func(now, since time.Duration) bool
 	// Proven reports whether a neighbour is known not to be a recording.
 	Proven func(item.DeviceID) bool
 	// Learned is called after the catalog's version of an item has risen.
@@ -238,7 +240,8 @@ func (n *News) take(now time.Duration, from item.DeviceID, kind wire.Kind, r *wi
 // Idle says that the radio's queue is empty. Nothing else in this package sends, but for SendLevel.
 func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 	repeatDue := n.stepGreeters(now)
-	if n.stepStart(now); now >= n.levelDue {
+	n.stepStart(now)
+	if n.stepFarEnds(now); now >= n.levelDue {
 		n.tellState(now)
 	}
 	if now == n.calls.sentAt {

@@ -40,11 +40,12 @@ type Config struct {
 	BitsPerSecond int
 	Policy        string
 	Plain         bool
-	NoRadio       bool          // it has only links
-	ClockStops    bool          // see core.Config
-	Unwatched     bool          // no lab checks what it holds
-	HeedsMemory   bool          // it takes no backups if its folder is only in memory
-	Skew          time.Duration // of the wall clock, until the radio says otherwise
+	NoRadio       bool               // it has only links
+	Links         core.ExpectedLinks // that Link will keep up
+	ClockStops    bool               // see core.Config
+	Unwatched     bool               // no lab checks what it holds
+	HeedsMemory   bool               // it takes no backups if its folder is only in memory
+	Skew          time.Duration      // of the wall clock, until the radio says otherwise
 
 	WithholdPosition bool // see core.Config
 }
@@ -105,7 +106,7 @@ func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, erro
 	start := core.Config{
 		Identity: config.Identity, Disk: &d.hasty, BudgetBytes: config.BudgetBytes,
 		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops, Boot: boot,
-		Stamp: dir.Stamp, Unwatched: config.Unwatched, NoRadio: config.NoRadio, InMemory: d.inMemory, WithholdPosition: config.WithholdPosition,
+		Stamp: dir.Stamp, Unwatched: config.Unwatched, NoRadio: config.NoRadio, Links: config.Links, InMemory: d.inMemory, WithholdPosition: config.WithholdPosition,
 	}
 	rand.Read(start.Seed[:])
 	if d.core, err = core.Start(start, d.clock()); err != nil {

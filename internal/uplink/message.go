@@ -102,6 +102,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 	}
 	u.tellNews(l, d, urgentNews)
 	l.compare.fill(d)
+	u.tellNews(l, d, ownNews)
 	u.tellNews(l, d, dueNews)
 	u.tellWants(l, d, Awaited)
 	u.serve(l, d, Awaited)

@@ -32,6 +32,7 @@ const (
 	untold     lane = iota // in none
 	ages                   // of versions that the far end has. They outdate no copy, and so have no deadline
 	dueNews                // versions that it lacks
+	ownNews                // those of them that are its own. It writes nothing before it has these
 	urgentNews             // fresh hazards
 	lanes
 )
@@ -123,7 +124,7 @@ func (b *backlog) owedFor(now time.Duration) (longest time.Duration) {
 	if !b.compared {
 		return longestOwed
 	}
-	for _, l := range []lane{dueNews, urgentNews} {
+	for _, l := range []lane{dueNews, ownNews, urgentNews} {
 		if p := b.head(l); p != nil {
 			longest = max(longest, min(now-p.since, longestOwed), time.Millisecond)
 		}
@@ -131,24 +132,38 @@ func (b *backlog) owedFor(now time.Duration) (longest time.Duration) {
 	return longest
 }
 
-func (b *backlog) size() int { return b.counts[ages] + b.counts[dueNews] + b.counts[urgentNews] }
+func (b *backlog) size() int {
+	return b.counts[ages] + b.counts[dueNews] + b.counts[ownNews] + b.counts[urgentNews]
+}
+
+// owesOwn reports whether the far end may have yet to be told of one of its own items.
+func (b *backlog) owesOwn() bool { return !b.compared || b.counts[ownNews]+b.counts[urgentNews] > 0 }
+
+// addDue adds a version that the far end lacks.
+func (u *Uplinks) addDue(b *backlog, i store.Index, to place) {
+	if u.Store.Owner(i) == b.peer.Device {
+		to.lane = max(to.lane, ownNews)
+	}
+	b.add(u.now, i, to)
+}
 
 // Learned follows up a rise in the catalog.
 func (u *Uplinks) Learned(now time.Duration, i store.Index, urgent bool) {
 	if len(u.open)+len(u.resting) == 0 {
 		return
 	}
+	u.now = now
 	to := place{dueNews, u.News.Unfamiliar(i)}
 	if urgent {
 		to = place{urgentNews, true}
 	}
 	for _, l := range u.open {
 		if l.backlog != nil {
-			l.backlog.add(now, i, to)
+			u.addDue(l.backlog, i, to)
 		}
 	}
 	for _, b := range u.resting {
-		b.add(now, i, to)
+		u.addDue(b, i, to)
 	}
 	u.asking.learned(i)
 	u.asking.base.learned(i, u.roomFor(i))
@@ -180,7 +195,7 @@ func (u *Uplinks) hearNotices(l *link, sentAt time.Duration, r *wire.Reader) {
 		case news.Unnamed:
 			unnamed.Fixed(uint64(key), 8)
 		case news.Outdated:
-			l.backlog.add(u.now, i, place{lane: dueNews})
+			u.addDue(l.backlog, i, place{lane: dueNews})
 		case news.Misdated:
 			l.backlog.add(u.now, i, place{lane: ages})
 		case news.Fresh:
@@ -200,7 +215,7 @@ func (u *Uplinks) hearNotices(l *link, sentAt time.Duration, r *wire.Reader) {
 func (u *Uplinks) hearNames(l *link, r *wire.Reader) {
 	for r.More() {
 		if i, known := u.Store.Find(item.Key(r.Fixed(8))); known && u.Store.Entry(i).Version != 0 {
-			l.backlog.add(u.now, i, place{dueNews, true})
+			u.addDue(l.backlog, i, place{dueNews, true})
 		}
 	}
 }
@@ -238,9 +253,14 @@ func (u *Uplinks) Tick(now time.Duration) {
 func (u *Uplinks) tellStanding(l *link, d *draft) {
 	owed := l.backlog.owedFor(u.now)
 	l.standing.toldAt, l.standing.toldOwed = u.now, owed > standingEvery
+	owesOwn := 0
+	if l.backlog.owesOwn() {
+		owesOwn = 1
+	}
 	var w wire.Writer
 	w.Age(owed, time.Millisecond)
 	w.Uint(uint64(l.backlog.size()))
+	w.Uint(uint64(owesOwn))
 	u.News.AppendState(u.now, &w, l.far)
 	d.add(kindStanding, w)
 }
@@ -248,6 +268,7 @@ func (u *Uplinks) tellStanding(l *link, d *draft) {
 func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	owed, s := r.Age(time.Millisecond), &l.standing
 	s.toCome = int(r.Uint(math.MaxInt32))
+	owesOwn := r.Uint(1) != 0
 	if l.backlog.owedFor(u.now) >= heedWithin {
 		s.heedFrom = u.now + echoesFor
 	}
@@ -257,7 +278,7 @@ func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	}
 	u.reviewFilling(l, owed)
 	if theirs.Settled || u.now > l.openedAt+levelWithin {
-		u.News.LevelWith(u.now, l.far)
+		u.News.LevelWith(u.now, sentAt, l.far, !owesOwn)
 	}
 	if theirs.Surer && u.now >= s.surveyAt {
 		s.surveyAt = u.now + surveyEvery

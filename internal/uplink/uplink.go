@@ -89,10 +89,17 @@ type Config struct {
 	Rand      *rand.Rand
 	Session   uint32 // this run's, as other devices know it
 	StartedAt time.Duration
+	Expected  Expected
 	// BudgetBytes is the room for copies. With Provident, a device whose room holds the whole catalog is a base, and fetches all of it.
 	BudgetBytes int64
 	Provident   bool
 	Count       func(name string, n int)
+}
+
+// Expected is the links that a device's driver keeps up.
+type Expected struct {
+	Dials   int  // so many addresses
+	Listens bool // and any device may dial it
 }
 
 // Uplinks is one device's links. While it has had none, it only passes on word of twins.
@@ -185,7 +192,7 @@ func (u *Uplinks) refuse(l *link, reason string) {
 // drop keeps what the far end has yet to be told, so that the next connection can go on from there.
 func (u *Uplinks) drop(l *link) {
 	if u.open = without(u.open, l); l.far != nil {
-		u.News.Part(l.far)
+		u.News.Part(u.now, l.far)
 	}
 	if b := l.backlog; b != nil && b.compared {
 		for _, p := range slices.Backward(l.flying) {
@@ -220,6 +227,19 @@ func (u *Uplinks) FarEnds() (ids []item.DeviceID) {
 // Working reports whether there is one.
 func (u *Uplinks) Working() bool {
 	return slices.ContainsFunc(u.open, func(l *link) bool { return l.far != nil })
+}
+
+// Connecting reports whether a link that has been dialled since a time may be about to work.
+func (u *Uplinks) Connecting(now, since time.Duration) bool {
+	undialled := u.Expected.Dials
+	for _, l := range u.open {
+		if l.far == nil && now < min(l.openedAt, since+RedialWithin)+levelWithin {
+			return true
+		} else if l.Dialled {
+			undialled--
+		}
+	}
+	return now < since+RedialWithin && (u.Expected.Listens || undialled > 0)
 }
 
 // to returns the latest working link to a device, or nil. An earlier one may be dead, and not yet known to be.

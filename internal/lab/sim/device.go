@@ -65,7 +65,7 @@ func (d *device) start() error {
 	clock := d.clock(s.Now())
 	node, err := core.Start(core.Config{
 		Identity: d.identity, Disk: d.disk, Template: s.Template(), Seed: s.Secret("node", d.index, d.starts),
-		BudgetBytes: s.Device(d.index).CopyBudgetBytes, NoRadio: d.noRadio, BitsPerSecond: s.Radio.BitsPerS, Policy: s.options.Policy, Plain: s.options.Plain,
+		BudgetBytes: s.Device(d.index).CopyBudgetBytes, NoRadio: d.noRadio, Links: s.expectedLinks(d.index), BitsPerSecond: s.Radio.BitsPerS, Policy: s.options.Policy, Plain: s.options.Plain,
 	}, clock)
 	if err != nil {
 		return err

@@ -143,3 +143,13 @@ func (d *device) tellLinks(clock core.Clock) {
 	}
 	d.linkEvents = nil
 }
+
+// expectedLinks returns what a device's flags would say of its links.
+func (s *Sim) expectedLinks(device int) (e core.ExpectedLinks) {
+	for _, l := range s.Links {
+		if e.Listens = e.Listens || l.B == device; l.A == device {
+			e.Dials++
+		}
+	}
+	return e
+}

@@ -1,0 +1,112 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+)
+
+// A start on an old disk must wait for every link, since only one of them may lead to what it has forgotten.
+
+// The last item is the starter's, and the others are the west site's.
+const manySurveys, roster = 200, 200
+
+// forgetful has a device save its roster twice, and the west site edit everything. It then has a disk from between
+// the two, and is about to start. The east site has been cut off since then, and its link is the quicker.
+func forgetful(t *testing.T, westBitsPerS int, hasRadio bool) (s story, starter int, old, latest *sim.Call) {
+	t.Parallel()
+	sc := sitesWithLongNames(manySurveys + 1)
+	if starter = eastVan; !hasRadio {
+		starter = addBase(sc)
+		sc.Links = []scenario.Link{satellite(westVan, starter), satellite(eastVan, starter)}
+	}
+	sc.Links[0].BitsPerS = westBitsPerS
+	sc.Items[roster].Owner, sc.Items[roster].Exists = starter, false
+	for n := range manySurveys {
+		sc.Items[n].Exists = false // so that their news has their long names
+	}
+	s = onDemand(t, sc)
+	old = s.Save(starter, roster)
+	s.awaitNews(time.Minute, eastReader, old)
+	s.Play(starter, scenario.Kill, scenario.Snapshot)
+	east := []int{eastReader, eastMate, eastMate + 1, eastVan}
+	if hasRadio {
+		east = east[:3]
+		s.Place(eastReader, hill)
+		s.Place(eastMate, hill)
+		s.Place(eastMate+1, hill)
+		s.Place(colleague, siteAt(1)) // it takes the backup, and then the news, to the west
+	} else {
+		s.Paths[1].Cut = true
+	}
+	s.Play(starter, scenario.Start)
+	s.RunFor(20 * time.Second)
+	latest = s.Save(starter, roster)
+	s.awaitNews(time.Minute, owner, latest)
+	s.Play(starter, scenario.Kill, scenario.Rollback)
+	s.Place(colleague, beside(camp, colleague))
+	s.RunFor(20 * time.Second)
+	for _, device := range east {
+		s.Place(device, beside(siteAt(1), device-eastReader))
+	}
+	s.editMany(0, manySurveys)
+	s.Paths[len(s.Paths)-1].Cut = false
+	s.Play(starter, scenario.Start)
+	return s, starter, old, latest
+}
+
+func TestAStartOnAnOldDiskWaitsForItsSlowestLink(t *testing.T) { // bugs 1040, 1043
+	for name, c := range map[string]struct {
+		bitsPerS int
+		hasRadio bool
+	}{
+		"a base":                                {32_000, false},
+		"a base whose link takes over a minute": {9600, false},
+		"a van beside stale neighbours":         {32_000, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, starter, old, latest := forgetful(t, c.bitsPerS, c.hasRadio)
+			write := s.Edit(starter, roster)
+			write.WriteRequest.IfMatch, write.WriteRequest.SentOver, write.WriteRequest.Wait = item.Version(old.Version), item.Version(old.Version), 2*time.Minute
+			for client, served := 100, false; !served; client++ { // none has a floor above 0
+				read := s.Await(s.Read(client, starter, roster))
+				if served = read.Served(); served && read.Version != latest.Version {
+					t.Fatalf("at %v it served version %d, after it had saved %d", s.Now(), read.Version, latest.Version)
+				} else if client > 200 {
+					t.Fatalf("it still answers %v", read.Outcome)
+				}
+				s.RunFor(time.Second)
+			}
+			if s.Await(write).Outcome == record.Saved {
+				t.Error("it saved a write on the condition that the old version was the latest")
+			}
+			s.End()
+		})
+	}
+}
+
+func TestLinkedDevicesThatStartTogetherGetLevel(t *testing.T) {
+	s, _ := ringOfLinks(t)
+	for device := range s.Identities {
+		s.Play(device, scenario.Kill, scenario.Start)
+	}
+	for device := range s.Identities {
+		s.Within(20*time.Second, "all are level", func() bool { return s.Status(device).Level })
+	}
+	s.End()
+}
+
+func TestAStartWaitsOnlyBrieflyForALinkThatIsDown(t *testing.T) {
+	t.Parallel()
+	s := onDemand(t, twoSites(10, 1000))
+	s.Paths[0].Cut = true
+	for _, van := range []int{westVan, eastVan} {
+		s.Play(van, scenario.Kill, scenario.Start)
+		s.Within(7*time.Second, "it is level", func() bool { return s.Status(van).Level })
+	}
+	s.End()
+}
