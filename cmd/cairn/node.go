@@ -164,7 +164,9 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 	}
 	workers.Go(func() error { return device.Run(ctx, air) })
 	workers.Go(func() error { return api.New(device, queued, o.access).Serve(ctx, listener) })
-	workers.Go(func() error { return serveTAK(ctx) })
+	leaving, leave := context.WithCancel(ctx)
+	defer leave()
+	workers.Go(func() error { defer stop(); return serveTAK(leaving) })
 	workers.Go(func() error { return serveLinks(ctx) })
 	workers.Go(func() error { queued.Drain(ctx, device); return nil })
 	if o.sys != "" {
@@ -173,7 +175,7 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 	select {
 	case <-stopping.Done():
 		device.Leave(ctx, time.Duration(o.leaveWithin))
-		stop()
+		leave() // TAK ends first, and stops the rest
 	case <-ctx.Done():
 	}
 	return workers.Wait()

@@ -26,12 +26,13 @@ func (o *takOptions) addTo(flags *pflag.FlagSet) {
 }
 
 // open takes the address, if there is one, and returns what serves it.
-func (o takOptions) open(device *node.Device, queued *outbox.Outbox, log io.Writer) (serve func(context.Context) error, err error) {
+// That goes on until leaving ends, and then stores what has arrived, for which it needs the device.
+func (o takOptions) open(device *node.Device, queued *outbox.Outbox, log io.Writer) (serve func(leaving context.Context) error, err error) {
 	if o.address == "" {
 		if o.authorityFile != "" || o.packagesAddress != "" {
 			return nil, badInput(errors.New("--tak-packages or --tak-authority needs --tak"))
 		}
-		return func(context.Context) error { return nil }, nil
+		return func(leaving context.Context) error { <-leaving.Done(); return nil }, nil
 	}
 	var authority *tak.Authority
 	if o.authorityFile != "" {
@@ -59,11 +60,12 @@ func (o takOptions) open(device *node.Device, queued *outbox.Outbox, log io.Writ
 			return nil, blameInput(err, tak.ErrBadAddress)
 		}
 	}
-	return func(ctx context.Context) error {
+	return func(leaving context.Context) error {
 		fmt.Fprintf(log, "TAK clients can connect to %s\n", phones.Addr())
-		workers, ctx := errgroup.WithContext(ctx)
-		workers.Go(func() error { return api.New(device, queued, access).Serve(ctx, door) })
-		workers.Go(func() error { return server.Serve(ctx, phones) })
+		doorOpen, closeDoor := context.WithCancel(context.WithoutCancel(leaving))
+		workers, leaving := errgroup.WithContext(leaving)
+		workers.Go(func() error { return api.New(device, queued, access).Serve(doorOpen, door) })
+		workers.Go(func() error { defer closeDoor(); return server.Serve(leaving, phones) })
 		return workers.Wait()
 	}, nil
 }

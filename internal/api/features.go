@@ -146,6 +146,7 @@ func (g *gathering) featuresOf(t threads, l core.Listed) (features []feature, pr
 	} else if record, shown := g.recordShownBy(t, l); shown {
 		describeRecord(marker, own, record)
 	}
+	l.Age += g.describeEvent(own, l)
 	describeFeature(own, l, problem)
 	if len(drawn.Features) == 0 && l.Place.Known {
 		lat, lon := l.Place.Degrees()

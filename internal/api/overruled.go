@@ -1,19 +1,61 @@
 package api
 
 import (
-	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/cot"
 	"example.com/cairn/internal/item"
 )
 
-// isOverruled reports whether an item is a TAK event that has been edited or deleted since, in another item. It orders them as package tak does for its clients.
-func (s *Server) isOverruled(l core.Listed) bool {
-	at, isEvent := schema.EventTime(item.MediaType(l.Type))
+// eventStanding is what package cot says of an item, as it does for TAK clients.
+type eventStanding struct {
+	cot.Word
+	overruled bool // it has been edited or deleted since, in another item, or it has lapsed
+	disputed  bool // another device says otherwise, and neither had seen the other's word
+}
+
+func (s *Server) isOverruled(l core.Listed) bool { return s.standingOf(l).overruled }
+
+// describeEvent marks a TAK event that another disagrees with, and returns how much older it is than its item.
+func (s *Server) describeEvent(own map[string]any, l core.Listed) time.Duration {
+	standing := s.standingOf(l)
+	if standing.disputed {
+		own["cairn_disputed"] = true
+	}
+	return standing.Waited
+}
+
+// standingOf returns the zero value for an item that is no TAK event.
+func (s *Server) standingOf(l core.Listed) (standing eventStanding) {
+	if !isEvent(l) {
+		return standing
+	}
 	forAll := schema.EventForAll(l.Name)
-	return isEvent && len(s.listAll(core.Selection{Prefix: forAll}, "", func(other core.Listed) bool {
-		otherAt, _ := schema.EventTime(item.MediaType(other.Type))
-		return (other.Name == l.Name || other.Name == forAll) && cmp.Or(cmp.Compare(otherAt, at), cmp.Compare(other.Owner, l.Owner), cmp.Compare(other.Name, l.Name)) > 0
-	}).Items) > 0
+	others := s.listAll(core.Selection{Prefix: forAll}, "", func(other core.Listed) bool {
+		return isEvent(other) && schema.EventForAll(other.Name) == forAll && (other.Owner != l.Owner || other.Name != l.Name)
+	}).Items
+	words := each(append(others, l), func(l core.Listed) cot.Word { return s.wordOf(l, len(others) > 0) })
+	shown, own := cot.OnMap(words), words[len(others)]
+	return eventStanding{own, !slices.ContainsFunc(shown, own.Is) || own.HasLapsed(l.Age, l.AgeAtLeast), len(shown) > 1}
+}
+
+func isEvent(l core.Listed) bool {
+	return strings.HasPrefix(l.Name, cot.Prefix) || strings.HasPrefix(item.MediaType(l.Type), schema.EventType+";t=")
+}
+
+// wordOf reads a body that is here, unless the catalog says enough.
+func (s *Server) wordOf(l core.Listed, hasRivals bool) cot.Word {
+	word := cot.Listed(l.Owner, l.Name, item.MediaType(l.Type), l.Bytes, uint64(l.Version))
+	if (hasRivals || !word.IsDescribed()) && l.Held == l.Version && l.Bytes <= cot.MaxStoredBytes {
+		got := s.readWhole(context.Background(), core.ReadRequest{Owner: l.Owner, Name: l.Name, Min: l.Version, HasFloor: true})
+		if e, err := cot.Parse(got.body); err == nil && got.Sealed.Version == l.Version {
+			return word.With(e)
+		}
+	}
+	return word
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/cot"
 )
 
 // A client's report of itself is split in two. Who it is changes seldom, and is an item: its card.
@@ -22,32 +23,32 @@ const (
 )
 
 func (s *Server) takeOwnReport(ctx context.Context, c *session, report event) error {
-	s.attached.Store(c, report.attr("uid"))
-	live := newEntry(report, "", 0)
-	live.from = c
-	s.showPosition(live)
-	if place, _ := report.point(); place != (client.Place{}) {
+	s.attached.Store(c, report.Get("uid"))
+	c.setClock(report)
+	s.showPosition(newEntry(report.Clone(), "", 0))
+	if place, _ := report.Point(); place != (client.Place{}) {
 		if err := s.device.TellPlace(ctx, place); err != nil {
 			return err
 		}
 	}
-	card := report.clone()
-	card.setPoint(client.Place{})
+	card := report.Clone()
+	card.SetPoint(client.Place{})
 	card.CreateAttr("how", "m-g")
 	for _, part := range card.FindElements("detail/*") {
 		if part.Tag != "contact" && part.Tag != "__group" && part.Tag != "takv" && part.Tag != "uid" {
 			part.Parent().RemoveChild(part)
 		}
 	}
-	card.detail(cardTag)
+	card.Detail(cardTag)
 	<-s.loaded
-	stands := s.shared.standing(newEntry(card, s.self, 0))
+	stands := s.shared.stands(card.Subject())
 	// Once a session, or two devices that one client is connected to would take it from each other for ever.
-	if c.card.Element != nil && card.says(c.card) && stands != nil && !stands.hasDeparted() {
+	// After a deletion or a departure it is needed again.
+	if c.card.Element != nil && card.Says(c.card) && stands != nil && stands.IsContact() && !stands.hasDeparted() && (stands.isCard || !stands.hasLapsed()) {
 		return nil
 	}
-	if stands == nil || stands.owner != s.self || !card.says(stands.event) {
-		if err := s.share(ctx, c, card); err != nil {
+	if stands == nil || stands.word.Owner != s.self || !card.Says(stands.event) {
+		if err := s.share(ctx, c, card.Clone()); err != nil {
 			return err
 		}
 	}
@@ -55,7 +56,7 @@ func (s *Server) takeOwnReport(ctx context.Context, c *session, report event) er
 	return nil
 }
 
-func (e event) hasDeparted() bool { return e.find("detail/"+cardTag, departed) != "" }
+func (e *entry) hasDeparted() bool { return e.Find("detail/"+cardTag, departed) != "" }
 
 // markDeparted tells the other devices of the clients that are no longer connected here.
 func (s *Server) markDeparted(ctx context.Context) (failed error) {
@@ -63,11 +64,10 @@ func (s *Server) markDeparted(ctx context.Context) (failed error) {
 	for _, uid := range s.attached.Range {
 		here[uid] = true
 	}
-	entries, _, _ := s.shared.since(0)
-	for _, e := range entries {
-		if e.isCard && e.owner == s.self && !e.hasDeparted() && !here[e.subject] {
-			card := e.clone()
-			card.detail(cardTag).CreateAttr(departed, "true")
+	for _, e := range s.shared.all() {
+		if e.isCard && e.word.Owner == s.self && !e.hasDeparted() && !here[e.subject] {
+			card := e.Clone()
+			card.Detail(cardTag).CreateAttr(departed, "true")
 			failed = errors.Join(failed, s.share(ctx, nil, card))
 		}
 	}
@@ -76,8 +76,8 @@ func (s *Server) markDeparted(ctx context.Context) (failed error) {
 
 // showPosition replaces the last, though their times come from different clocks.
 func (s *Server) showPosition(e *entry) {
-	s.positions.remove(e.key(), e.owner, e.name)
-	s.positions.put(e)
+	e.word.Name = keyOf(e.subject)
+	s.passing.put(recordOf(e))
 }
 
 // followDevices shows each other device where it was last heard: as the clients that it has, or else by its name.
@@ -100,23 +100,25 @@ func (s *Server) showDevices(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.tellIfBehind(status)
 	cards := map[string][]event{}
-	entries, _, _ := s.shared.since(0)
-	for _, e := range entries {
+	for _, e := range s.shared.all() {
 		if e.isCard && !e.hasDeparted() {
-			cards[e.owner] = append(cards[e.owner], e.event)
+			cards[e.word.Owner] = append(cards[e.word.Owner], e.event)
+		} else if e.IsDeletion() && len(e.addressees) == 0 { // until it reports itself again
+			s.passing.remove(itemID{name: keyOf(e.subject)})
 		}
 	}
 	for _, device := range status.Devices {
-		plain := newEvent("cairn-"+device.Name, "a-f-G-U-C", time.Now())
-		plain.detail("contact").CreateAttr("callsign", device.Name)
+		plain := cot.New("cairn-"+device.Name, "a-f-G-U-C", time.Now())
+		plain.Detail("contact").CreateAttr("callsign", device.Name)
 		if len(cards[device.Name]) > 0 {
 			s.withdraw(plain)
 		} else if device.Place != nil {
 			cards[device.Name] = []event{plain}
 		}
 		for _, card := range cards[device.Name] {
-			s.showAt(card.clone(), device)
+			s.showAt(card.Clone(), device)
 		}
 	}
 	return nil
@@ -126,28 +128,25 @@ func (s *Server) showAt(card event, device client.Device) {
 	age := positionHolds // so it is stale
 	if device.Place != nil {
 		age = time.Duration(device.PlaceAgeMs) * time.Millisecond
-		card.setPoint(*device.Place)
+		card.SetPoint(*device.Place)
 	} else if device.HeardMs != nil {
 		age = time.Duration(*device.HeardMs) * time.Millisecond
 	}
 	at := time.Now().Add(-age)
-	card.dropDetails(cardTag)
-	card.setTimes(at, at.Add(positionHolds))
+	card.DropDetails(cardTag)
+	card.SetTimes(at, at.Add(positionHolds))
 	if device.BatteryPercent != nil {
-		card.detail("status").CreateAttr("battery", strconv.Itoa(*device.BatteryPercent))
+		card.Detail("status").CreateAttr("battery", strconv.Itoa(*device.BatteryPercent))
 	}
-	next := newEntry(card, "", age)
-	if shown := s.positions.standing(next); shown == nil || next.made.Sub(shown.made) > positionHolds/10 || shown.from == nil && !card.says(shown.event) {
+	next := devicesEntry(card, age)
+	if shown := s.passing.stands(next.subject); shown == nil || next.made.Sub(shown.made) > positionHolds/10 || shown.isDevices && !card.Says(shown.event) {
 		s.showPosition(next)
 	}
 }
 
 // withdraw takes a device's plain marker off the clients' maps, once a card stands for it.
 func (s *Server) withdraw(plain event) {
-	if shown := s.positions.standing(newEntry(plain, "", 0)); shown != nil && !shown.isDeletion() {
-		deletion := newEvent(plain.attr("uid")+"-gone", "t-x-d-d", time.Now())
-		setAttrs(deletion.detail("link"), "uid", plain.attr("uid"), "type", plain.kind(), "relation", "none")
-		deletion.detail("__forcedelete")
-		s.showPosition(newEntry(deletion, "", 0))
+	if shown := s.passing.stands(plain.Subject()); shown != nil && !shown.IsDeletion() {
+		s.showPosition(deletionOf(shown))
 	}
 }

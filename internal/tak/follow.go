@@ -4,29 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/cot"
 	"example.com/cairn/internal/nap"
 )
 
-// follower brings the items into the picture.
-type follower struct {
-	*Server
-	loaded map[client.ItemID]loaded
-}
-
-type loaded struct {
-	version uint64
-	key     string // in the picture
-}
+// loaded is how far the picture has followed an item of the catalog.
+type loaded struct{ known, read uint64 }
 
 func (s *Server) followItems(ctx context.Context) {
-	f := follower{s, map[client.ItemID]loaded{}}
 	for {
-		s.report(ctx, f.follow(ctx))
+		s.report(ctx, s.follow(ctx))
 		if !nap.For(ctx, retryAfter) {
 			return
 		}
@@ -34,16 +27,19 @@ func (s *Server) followItems(ctx context.Context) {
 }
 
 // follow returns when it has to list the items again.
-func (f follower) follow(ctx context.Context) error {
-	defer f.markLoaded() // a device that cannot list its items must still take an emergency
+func (s *Server) follow(ctx context.Context) error {
+	defer s.markLoaded() // a device that cannot list its items must still take an emergency
 	// The keep fetches what is missing, and holds it for a client that connects when the device is alone.
 	// A device that cannot take it still shows what it has.
-	_, err := f.device.Keep(ctx, prefix)
-	f.report(ctx, err)
+	_, err := s.device.Keep(ctx, cot.Prefix)
+	s.report(ctx, err)
 	// The outbox comes first: a write that has left it by now is in the catalog.
-	failed := f.loadQueued(ctx)
-	filter, cursor := client.Filter{Prefix: prefix}, ""
-	for page, err := range f.device.List(ctx, client.Query{Filter: filter}) {
+	failed := s.followOutbox(ctx)
+	s.sharing.Lock()
+	unlisted := maps.Clone(s.versions)
+	s.sharing.Unlock()
+	filter, cursor := client.Filter{Prefix: cot.Prefix}, ""
+	for page, err := range s.device.List(ctx, client.Query{Filter: filter}) {
 		if err != nil {
 			return err
 		}
@@ -51,71 +47,137 @@ func (f follower) follow(ctx context.Context) error {
 			cursor = page.Cursor
 		}
 		for _, listed := range page.Items {
-			failed = errors.Join(failed, f.load(ctx, listed))
+			delete(unlisted, itemID{listed.Owner, listed.Name})
+			failed = errors.Join(failed, s.hear(ctx, listed))
 		}
 	}
-	if f.markLoaded(); failed != nil {
+	for id := range unlisted { // deleted while nothing watched
+		if listed, err := s.device.Entry(ctx, id.owner, id.name); err != nil {
+			return err
+		} else if listed.Name == id.name {
+			failed = errors.Join(failed, s.hear(ctx, listed))
+		}
+	}
+	if s.markLoaded(); failed != nil {
 		return failed
 	}
-	for change, err := range f.device.Watch(ctx, filter, cursor) {
+	for change, err := range s.device.Watch(ctx, filter, cursor) {
 		if err != nil || change.Item == nil { // which is a reset
 			return err
 		}
-		if err := f.load(ctx, *change.Item); err != nil {
+		if err := s.hear(ctx, *change.Item); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (f follower) loadQueued(ctx context.Context) error {
-	queued, err := f.device.Outbox(ctx)
-	for _, w := range queued {
-		if strings.HasPrefix(w.Name, prefix) && w.State == schema.StateWaiting && !w.Delete {
-			body, err := f.device.QueuedBody(ctx, w.ID)
-			if err != nil {
-				return err
-			}
-			f.show(ctx, client.Version{Owner: w.Owner, Name: w.Name, Body: body, Age: time.Duration(w.AgeMs) * time.Millisecond})
+// hear brings an entry of the catalog into the picture, unless this device has a later word on its way.
+func (s *Server) hear(ctx context.Context, listed client.Item) error {
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
+	if listed.Owner == s.self {
+		s.yieldTo(listed.Name, millis(listed.AgeMs))
+		if _, waits := s.unsaved[listed.Name]; waits {
+			return nil
 		}
 	}
+	if err := s.load(ctx, listed); err != nil {
+		return err
+	}
+	return s.contestRepeats(ctx, listed)
+}
+
+func millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+// load notes the latest version even if it cannot read it, so that an older one is not shown as current.
+func (s *Server) load(ctx context.Context, listed client.Item) (err error) {
+	id := itemID{listed.Owner, listed.Name}
+	was, r := s.versions[id], s.shared.item(id)
+	readable := listed.HeldVersion > was.read && listed.Bytes <= cot.MaxStoredBytes
+	if listed.Version < was.known || listed.Version == was.known && !readable && listed.Conflict == r.conflict {
+		return nil
+	}
+	if s.versions[id] = (loaded{listed.Version, was.read}); listed.Deleted {
+		return s.takeAway(ctx, id, true)
+	}
+	if listed.Version > was.known {
+		r.word = cot.Listed(id.owner, id.name, listed.Type, listed.Bytes, listed.Version)
+	}
+	if r.conflict = listed.Conflict; readable {
+		var got client.Version
+		if got, err = s.device.Get(ctx, id.owner, id.name, client.ReadOptions{OlderOK: true, Wait: s.readWait()}); err == nil {
+			s.versions[id] = loaded{max(got.Version, listed.Version), got.Version}
+			r = s.withBody(ctx, r, got, got.Version >= listed.Version)
+		} else if errors.Is(err, client.ErrDeleted) {
+			err = nil // as the next change will say
+		}
+	}
+	s.shared.put(r)
 	return err
 }
 
-// load shows the version that the device has. If a later one is known, its arrival is a change too.
-func (f follower) load(ctx context.Context, listed client.Item) error {
-	id := client.ItemID{Owner: listed.Owner, Name: listed.Name}
-	if listed.Deleted {
-		f.shared.remove(f.loaded[id].key, id.Owner, id.Name)
-		delete(f.loaded, id)
-		return nil
+// readWait lets a device that has just started get level. Later a read must not hold up an emergency.
+func (s *Server) readWait() time.Duration {
+	if left := schema.DefaultWait - time.Since(s.started); left > 0 {
+		return left
 	}
-	if listed.HeldVersion <= f.loaded[id].version || listed.Bytes > maxEventBytes {
-		return nil
-	}
-	got, err := f.device.Get(ctx, id.Owner, id.Name, client.ReadOptions{OlderOK: true})
-	if errors.Is(err, client.ErrDeleted) {
-		return nil // as the next change will say
-	} else if err != nil {
-		return err
-	}
-	f.show(ctx, got)
-	return nil
+	return client.NoWait
 }
 
-func (f follower) show(ctx context.Context, got client.Version) {
-	id := client.ItemID{Owner: got.Owner, Name: got.Name}
-	was := f.loaded[id]
-	f.loaded[id] = loaded{got.Version, was.key}
-	e, err := parse(got.Body)
-	if err != nil {
-		f.report(ctx, fmt.Errorf("%q of %q is left out: %w", got.Name, got.Owner, err))
-		return
+func (s *Server) withBody(ctx context.Context, r record, got client.Version, isLatest bool) record {
+	word := cot.Listed(got.Owner, got.Name, got.Type, len(got.Body), got.Version)
+	if e, err := cot.Parse(got.Body); err != nil {
+		s.report(ctx, fmt.Errorf("%q of %q is left out: %w", got.Name, got.Owner, err))
+		word.Says = "" // whatever its type says, no older body is this one
+	} else {
+		word = word.With(e)
+		next := entryOf(e, word, got.Age)
+		if next.ageUnknown = got.AgeAtLeast; r.entry != nil && r.key() != keyOf(next.subject) { // its item is now about something else
+			rest := deletionOf(r.entry)
+			rest.word = r.word.Removed(false)
+			rest.word.Name += "\n" + r.key() // which is no item's
+			s.shared.put(recordOf(rest))
+		}
+		r.entry = next
 	}
-	entry := newEntry(e, got.Owner, got.Age)
-	entry.name = got.Name // another program may have chosen it
-	if f.loaded[id] = (loaded{got.Version, entry.key()}); was.key != entry.key() {
-		f.shared.remove(was.key, id.Owner, id.Name)
+	if isLatest {
+		r.word = word
 	}
-	f.shared.put(entry)
+	return r
+}
+
+// takeAway leaves a deletion in an item's place, for the clients that have it.
+func (s *Server) takeAway(ctx context.Context, id itemID, wasSaved bool) error {
+	r := s.shared.item(id)
+	if r.entry == nil {
+		s.shared.remove(id)
+		return nil
+	}
+	rest := deletionOf(r.entry)
+	rest.word = r.word.Removed(wasSaved)
+	s.shared.put(recordOf(rest))
+
+	// A deleted item no longer says what it has replaced. So where that would come back, its owner stores the deletion.
+	all := s.shared.records(r.key())
+	others := slices.DeleteFunc(slices.Clone(all), func(r record) bool { return r.word.IsRemoved() })
+	comesBack := slices.ContainsFunc(others.standing(), func(r record) bool { return r.word.Kind != cot.Ending && cot.IsReplaced(r.word, []cot.Word{rest.word}) })
+	if _, queued := s.unsaved[id.name]; id.owner != s.self || queued || !comesBack {
+		return nil
+	}
+	deletion := rest.Clone()
+	deletion.SetMoment("time", all.lastTime().Add(time.Millisecond))
+	word := cot.WordOf(deletion, s.self, "")
+	word.Name = id.name
+	return s.write(ctx, entryOf(deletion, word.Replacing(all.words(), func(old cot.Word) bool { return cot.IsReplaced(old, all.words()) }), 0))
+}
+
+func deletionOf(e *entry) *entry {
+	deletion := cot.New(e.subject+"-gone", "t-x-d-d", time.Now())
+	cot.SetAttrs(deletion.Detail("link"), "uid", e.subject, "type", e.Type(), "relation", "none")
+	deletion.Detail("__forcedelete")
+	if addressing := e.FindElement("detail/marti"); addressing != nil {
+		deletion.FindElement("detail").AddChild(addressing.Copy())
+	}
+	return devicesEntry(deletion, 0)
 }

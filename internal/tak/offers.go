@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/cairn/internal/cot"
 	"example.com/cairn/internal/nap"
 )
 
@@ -21,21 +22,18 @@ const (
 
 // markOffer is done by the sender's device, which alone can tell: elsewhere an offer may come ahead of the news of its package.
 func (s *Server) markOffer(ctx context.Context, e event) error {
-	hash := strings.ToLower(e.find("detail/fileshare", "sha256"))
+	hash := strings.ToLower(e.Find("detail/fileshare", "sha256"))
 	if _, err := s.copiesOf(ctx, hash); errors.Is(err, errUnknownPackage) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	e.detail(offerTag).CreateAttr("sha256", hash)
+	e.Detail(offerTag).CreateAttr("sha256", hash)
 	return nil
 }
 
 // offered returns the hash of the package that a marked offer names, or "".
-func (e event) offered() string { return e.find("detail/"+offerTag, "sha256") }
-
-// receiptSubject names a client's answer to an offer. ATAK gives all its answers its own uid.
-func receiptSubject(request, client string) string { return "receipt." + request + "." + client }
+func (e *entry) offered() string { return e.Find("detail/"+offerTag, "sha256") }
 
 // hasReceived reports whether a client has said, on any device, that it has an offer's package.
 func (s *Server) hasReceived(c *session, offer *entry) bool {
@@ -43,27 +41,31 @@ func (s *Server) hasReceived(c *session, offer *entry) bool {
 	if len(names) == 0 {
 		return false
 	}
-	receipt := s.shared.lastOf(receiptSubject(offer.find("detail/ackrequest", "uid"), names[0]))
-	return receipt != nil && receipt.find("detail/ackresponse", "success") == "true"
+	receipt := s.shared.stands(cot.ReceiptSubject(offer.Find("detail/ackrequest", "uid"), names[0]))
+	return receipt != nil && receipt.Find("detail/ackresponse", "success") == "true"
 }
 
 // offer returns once the client has been sent the offer, or needs it no more.
 func (s *Server) offer(ctx context.Context, c *session, e *entry) {
 	told := false
-	for pause := retryAfter; s.shared.standing(e) == e && !s.hasReceived(c, e); pause = min(2*pause, longestPause) {
+	stands := func() bool {
+		shown := s.shared.view(keyOf(e.subject), c.knownAs()).shown
+		return shown != nil && shown.word.Says == e.word.Says
+	}
+	for pause := retryAfter; stands() && !s.hasReceived(c, e); pause = min(2*pause, longestPause) {
 		err := s.fetchPackage(ctx, e.offered())
 		if err == nil {
 			here := *e
-			here.event = e.clone()
-			here.dropDetails(offerTag)
-			here.detail("fileshare").CreateAttr("senderUrl", s.packageURL(c.conn.LocalAddr(), e.offered()))
-			c.send(here.served(time.Now()))
+			here.event = e.Clone()
+			here.DropDetails(offerTag)
+			here.Detail("fileshare").CreateAttr("senderUrl", s.packageURL(c.conn.LocalAddr(), e.offered()))
+			c.send(c.itsClock().served(&here, time.Time{}))
 			return
 		}
 		if !told && time.Since(e.made) >= s.patience { // its id is the same in every session
 			told = true
-			c.send(notice("late-"+e.attr("uid"), fmt.Sprintf("The package %.80q from %.40q has not come yet. You get it when it has. Cause: %.300v",
-				e.find("detail/fileshare", "filename"), e.find("detail/fileshare", "senderCallsign"), err)).text())
+			c.tell(notice("late-"+e.Get("uid"), fmt.Sprintf("The package %.80q from %.40q has not come yet. You get it when it has. Cause: %.300v",
+				e.Find("detail/fileshare", "filename"), e.Find("detail/fileshare", "senderCallsign"), err)))
 		}
 		if !nap.For(ctx, pause) {
 			return

@@ -47,7 +47,7 @@ func ask(method, url, body string, header ...string) string {
 }
 
 func offerOf(uid, hash, url string) string {
-	return cot(uid, "b-f-t-r", time.Now(), `<fileshare sha256="`+hash+`" senderUrl="`+url+`"/><ackrequest uid="`+uid+`"/><marti><dest callsign="Medic"/></marti>`)
+	return eventText(uid, "b-f-t-r", time.Now(), `<fileshare sha256="`+hash+`" senderUrl="`+url+`"/><ackrequest uid="`+uid+`"/><marti><dest callsign="Medic"/></marti>`)
 }
 
 func TestAPackageThatIsSentAloneIsOfferedOnceItHasCrossedTheSplit(t *testing.T) {
@@ -84,11 +84,11 @@ func TestAPackageThatIsSentAloneIsOfferedOnceItHasCrossedTheSplit(t *testing.T) 
 	})
 	eventually(t, "the plan can be fetched", func() bool { return ask("GET", cy.url("sync/content?hash="+hashOf([]byte(plan))), "") == "200 "+plan })
 	cy.MoveTo(2)
-	if got := ask("GET", offer.find("detail/fileshare", "senderUrl")+"&receiver=Medic", ""); got != "200 "+photo {
+	if got := ask("GET", offer.Find("detail/fileshare", "senderUrl")+"&receiver=Medic", ""); got != "200 "+photo {
 		t.Fatalf("it was offered before it had come: %.200q", got)
 	}
 
-	medic.send(cot("medic", "b-f-t-a", time.Now(), `<ackresponse uid="photo" senderUid="medic" success="true"/><marti><dest callsign="Scout"/></marti>`))
+	medic.send(eventText("medic", "b-f-t-a", time.Now(), `<ackresponse uid="photo" senderUid="medic" success="true"/><marti><dest callsign="Scout"/></marti>`))
 	medic.settle()
 	for uid, want := range map[string]bool{"medic": true, "another": false} {
 		if cy.server.hasReceived(&session{names: []string{uid}}, newEntry(offer, "ada", 0)) != want {
@@ -171,8 +171,8 @@ func TestAPackageThatFindsNoRoomIsToldOfAndHoldsUpNoPosition(t *testing.T) {
 	medic.send(report("medic", "Medic"))
 	photo := packageOf(2_000_000)
 	ask("POST", ada.url("sync/missionupload"), form(photo))
-	scout.send(offerOf("photo", hashOf([]byte(photo)), "http://ada"), cot("help", "b-a-o-tbl", time.Now(), ""), cot("help", "b-a-o-tbl", time.Now(), "<moved/>"),
-		strings.Replace(cot("drone", "a-f-A", time.Now(), ""), "h-e", "m-g", 1))
+	scout.send(offerOf("photo", hashOf([]byte(photo)), "http://ada"), eventText("help", "b-a-o-tbl", time.Now(), ""), eventText("help", "b-a-o-tbl", time.Now(), "<moved/>"),
+		strings.Replace(eventText("drone", "a-f-A", time.Now(), ""), "h-e", "m-g", 1))
 	eventually(t, "the emergency's new place and the track have crossed", func() bool {
 		must(0, ada.server.writeNextPaced(t.Context()))
 		return len(medic.about("drone")) > 0

@@ -2,163 +2,239 @@ package tak
 
 import (
 	"cmp"
+	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/cot"
 )
 
-// standsFor is how long a client is told to keep what a person has made. Its own stale time may have passed during a split.
-const standsFor = 24 * time.Hour
+type event = cot.Event
 
-// entry is one device's word on one subject. It does not change once it is in the picture.
+// entry is one version of one device's word on a subject. It does not change once it is in the picture.
 type entry struct {
 	event
-	owner, name string // of its item; a position has no owner
-	subject     string
-	addressees  []string
-	at          time.Time // by its writer's clock, which orders the entries of a subject
-	made        time.Time // by this device's clock
-	from        *session  // which has it already, or nil
-	isCard      bool      // it only says who a client is, and is shown at its device's position
+	word       cot.Word // a position has no owner
+	subject    string
+	addressees []string
+	made       time.Time // by this device's clock
+	ageUnknown bool      // it may have been made at any time before
+	isCard     bool      // it only says who a client is, and is shown at its device's position
+	isDevices  bool      // it has its times from this device's clock, and not from a client's
 }
 
 func newEntry(e event, owner string, age time.Duration) *entry {
-	entry := &entry{event: e, owner: owner, subject: e.subject(), addressees: e.addressees(), at: e.moment("time"), made: time.Now().Add(-age)}
-	entry.name, entry.isCard = prefix+schema.EventName(entry.subject, entry.addressees), e.FindElement("detail/"+cardTag) != nil
+	return entryOf(e, cot.WordOf(e, owner, ""), age)
+}
+
+func entryOf(e event, word cot.Word, age time.Duration) *entry {
+	return &entry{event: e, word: word, subject: e.Subject(), addressees: e.Addressees(), made: time.Now().Add(-age - word.Waited), isCard: e.FindElement("detail/"+cardTag) != nil}
+}
+
+// devicesEntry is for an event that this device has made.
+func devicesEntry(e event, age time.Duration) *entry {
+	entry := newEntry(e, "", age)
+	entry.isDevices = true
 	return entry
 }
 
-// key keeps what is sent to some from replacing what was sent to others.
-func (e *entry) key() string { return strings.Join(append([]string{e.subject}, e.addressees...), "\n") }
-
-// compare is the one rule for which entry of a subject stands. It rests on the items alone, so all devices agree.
-func compare(a, b *entry) int {
-	return cmp.Or(a.at.Compare(b.at), cmp.Compare(a.owner, b.owner), cmp.Compare(a.name, b.name))
+func (e *entry) hasLapsed() bool {
+	return e.word.HasLapsed(time.Since(e.made)-e.word.Waited, e.ageUnknown)
 }
 
-// served returns the entry as a client gets it, or nil for a track that has lapsed.
-func (e *entry) served(now time.Time) []byte {
-	out, stale := e.clone(), e.moment("stale")
-	if e.isTrack() {
-		if stale = e.made.Add(stale.Sub(e.at)); stale.Before(now) && !e.isContact() {
-			return nil
-		}
-	} else if stale.Before(now.Add(standsFor)) {
-		stale = now.Add(standsFor)
+// anybody stands in for the names of one who sees what is sent to any client.
+var anybody = []string{""}
+
+func (e *entry) isFor(names []string) bool {
+	return len(e.addressees) == 0 || slices.Equal(names, anybody) || slices.ContainsFunc(e.addressees, func(name string) bool { return slices.Contains(names, name) })
+}
+
+type itemID struct{ owner, name string }
+
+func idOf(w cot.Word) itemID { return itemID{w.Owner, w.Name} }
+
+// record is all that is known of one item.
+type record struct {
+	word     cot.Word // of its latest version
+	entry    *entry   // the latest that is here, or nil
+	conflict bool     // its owner has written over a version that may be the later
+}
+
+func recordOf(e *entry) record { return record{word: e.word, entry: e} }
+
+// keyOf names a subject as its items for all are named, since no more is known of one that is out of reach.
+func keyOf(subject string) string { return cot.Prefix + schema.EventName(subject, nil) }
+
+func (r record) key() string {
+	if r.entry != nil { // another program may have chosen its name
+		return keyOf(r.entry.subject)
 	}
-	out.setMoment("stale", stale)
-	out.markAsSent()
-	return out.text()
+	return schema.EventForAll(r.word.Name)
 }
 
-// change is an entry's becoming the one that stands.
+func (r record) isHere() bool { return r.entry != nil && r.entry.word.Is(r.word) }
+
+type records []record
+
+func (all records) words() (words []cot.Word) {
+	for _, r := range all {
+		words = append(words, r.word)
+	}
+	return words
+}
+
+// standing returns the record that stands, and then those that disagree with it.
+func (all records) standing() (standing records) {
+	for _, w := range cot.Standing(all.words()) {
+		standing = append(standing, all[slices.IndexFunc(all, func(r record) bool { return idOf(r.word) == idOf(w) })])
+	}
+	return standing
+}
+
+// view is what one client is to be told of a subject.
+type view struct {
+	subject  string
+	standing records
+	shown    *entry    // that of the record that stands, or else the best that is here, or nil
+	last     time.Time // the latest time of any word, which the client may have
+	changed  time.Time
+}
+
+func (v view) isOutdated() bool { return len(v.standing) > 0 && !v.standing[0].isHere() }
+
+// change is the last to a subject.
 type change struct {
-	number uint64
-	*entry
+	number  uint64
+	subject string
+	at      time.Time
 }
 
 // picture is all that the clients are to see. Each client reads its changes at its own pace,
 // so a slow one holds up nobody, and a new one is brought up to date in the same way.
 type picture struct {
-	mu      sync.Mutex
-	byKey   map[string][]*entry // one for each item, the one that stands last
-	last    map[string]*entry   // of each subject, whoever it was for
-	changes []change
-	count   uint64
-	changed chan struct{} // closed by the next change
+	mu        sync.Mutex
+	subjects  map[string]map[itemID]record
+	subjectOf map[itemID]string
+	latest    map[string]change
+	changes   []change
+	count     uint64
+	changed   chan struct{} // closed by the next change
 }
 
 func newPicture() *picture {
-	return &picture{byKey: map[string][]*entry{}, last: map[string]*entry{}, changed: make(chan struct{})}
+	return &picture{subjects: map[string]map[itemID]record{}, subjectOf: map[itemID]string{}, latest: map[string]change{}, changed: make(chan struct{})}
 }
 
-func (p *picture) top(key string) *entry {
-	if entries := p.byKey[key]; len(entries) > 0 {
-		return entries[len(entries)-1]
-	}
-	return nil
-}
-
-// standing returns the latest entry of a subject among those that e would have to pass, or nil.
-func (p *picture) standing(e *entry) *entry {
+// put replaces all that is known of an item.
+func (p *picture) put(r record) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.latest(e)
+	id, subject := idOf(r.word), r.key()
+	if p.subjectOf[id] != subject {
+		p.drop(id)
+	}
+	if p.subjects[subject] == nil {
+		p.subjects[subject] = map[itemID]record{}
+	}
+	p.subjects[subject][id], p.subjectOf[id] = r, subject
+	p.note(subject)
 }
 
-func (p *picture) lastTime(subject string) time.Time {
-	return cmp.Or(p.lastOf(subject), &entry{}).at
-}
-
-// lastOf returns the latest entry that a subject has had, or nil.
-func (p *picture) lastOf(subject string) *entry {
+func (p *picture) remove(id itemID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.last[subject]
+	p.drop(id)
 }
 
-func (p *picture) latest(e *entry) *entry {
-	same, forAll := p.top(e.key()), p.top(e.subject)
-	if same == nil || forAll != nil && compare(forAll, same) > 0 {
-		return forAll
+func (p *picture) drop(id itemID) {
+	if subject, known := p.subjectOf[id]; known {
+		delete(p.subjects[subject], id)
+		delete(p.subjectOf, id)
+		p.note(subject)
 	}
-	return same
 }
 
-// put takes an entry, unless its item has had a later one.
-func (p *picture) put(e *entry) {
+func (p *picture) note(subject string) {
+	p.count++
+	p.latest[subject] = change{p.count, subject, time.Now()}
+	if p.changes = append(p.changes, p.latest[subject]); len(p.changes) > 2*len(p.latest) {
+		p.changes = slices.DeleteFunc(p.changes, func(c change) bool { return p.latest[c.subject].number != c.number })
+	}
+	close(p.changed)
+	p.changed = make(chan struct{})
+}
+
+// item returns the zero record for one that is not known.
+func (p *picture) item(id itemID) record {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if last := p.last[e.subject]; last == nil || e.at.After(last.at) {
-		p.last[e.subject] = e
-	}
-	entries := p.byKey[e.key()]
-	at := slices.IndexFunc(entries, func(old *entry) bool { return old.owner == e.owner && old.name == e.name })
-	switch {
-	case at < 0:
-		p.set(e.key(), append(slices.Clone(entries), e))
-	case e.at.After(entries[at].at):
-		p.set(e.key(), slices.Replace(slices.Clone(entries), at, at+1, e))
-	}
+	return p.subjects[p.subjectOf[id]][id]
 }
 
-// remove forgets an item that has been deleted.
-func (p *picture) remove(key, owner, name string) {
+func (p *picture) records(subject string) records {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.set(key, slices.DeleteFunc(slices.Clone(p.byKey[key]), func(e *entry) bool { return e.owner == owner && e.name == name }))
+	return slices.Collect(maps.Values(p.subjects[subject]))
 }
 
-func (p *picture) set(key string, entries []*entry) {
-	stood := p.top(key)
-	slices.SortFunc(entries, compare)
-	p.byKey[key] = entries
-	if stands := p.top(key); stands == nil {
-		delete(p.byKey, key)
-	} else if stands != stood {
-		p.count++
-		p.changes = append(p.changes, change{p.count, stands})
-		close(p.changed)
-		p.changed = make(chan struct{})
+// view takes a word that is out of reach for one to all.
+func (p *picture) view(subject string, names []string) view {
+	p.mu.Lock()
+	all := records(slices.Collect(maps.Values(p.subjects[subject])))
+	v := view{subject: subject, changed: p.latest[subject].at}
+	p.mu.Unlock()
+	all = slices.DeleteFunc(all, func(r record) bool { return r.entry != nil && !r.entry.isFor(names) })
+	v.standing, v.last = all.standing(), all.lastTime()
+	best := v.standing
+	if v.isOutdated() {
+		var here records
+		for _, r := range all {
+			if r.entry != nil {
+				here = append(here, recordOf(r.entry))
+			}
+		}
+		best = here.standing()
 	}
-	if len(p.changes) > 2*len(p.byKey) {
-		p.changes = slices.DeleteFunc(p.changes, func(c change) bool { return p.top(c.key()) != c.entry })
+	if len(best) > 0 {
+		v.shown = best[0].entry
 	}
+	return v
 }
 
-// since returns the entries that have come to stand after a change and still do, the last change's number, and word of the next.
-func (p *picture) since(number uint64) (entries []*entry, last uint64, changed <-chan struct{}) {
+func (all records) lastTime() (last time.Time) {
+	for _, r := range all {
+		last = later(last, r.word.At)
+	}
+	return last
+}
+
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
+// stands returns the entry that a uid has, whoever it was for, or nil.
+func (p *picture) stands(uid string) *entry { return p.view(keyOf(uid), anybody).shown }
+
+// all returns that entry of each subject.
+func (p *picture) all() (entries []*entry) {
+	subjects, _, _ := p.since(0)
+	for _, subject := range subjects {
+		if e := p.view(subject, anybody).shown; e != nil {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// since returns the subjects that have changed after a change, the last change's number, and word of the next.
+func (p *picture) since(number uint64) (subjects []string, last uint64, changed <-chan struct{}) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	first, _ := slices.BinarySearchFunc(p.changes, number+1, func(c change, n uint64) int { return cmp.Compare(c.number, n) })
 	for _, c := range p.changes[first:] {
-		if p.latest(c.entry) == c.entry {
-			entries = append(entries, c.entry)
+		if p.latest[c.subject].number == c.number {
+			subjects = append(subjects, c.subject)
 		}
 	}
-	slices.SortFunc(entries, compare) // a client may be among the addressees of several, and must end on the latest
-	return entries, p.count, p.changed
+	return subjects, p.count, p.changed
 }

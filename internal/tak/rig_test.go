@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/cot"
 	"example.com/cairn/internal/crewtest"
 	"example.com/cairn/internal/longtest"
 )
@@ -35,6 +36,7 @@ type station struct {
 	address string
 	stop    func()
 	hasty   bool // from its next start, its server soon gives up on a package
+	noTurns bool // likewise, it writes what takes turns only when the test says so
 }
 
 // newStations starts devices in one island.
@@ -59,6 +61,9 @@ func (s *station) serve(authority *Authority) {
 func (s *station) serveOn(listener net.Listener) {
 	server := NewServer(s.api, s.name, s.t.Output())
 	s.server, server.Packages = server, must(Listen("127.0.0.1:0", nil))
+	if s.noTurns {
+		server.pace = time.Hour
+	}
 	if s.hasty {
 		server.patience = 200 * time.Millisecond
 	}
@@ -73,6 +78,12 @@ func (s *station) serveOn(listener net.Listener) {
 	s.t.Cleanup(s.stop)
 }
 
+func (s *station) holdTurns() {
+	s.stop()
+	s.noTurns = true
+	s.serve(nil)
+}
+
 func (s *station) restart() {
 	s.stop()
 	s.Stop()
@@ -81,11 +92,40 @@ func (s *station) restart() {
 }
 
 func (s *station) items() (items []client.Item) {
-	for page, err := range s.api.List(s.t.Context(), client.Query{Filter: client.Filter{Prefix: prefix}}) {
+	for page, err := range s.api.List(s.t.Context(), client.Query{Filter: client.Filter{Prefix: cot.Prefix}}) {
 		items = append(items, must(page, err).Items...)
 	}
 	return items
 }
+
+// merge returns once the devices are in one island, have saved all, and have the same items in their pictures.
+func merge(island int, stations ...*station) {
+	for _, s := range stations {
+		s.MoveTo(island)
+	}
+	eventually(stations[0].t, "the devices are level", func() bool {
+		var states []string
+		for _, s := range stations {
+			<-s.server.loaded
+			if s.server.followOutbox(s.t.Context()) != nil || len(must(s.api.Outbox(s.t.Context()))) > 0 {
+				return false
+			}
+			state := ""
+			for _, item := range s.items() {
+				s.server.sharing.Lock()
+				loaded := s.server.versions[itemID{item.Owner, item.Name}]
+				s.server.sharing.Unlock()
+				if state += fmt.Sprintln(item.Owner, item.Name, item.Version); loaded.read != item.Version {
+					return false
+				}
+			}
+			states = append(states, state)
+		}
+		return len(slices.Compact(states)) == 1
+	})
+}
+
+func (s *station) features() string { return ask("GET", s.URL+"/v1/features?min=0", "") }
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
@@ -110,7 +150,7 @@ func newPhone(t *testing.T, conn net.Conn) *phone {
 	p := &phone{t: t, conn: conn}
 	t.Cleanup(func() { conn.Close() })
 	go func() {
-		for e, err := range events(conn) {
+		for e, err := range cot.Events(conn) {
 			p.mu.Lock()
 			p.got = append(p.got, must(e, err))
 			p.mu.Unlock()
@@ -125,7 +165,7 @@ func (p *phone) send(texts ...string) { must(p.conn.Write([]byte(strings.Join(te
 func (p *phone) about(subject string) []event {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(p.got), func(e event) bool { return !strings.HasPrefix(e.subject(), subject) })
+	return slices.DeleteFunc(slices.Clone(p.got), func(e event) bool { return !strings.HasPrefix(e.Subject(), subject) })
 }
 
 // see waits until the last that it has of a subject holds the words.
@@ -137,29 +177,54 @@ func (p *phone) see(subject, words string) (last event) {
 			return false
 		}
 		last = all[len(all)-1]
-		return strings.Contains(string(last.text()), words)
+		return strings.Contains(string(last.Bytes()), words)
 	})
 	return last
+}
+
+// hear waits for a notice with all the words.
+func (p *phone) hear(words ...string) {
+	p.t.Helper()
+	eventually(p.t, fmt.Sprintf("a notice has %q", words), func() bool {
+		return slices.ContainsFunc(p.about(noticeMark), func(e event) bool {
+			return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(remarksOf(e), word) })
+		})
+	})
 }
 
 // settle returns once the server has taken all that it has sent.
 func (p *phone) settle() {
 	p.t.Helper()
 	pongs := len(p.about("takPong"))
-	p.send(cot("ping", "t-x-c-t", time.Now(), ""))
+	p.send(eventText("ping", "t-x-c-t", time.Now(), ""))
 	eventually(p.t, "a ping is answered", func() bool { return len(p.about("takPong")) > pongs })
 }
 
-func cot(uid, kind string, at time.Time, detail string) string {
+func eventText(uid, kind string, at time.Time, detail string) string {
 	return fmt.Sprintf(`<?xml version="1.0"?>`+"\n"+`<event version="2.0" uid="%s" type="%s" how="h-e" time="%s" start="%[3]s" stale="%s">`+
 		`<point lat="53.55" lon="9.99" hae="0" ce="5" le="5"/><detail>%s</detail></event>`,
 		uid, kind, at.UTC().Format(time.RFC3339Nano), at.Add(time.Minute).UTC().Format(time.RFC3339), detail)
 }
 
 func marker(uid, remarks string, at time.Time) string {
-	return cot(uid, "b-m-p-s-m", at, "<remarks>"+remarks+"</remarks>")
+	return eventText(uid, "b-m-p-s-m", at, "<remarks>"+remarks+"</remarks>")
+}
+
+func emergency(uid, remarks string, at time.Time) string {
+	return eventText(uid, "b-a-o-tbl", at, "<remarks>"+remarks+"</remarks>")
+}
+
+func deletion(uid string, at time.Time) string {
+	return eventText("gone", "t-x-d-d", at, `<link uid="`+uid+`"/>`)
+}
+
+func track(uid, detail string, at time.Time, holds time.Duration) string {
+	e := must(cot.Parse([]byte(eventText(uid, "a-f-A", at, detail))))
+	e.CreateAttr("how", "m-g")
+	e.SetMoment("stale", at.Add(holds))
+	return string(e.Bytes())
 }
 
 func report(uid, callsign string) string {
-	return cot(uid, "a-f-G-U-C", time.Now(), `<contact callsign="`+callsign+`" endpoint="*:-1:stcp"/><track speed="1"/>`)
+	return eventText(uid, "a-f-G-U-C", time.Now(), `<contact callsign="`+callsign+`" endpoint="*:-1:stcp"/><track speed="1"/>`)
 }

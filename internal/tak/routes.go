@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/cot"
 )
 
 const (
@@ -136,7 +137,7 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	if err != nil { // ATAK shows no more of an answer than its status
 		for c, uid := range s.attached.Range {
 			if uid == r.URL.Query().Get("creatorUid") {
-				c.(*session).send(complaint(fmt.Sprintf("The package %.80q", file), err).text())
+				c.(*session).complain(r.Context(), fmt.Sprintf("The package %.80q", file), err)
 			}
 		}
 		return err
@@ -216,7 +217,7 @@ func (s *Server) search(w http.ResponseWriter, r *http.Request) error {
 	for i, p := range listedAmong(all) {
 		results = append(results, map[string]any{
 			"UID": p.hash, "Hash": p.hash, "Name": p.file, "PrimaryKey": i, "Size": p.Bytes, "MIMEType": packageType, "Keywords": "missionpackage",
-			"SubmissionUser": p.Owner, "SubmissionDateTime": time.Now().Add(-time.Duration(p.AgeMs) * time.Millisecond).UTC().Format(timeLayout),
+			"SubmissionUser": p.Owner, "SubmissionDateTime": time.Now().Add(-time.Duration(p.AgeMs) * time.Millisecond).UTC().Format(cot.TimeLayout),
 		})
 	}
 	w.Header().Set("Content-Type", "application/json")

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
 	"example.com/cairn/client"
@@ -22,6 +21,8 @@ import (
 const (
 	maxSessions = 64 // further clients wait
 	retryAfter  = 2 * time.Second
+	// stopWithin is the time that a stop leaves for storing what has arrived.
+	stopWithin = 20 * time.Second
 )
 
 // Server joins TAK clients to one device.
@@ -32,52 +33,72 @@ type Server struct {
 	self   string
 	log    io.Writer
 
-	shared    *picture // of the items
-	positions *picture // which are no items
-	sessions  atomic.Int32
-	joined    chan struct{} // a client has come that needs positions
-	attached  sync.Map      // the uid of each session that has reported itself
+	shared   *picture // of the items
+	passing  *picture // positions and notices, which are no items
+	sessions atomic.Int32
+	joined   chan struct{} // a client has come that needs positions
+	attached sync.Map      // the uid of each session that has reported itself
+
+	clientsAhead atomic.Int64 // the last client's clock, as a time.Duration
+	behindSince  time.Time    // when the catalog began to lack news, for followDevices
 
 	loaded     chan struct{} // closed once the items have been gone through
 	markLoaded func()
+	started    time.Time
 
 	fetching *semaphore.Weighted // packages for offers
 	patience time.Duration       // with a package that does not come, or that a client has stopped sending or taking
 
-	sharing sync.Mutex // held while an event is ordered and written
-	paced   []*entry   // wait for their turn on the air
+	sharing         sync.Mutex // held while the shared picture is changed, and guards the rest
+	versions        map[itemID]loaded
+	unsaved         map[string]uint64 // own items that are ahead of the catalog, with their last write's ID in the outbox
+	pace            time.Duration
+	tracks, repeats line                 // wait for their turn on the air
+	repeatsAhead    int                  // have been written out of turn
+	repeatedAt      map[string]time.Time // when each item last was
 }
 
 // NewServer returns a server for the device of that name. It reports what no client can be told to log.
 func NewServer(device *client.Client, name string, log io.Writer) *Server {
-	s := &Server{device: device, self: name, log: log, shared: newPicture(), positions: newPicture(), joined: make(chan struct{}, 1), loaded: make(chan struct{})}
-	s.fetching, s.patience = semaphore.NewWeighted(packagesAtOnce), stallTimeout
+	s := &Server{device: device, self: name, log: log, shared: newPicture(), passing: newPicture(), joined: make(chan struct{}, 1), loaded: make(chan struct{})}
+	s.fetching, s.patience, s.pace = semaphore.NewWeighted(packagesAtOnce), stallTimeout, pace
+	s.versions, s.unsaved, s.repeatedAt = map[itemID]loaded{}, map[string]uint64{}, map[string]time.Time{}
 	s.markLoaded = sync.OnceFunc(func() { close(s.loaded) })
 	return s
 }
 
-// Serve answers the clients of a listener until ctx ends.
-func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	var workers sync.WaitGroup
+// Serve answers the clients of a listener from Listen until stopping ends. It then stores what has arrived, so the device has to outlast it.
+func (s *Server) Serve(stopping context.Context, listener net.Listener) error {
+	s.started = time.Now()
+	var workers, sessions sync.WaitGroup
 	defer workers.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	listener = netutil.LimitListener(listener, maxSessions)
-	context.AfterFunc(ctx, func() { listener.Close() })
+	ctx, end := context.WithCancel(context.WithoutCancel(stopping))
+	defer end()
+	stopping, stop := context.WithCancel(stopping)
+	context.AfterFunc(stopping, func() { listener.Close() })
 	workers.Go(func() { s.followItems(ctx) })
+	workers.Go(func() { s.watchOutbox(ctx) })
 	workers.Go(func() { s.followDevices(ctx) })
-	workers.Go(func() { s.sharePaced(ctx) })
+	workers.Go(func() { s.sharePaced(stopping) })
 	if s.Packages != nil {
 		workers.Go(func() { s.servePackages(ctx) })
 	}
-	for ctx.Err() == nil {
-		switch conn, err := listener.Accept(); {
-		case err == nil:
-			workers.Go(func() { s.attend(ctx, conn) })
-		case !errors.Is(err, net.ErrClosed): // such as too many open files, which must not stop the device
+	defer func() {
+		stop()
+		defer time.AfterFunc(stopWithin, end).Stop()
+		sessions.Wait()
+		s.report(context.WithoutCancel(ctx), errors.Join(ctx.Err(), s.writeWaiting(ctx)))
+	}()
+	for places := semaphore.NewWeighted(maxSessions); places.Acquire(stopping, 1) == nil; {
+		conn, err := listener.Accept()
+		if err == nil {
+			sessions.Go(func() { s.attend(ctx, stopping, conn); places.Release(1) })
+			continue
+		}
+		if places.Release(1); !errors.Is(err, net.ErrClosed) { // such as too many open files, which must not stop the device
 			s.report(ctx, err)
-			nap.For(ctx, retryAfter)
-		case ctx.Err() == nil:
+			nap.For(stopping, retryAfter)
+		} else if stopping.Err() == nil {
 			return err
 		}
 	}

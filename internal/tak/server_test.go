@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/cot"
 )
 
 func TestEditsOnBothSidesOfASplitEndAsOne(t *testing.T) {
@@ -21,7 +22,7 @@ func TestEditsOnBothSidesOfASplitEndAsOne(t *testing.T) {
 
 	s[2].MoveTo(1)
 	s[3].MoveTo(1)
-	ada.send(marker("gate", "half open", now.Add(time.Second)), cot("any", "t-x-d-d", now, `<link uid="van"/>`))
+	ada.send(marker("gate", "half open", now.Add(time.Second)), eventText("any", "t-x-d-d", now, `<link uid="van"/>`))
 	cy.send(marker("gate", "open", now.Add(2*time.Second)))
 	ada.settle()
 	cy.settle()
@@ -45,8 +46,8 @@ func TestAnEditFromASlowClockGoesOnTop(t *testing.T) {
 	first := bo.see("gate", "blocked")
 	bo.send(marker("gate", "open", time.Now().Add(-time.Hour)))
 	edit := ada.see("gate", "open")
-	if !edit.moment("time").After(first.moment("time")) || edit.moment("stale").Before(time.Now().Add(time.Hour)) {
-		t.Errorf("a client would ignore %s", edit.text())
+	if !edit.Moment("time").After(first.Moment("time")) || edit.Moment("stale").Before(time.Now().Add(time.Hour)) {
+		t.Errorf("a client would ignore %s", edit.Bytes())
 	}
 }
 
@@ -54,7 +55,7 @@ func TestWhatIsMadeAloneOutlastsARestartAndArrivesLater(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	s[0].MoveTo(1)
 	ada := s[0].connect()
-	ada.send(marker("cellar", "two people &amp; a dog\n&lt;alive&gt;", time.Now()), cot("ada-911", "b-a-o-tbl", time.Now(), "<emergency/>"))
+	ada.send(marker("cellar", "two people &amp; a dog\n&lt;alive&gt;", time.Now()), eventText("ada-911", "b-a-o-tbl", time.Now(), "<emergency/>"))
 	ada.settle()
 	s[0].restart()
 	s[0].connect().see("cellar", "two people")
@@ -70,31 +71,48 @@ func TestWhatIsMadeAloneOutlastsARestartAndArrivesLater(t *testing.T) {
 			t.Errorf("it is listed as %+v", item)
 		}
 	}
-	s[0].connect().send(cot("other", "b-a-o-can", time.Now(), `<link uid="ada" type="a-f-G"/><link uid="ada-911" type="b-a-o-tbl"/>`))
+	s[0].connect().send(eventText("other", "b-a-o-can", time.Now(), `<link uid="ada" type="a-f-G"/><link uid="ada-911" type="b-a-o-tbl"/>`))
 	bo.see("ada-911", "b-a-o-can")
 }
 
-func TestEchoesAndRepeatsWriteNothing(t *testing.T) {
+func TestEchoesWriteNothingAndRepeatsTakeTurns(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	ada, gateway, now := s[0].connect(), s[1].connect(), time.Now()
 	ada.send(marker("gate", "blocked", now))
 	old := gateway.see("gate", "blocked")
 	ada.send(marker("gate", "open", now.Add(time.Second)))
 	gateway.see("gate", "open")
-	gateway.send(string(old.text()), marker("gate", "open", now.Add(time.Minute)))
+	gateway.send(string(old.Bytes()))
 	gateway.settle()
 	if queued := must(s[1].api.Outbox(t.Context())); len(queued) > 0 || len(s[1].items()) != 1 {
 		t.Errorf("there are %+v and %+v", queued, s[1].items())
 	}
-	old.setMoment("time", now.Add(2*time.Minute)) // a person's edit, by a client that keeps the mark
-	gateway.send(string(old.text()))
+	// A repeat has to be stored (see TestALaterRepeatStandsAfterASplit), but is not passed on, and a feed of them takes little air.
+	versions := map[string]bool{}
+	for i := range 50 {
+		gateway.send(marker("gate", "open", now.Add(time.Minute+time.Duration(i)*time.Second)))
+		gateway.settle()
+		for _, w := range must(s[1].api.Outbox(t.Context())) {
+			versions[w.Type] = true
+		}
+		if own := must(s[1].api.Entry(t.Context(), "bo", "tak/gate")); own.Version != 0 {
+			versions[own.Type] = true
+		}
+	}
+	gateway.send(marker("after", "it", now))
+	ada.see("after", "it")
+	if len(versions) > 2*int(time.Since(now)/pace)+2 || len(ada.about("gate")) > 0 {
+		t.Errorf("the repeats made %d versions, and ada was sent %d", len(versions), len(ada.about("gate")))
+	}
+	old.SetMoment("time", now.Add(2*time.Minute)) // a person's edit, by a client that keeps the mark
+	gateway.send(string(old.Bytes()))
 	ada.see("gate", "blocked")
 }
 
 func TestAPhoneIsSeenWhereItIsAndGetsWhatWaitedForIt(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	ada, bystander := s[0].connect(), s[1].connect()
-	ada.send(cot("whisper", "b-t-f", time.Now(), `<marti><dest callsign="Medic"/></marti>`), marker("after", "it", time.Now()))
+	ada.send(eventText("whisper", "b-t-f", time.Now(), `<marti><dest callsign="Medic"/></marti>`), marker("after", "it", time.Now()))
 	bystander.see("after", "it")
 	ada.see("cairn-bo", `callsign="bo"`)
 
@@ -106,8 +124,8 @@ func TestAPhoneIsSeenWhereItIsAndGetsWhatWaitedForIt(t *testing.T) {
 	medic.see("whisper", "b-t-f")
 	bystander.see("phone-7", `speed="1"`)
 	seen, bo := ada.see("phone-7", `callsign="Medic"`), must(s[1].api.Status(t.Context()))
-	if place := must(seen.point()); math.Abs(place.Lat-bo.Place.Lat) > 1e-4 && math.Abs(place.Lat-53.55) > 1e-4 || !seen.isContact() {
-		t.Errorf("bo's phone is shown as %s", seen.text())
+	if place := must(seen.Point()); math.Abs(place.Lat-bo.Place.Lat) > 1e-4 && math.Abs(place.Lat-53.55) > 1e-4 || !seen.IsContact() {
+		t.Errorf("bo's phone is shown as %s", seen.Bytes())
 	}
 	ada.see("cairn-bo", "t-x-d-d")
 	if len(bystander.about("whisper")) > 0 || len(medic.about("phone-7")) > 0 {
@@ -119,7 +137,7 @@ func TestAFeedOfTracksTakesLittleAir(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	feed, beside, began := s[0].connect(), s[0].connect(), time.Now()
 	for i := range 100 {
-		track := cot(fmt.Sprint("plane-", i%20), "a-n-A", time.Now(), fmt.Sprintf("<remarks>report %d</remarks>", i))
+		track := eventText(fmt.Sprint("plane-", i%20), "a-n-A", time.Now(), fmt.Sprintf("<remarks>report %d</remarks>", i))
 		feed.send(strings.Replace(track, `how="h-e"`, `how="m-g"`, 1))
 	}
 	beside.see("plane-19", "report 99")
@@ -132,14 +150,14 @@ func TestAFeedOfTracksTakesLittleAir(t *testing.T) {
 func TestABadEventIsExplainedAndSpoilsNoOther(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	ada, good := s[0].connect(), marker("bad", "text", time.Now())
-	must(s[1].api.Put(t.Context(), prefix+"junk", []byte("no XML"), client.WriteOptions{Queue: true}))
+	must(s[1].api.Put(t.Context(), cot.Prefix+"junk", []byte("no XML"), client.WriteOptions{Queue: true}))
 	for _, c := range [][2]string{
 		{strings.Replace(good, "</remarks>", "", 1), "not XML"},
 		{strings.Replace(good, "text", "Stra\xdfe", 1), "UTF-8"},
 		{strings.Replace(good, `uid="bad"`, "", 1), "no uid"},
 		{strings.Replace(good, "53.55", "95", 1), "degrees"},
 		{strings.Replace(good, ` time="2`, ` time="x`, 1), "its time"},
-		{marker("bad", strings.Repeat("long ", maxEventBytes), time.Now()), "over 200000 bytes"},
+		{marker("bad", strings.Repeat("long ", cot.MaxBytes), time.Now()), "over 200000 bytes"},
 	} {
 		ada.send(c[0])
 		ada.see("GeoChat.Cairn", c[1])
@@ -147,16 +165,16 @@ func TestABadEventIsExplainedAndSpoilsNoOther(t *testing.T) {
 	odd := strings.Repeat("ü/@", 100)
 	ada.send(marker(odd, "arrives", time.Now()))
 	s[1].connect().see(odd, "arrives")
-	if slices.ContainsFunc(s[1].items(), func(item client.Item) bool { return item.Name == prefix+"bad" }) {
+	if slices.ContainsFunc(s[1].items(), func(item client.Item) bool { return item.Name == cot.Prefix+"bad" }) {
 		t.Error("a bad event was shared")
 	}
 }
 
 func TestABrowsersRequestIsNoStream(t *testing.T) {
 	request := "POST / HTTP/1.1\r\n\r\n</event>" + marker("forged", "text", time.Now())
-	for e, err := range events(strings.NewReader(request)) {
+	for e, err := range cot.Events(strings.NewReader(request)) {
 		if err == nil {
-			t.Errorf("it gave %s", e.text())
+			t.Errorf("it gave %s", e.Bytes())
 		}
 	}
 }
@@ -178,8 +196,8 @@ func TestAnEditThatAwaitsAStartGoesOnTop(t *testing.T) {
 func TestADeletionForAllEndsWhatWasSentToSome(t *testing.T) {
 	s := newStations(t, "ada")[0]
 	ada, medic, now := s.connect(), s.connect(), time.Now()
-	ada.send(cot("gate", "b-m-p-s-m", now.Add(time.Hour), `<marti><dest callsign="Medic"/></marti>`), cot("any", "t-x-d-d", now, `<link uid="gate"/>`))
-	if at := medic.see("gate", "t-x-d-d").moment("time"); !at.After(now.Add(time.Hour)) {
+	ada.send(eventText("gate", "b-m-p-s-m", now.Add(time.Hour), `<marti><dest callsign="Medic"/></marti>`), eventText("any", "t-x-d-d", now, `<link uid="gate"/>`))
+	if at := medic.see("gate", "t-x-d-d").Moment("time"); !at.After(now.Add(time.Hour)) {
 		t.Errorf("the deletion is dated %v, below its marker", at)
 	}
 	medic.send(report("phone-7", "Medic"))
@@ -187,7 +205,7 @@ func TestADeletionForAllEndsWhatWasSentToSome(t *testing.T) {
 	ada.send(marker("after", "it", now))
 	medic.see("after", "it")
 	if got := medic.about("gate"); len(got) != 1 {
-		t.Errorf("the marker came back as %s", got[1].text())
+		t.Errorf("the marker came back as %s", got[1].Bytes())
 	}
 }
 
@@ -196,7 +214,7 @@ func TestEmergenciesOnTheMoveTakeTurns(t *testing.T) {
 	ada, bo := s[0].connect(), s[1].connect()
 	call := func(remarks string) {
 		for _, uid := range []string{"first", "second"} {
-			ada.send(cot(uid, "b-a-o-tbl", time.Now(), "<remarks>"+remarks+"</remarks>"))
+			ada.send(eventText(uid, "b-a-o-tbl", time.Now(), "<remarks>"+remarks+"</remarks>"))
 		}
 		ada.settle()
 	}
@@ -236,10 +254,10 @@ func TestTheMapHasARouteUntilAnotherDeviceDeletesIt(t *testing.T) {
 		return strings.Contains(ask("GET", ada.URL+"/v1/features", ""), `"LineString"`), strings.Contains(ask("GET", ada.URL+"/v1/layers?near=53.5,9.9", ""), "tak/way")
 	}
 	// ATAK gives a route no point of its own.
-	scout.send(strings.Replace(cot("way", "b-m-r", time.Now(), `<link point="53.5,9.9"/><link point="53.6,9.9"/>`), `lat="53.55" lon="9.99"`, `lat="0" lon="0"`, 1))
+	scout.send(strings.Replace(eventText("way", "b-m-r", time.Now(), `<link point="53.5,9.9"/><link point="53.6,9.9"/>`), `lat="53.55" lon="9.99"`, `lat="0" lon="0"`, 1))
 	medic.see("way", "b-m-r")
 	eventually(t, "it is shown", func() bool { feature, layer := isShown(); return feature && layer })
-	medic.send(cot("gone", "t-x-d-d", time.Now(), `<link uid="way"/>`))
+	medic.send(eventText("gone", "t-x-d-d", time.Now(), `<link uid="way"/>`))
 	eventually(t, "it is gone", func() bool { feature, layer := isShown(); return !feature && !layer })
 }
 
@@ -248,9 +266,9 @@ func TestTheMapLosesACancelledEmergencyAndADeletedMarkerThatWasSentToOne(t *test
 	scout := stations[0].connect()
 	points := func() int { return strings.Count(ask("GET", stations[0].URL+"/v1/features", ""), `"Point"`) }
 	long := strings.Repeat("x", 300)
-	scout.send(cot("help", "b-a-o-tbl", time.Now(), ""), cot("gas", "b-m-p-s-m", time.Now(), `<marti><dest callsign="Medic"/></marti>`),
-		cot(long, "b-m-p-s-m", time.Now(), `<marti><dest callsign="`+long+`"/></marti>`))
+	scout.send(eventText("help", "b-a-o-tbl", time.Now(), ""), eventText("gas", "b-m-p-s-m", time.Now(), `<marti><dest callsign="Medic"/></marti>`),
+		eventText(long, "b-m-p-s-m", time.Now(), `<marti><dest callsign="`+long+`"/></marti>`))
 	eventually(t, "they are shown", func() bool { return points() == 3 })
-	scout.send(cot("help", "b-a-o-can", time.Now(), ""), cot("gone", "t-x-d-d", time.Now(), `<link uid="gas"/>`), cot("gone", "t-x-d-d", time.Now(), `<link uid="`+long+`"/>`))
+	scout.send(eventText("help", "b-a-o-can", time.Now(), ""), eventText("gone", "t-x-d-d", time.Now(), `<link uid="gas"/>`), eventText("gone", "t-x-d-d", time.Now(), `<link uid="`+long+`"/>`))
 	eventually(t, "they are gone", func() bool { return points() == 0 })
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/beevik/etree"
 	"software.sslmate.com/src/go-pkcs12"
+
+	"example.com/cairn/internal/cot"
 )
 
 // storePassword is the one that TAK clients assume. It travels in the package, so it protects nothing.
@@ -61,26 +63,26 @@ func (a *Authority) WriteSetup(to io.Writer, phone, address string) error {
 func streamSettings(address, ownFile, trustedFile string) *etree.Document {
 	document := etree.NewDocument()
 	document.CreateProcInst("xml", `version="1.0" encoding="UTF-8"`)
-	streams := setAttrs(document.CreateElement("preferences").CreateElement("preference"), "version", "1", "name", "cot_streams")
+	streams := cot.SetAttrs(document.CreateElement("preferences").CreateElement("preference"), "version", "1", "name", "cot_streams")
 	for _, setting := range [][3]string{
 		{"count", "Integer", "1"}, {"description0", "String", "Cairn"}, {"enabled0", "Boolean", "true"}, {"connectString0", "String", address + ":ssl"},
 		{"caLocation0", "String", trustedFile}, {"caPassword0", "String", storePassword},
 		{"certificateLocation0", "String", ownFile}, {"clientPassword0", "String", storePassword},
 	} {
-		setAttrs(streams.CreateElement("entry"), "key", setting[0], "class", "class java.lang."+setting[1]).SetText(setting[2])
+		cot.SetAttrs(streams.CreateElement("entry"), "key", setting[0], "class", "class java.lang."+setting[1]).SetText(setting[2])
 	}
 	return document
 }
 
 func manifest(id string, files ...string) *etree.Document {
 	document := etree.NewDocument()
-	root := setAttrs(document.CreateElement("MissionPackageManifest"), "version", "2")
+	root := cot.SetAttrs(document.CreateElement("MissionPackageManifest"), "version", "2")
 	configuration, contents := root.CreateElement("Configuration"), root.CreateElement("Contents")
 	for _, parameter := range [][2]string{{"uid", id}, {"name", "Cairn"}, {"onReceiveDelete", "true"}} {
-		setAttrs(configuration.CreateElement("Parameter"), "name", parameter[0], "value", parameter[1])
+		cot.SetAttrs(configuration.CreateElement("Parameter"), "name", parameter[0], "value", parameter[1])
 	}
 	for _, file := range files {
-		setAttrs(contents.CreateElement("Content"), "ignore", "false", "zipEntry", file)
+		cot.SetAttrs(contents.CreateElement("Content"), "ignore", "false", "zipEntry", file)
 	}
 	return document
 }

@@ -3,30 +3,21 @@ package tak
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
-	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/nap"
-)
-
-const (
-	prefix = "tak/"
-	// pace is the time between two writes of what clients send by themselves again and again. One feed of aircraft would otherwise fill the air.
-	pace     = 10 * time.Second
-	maxPaced = 256 // beyond it a new track is shown only on this device
-	// A larger emergency goes as any other item, since the API would refuse it as an urgent one.
-	maxUrgentBytes = 10_000
+	"example.com/cairn/internal/cot"
 )
 
 // take does what a client's event asks for.
 func (s *Server) take(ctx context.Context, c *session, e event) error {
 	switch {
-	case e.isPing():
-		c.send(newEvent("takPong", "t-x-c-t-r", time.Now()).text())
-	case e.isForServer() || e.isEcho():
-	case e.isContact() && c.introduce(e):
+	case e.IsPing():
+		if c.knownAs() == nil {
+			c.setClock(e)
+		}
+		c.tell(cot.New("takPong", "t-x-c-t-r", time.Now()))
+	case e.IsForServer() || e.IsEcho():
+	case e.IsContact() && c.introduce(e):
 		return s.takeOwnReport(ctx, c, e)
 	default:
 		if err := s.markOffer(ctx, e); err != nil {
@@ -37,87 +28,45 @@ func (s *Server) take(ctx context.Context, c *session, e event) error {
 	return nil
 }
 
-// share makes an event this device's word on its subject.
+// share makes an event this device's word on its subject. It has no session if the device itself has made it.
 func (s *Server) share(ctx context.Context, c *session, e event) error {
-	<-s.loaded // or an edit could be dated below what it edits
+	<-s.loaded // or an edit would not know what it edits
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
-	next := newEntry(e, s.self, 0)
-	next.from = c
-	stands, last := s.shared.standing(next), s.shared.lastTime(next.subject)
-	if stands != nil && !e.isTrack() && stands.key() == next.key() && stands.at.Equal(last) && e.says(stands.event) {
-		return nil
+	subject := keyOf(e.Subject())
+	all, client := s.shared.records(subject), c.writer()
+	// An edit is dated after all that its writer could have seen, whatever the clocks say, since clients go by that.
+	at, least := e.Moment("time"), all.lastTime().Add(time.Millisecond)
+	isRedated := at.Before(least)
+	if isRedated {
+		e.SetTimes(least, least.Add(max(e.Moment("stale").Sub(at), 0)))
+		client = ""
 	}
-	// An edit goes above all that its writer could have seen, whatever the clocks say.
-	if late := last.Add(time.Millisecond).Sub(next.at); late > 0 {
-		// Its writer gets it back, since it would take an event that has crossed it for the later.
-		next.at, next.from = last.Add(time.Millisecond), nil
-		e.setTimes(next.at, e.moment("stale").Add(late))
-	}
-	// An emergency is sent every few seconds from wherever its person is by then.
-	repeats := e.isEmergency() && stands != nil && stands.kind() == e.kind()
-	waiting := slices.IndexFunc(s.paced, func(old *entry) bool { return old.name == next.name })
+	word, standing, words := cot.WordOf(e, s.self, client), all.standing(), all.words()
+	repeats := len(standing) > 0 && standing[0].isHere() && standing[0].word.Name == word.Name && standing[0].entry.Says(e)
+	// It replaces only what its writer knew of. A repeat may be sent by itself, and so settles no disagreement.
+	next := entryOf(e, word.Replacing(words, func(old cot.Word) bool {
+		switch at := slices.IndexFunc(standing, func(r record) bool { return idOf(r.word) == idOf(old) }); {
+		case at < 0:
+			return true
+		case repeats || !standing[at].isHere():
+			return old.Says == word.Says
+		default:
+			return at == 0 || c.wasToldOf(subject, old)
+		}
+	}), 0)
+	// Its writer gets a new date back, since it would take an event that has crossed it for the later.
+	note := func() { c.has(next, isRedated && !repeats) }
 	switch {
-	case !repeats && (!e.isTrack() || next.isCard):
-		if err := s.write(ctx, next); err != nil {
-			return err
-		}
-		s.paced = slices.DeleteFunc(s.paced, func(old *entry) bool { return old.name == next.name })
-	case waiting >= 0:
-		s.paced[waiting] = next
-	case repeats: // behind the other emergencies, so that they take turns
-		at := 0
-		for at < len(s.paced) && s.paced[at].isEmergency() {
-			at++
-		}
-		s.paced = slices.Insert(s.paced, at, next)
-	case len(s.paced) < maxPaced:
-		s.paced = append(s.paced, next)
+	case word.Kind == cot.Track && !next.isCard && (len(all) > 0 || word.Holds < cot.StandsFor):
+		s.tracks.join(next, maxWaitingTracks)
+	case repeats && !next.isCard && !e.IsEmergency() && !s.mayRepeatNow(standing[0].entry):
+		s.repeats.join(next, len(s.repeats)+1)
+	default:
+		return s.writeThen(ctx, next, note)
 	}
-	s.shared.put(next)
+	s.unsaved[word.Name] = inMemory
+	note()
+	s.shared.put(recordOf(next))
 	return nil
-}
-
-// write returns once the entry is on this device's disk. The outbox saves it as soon as there is a neighbour.
-func (s *Server) write(ctx context.Context, e *entry) error {
-	body := e.text()
-	options := client.WriteOptions{Type: schema.EventTypeAt(e.at), Queue: true, Wait: client.NoWait, NoPlace: true, Urgent: e.isEmergency() && len(body) <= maxUrgentBytes}
-	switch place, _ := e.point(); {
-	case e.isMessage():
-	case place != client.Place{}:
-		options.Place, options.NoPlace = &place, false
-	default: // a route has no point of its own, so the device places it by its corners
-		options.NoPlace = e.FindElement("detail/link[@point]") == nil && e.FindElement("detail/link[@line]") == nil
-	}
-	_, err := s.device.Put(ctx, e.name, body, options)
-	return err
-}
-
-func (s *Server) sharePaced(ctx context.Context) {
-	for nap.For(ctx, pace) {
-		s.report(ctx, s.writeNextPaced(ctx))
-		s.report(ctx, s.markDeparted(ctx))
-	}
-}
-
-func (s *Server) writeNextPaced(ctx context.Context) error {
-	s.sharing.Lock()
-	defer s.sharing.Unlock()
-	if len(s.paced) == 0 {
-		return nil
-	}
-	queued, err := s.device.Outbox(ctx)
-	at := slices.IndexFunc(s.paced, func(e *entry) bool { return !slices.ContainsFunc(queued, e.waitsFor) })
-	if err != nil || at < 0 {
-		return err
-	}
-	next := s.paced[at]
-	s.paced = slices.Delete(s.paced, at, at+1)
-	return s.write(ctx, next)
-}
-
-// waitsFor keeps positions from piling up in the outbox, where they would go stale and take the room of what people make.
-// Only an event that waits shows that they would: a photo can wait for minutes, or for room, while small writes pass it.
-func (e *entry) waitsFor(w client.QueuedWrite) bool {
-	return w.State == schema.StateWaiting && (w.Name == e.name || !e.isEmergency() && strings.HasPrefix(w.Name, prefix))
 }

@@ -38,15 +38,8 @@ func EventForAll(name string) string {
 	return forAll
 }
 
-// EventTypeAt adds the event's time, so that the catalog shows which of several devices' items of one name stands.
-func EventTypeAt(at time.Time) string { return eventTimeMark + strconv.FormatInt(at.UnixMilli(), 36) }
+// EventAudience returns the addressees in such a name, as they stand there, or none if it speaks to all.
+func EventAudience(name string) []string { return strings.Split(name, addresseesMark)[1:] }
 
-// EventTime returns the time in such a type, in Unix milliseconds.
-func EventTime(contentType string) (_ int64, ok bool) {
-	text, marked := strings.CutPrefix(contentType, eventTimeMark)
-	if !marked {
-		return 0, false
-	}
-	ms, err := strconv.ParseInt(text, 36, 64)
-	return ms, err == nil
-}
+// EventTypeAt adds the event's time. Package cot adds the rest by which the catalog shows which of several devices' items stands.
+func EventTypeAt(at time.Time) string { return eventTimeMark + strconv.FormatInt(at.UnixMilli(), 36) }

@@ -1,0 +1,78 @@
+package cot
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"example.com/cairn/internal/api/schema"
+)
+
+// Standing is the one rule for what holds of a subject. It rests on the items alone, so all devices agree.
+//
+// The first word stands. Any others disagree with it, and have to be shown too: no writer has seen them and replaced them.
+// Of such words the safest stands, and of those the latest by its writer's clock.
+func Standing(words []Word) []Word {
+	open := slices.DeleteFunc(slices.Clone(words), func(w Word) bool { return IsReplaced(w, words) })
+	if len(open) == 0 { // only types that were written by hand can replace each other
+		open = slices.Clone(words)
+	}
+	slices.SortFunc(open, func(a, b Word) int { return compareTimes(b, a) })
+	rest := open
+	if len(open) > 0 && !open[0].aware && !open[0].IsRemoved() { // its writer could only go by the time
+		rest = open[1:]
+	}
+	slices.SortStableFunc(rest, func(a, b Word) int { return b.safety() - a.safety() })
+	var standing []Word
+	for _, w := range open {
+		if !slices.ContainsFunc(standing, w.addsNothingTo) {
+			standing = append(standing, w)
+		}
+	}
+	return standing
+}
+
+// OnMap is Standing for one who sees what is sent to anybody. A deletion for some takes away only what no other client was sent.
+func OnMap(words []Word) []Word {
+	endsForSome := func(w Word) bool { return w.Kind == Ending && len(schema.EventAudience(w.Name)) > 0 }
+	return slices.DeleteFunc(Standing(slices.DeleteFunc(slices.Clone(words), endsForSome)), func(w Word) bool {
+		return slices.ContainsFunc(words, func(ending Word) bool { return endsForSome(ending) && ending.replaces(w) && ending.reachesAllOf(w) })
+	})
+}
+
+// IsReplaced reports whether any of the words has replaced w.
+func IsReplaced(w Word, words []Word) bool {
+	return slices.ContainsFunc(words, func(other Word) bool { return other.replaces(w) })
+}
+
+func (w Word) replaces(old Word) bool {
+	switch {
+	case w.fate == withdrawn || w.Owner == old.Owner && w.Name == old.Name:
+		return false
+	case slices.Contains(w.seen, old.id):
+		return true
+	case !w.aware && !old.aware: // as the release that wrote them had it. One of unknown time may be the later
+		return !old.At.IsZero() && compareTimes(w, old) > 0
+	case !w.At.After(old.At) || !w.aware || !old.aware:
+		return false
+	default: // a device dates each of its words after the last, and a client that ends its own knows of it
+		return w.Owner == old.Owner || w.Kind == Ending && w.client != "" && w.client == old.client
+	}
+}
+
+func compareTimes(a, b Word) int {
+	return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Name, b.Name))
+}
+
+func (w Word) safety() int { return strings.IndexByte(bySafety, byte(w.Kind)) }
+
+// addsNothingTo holds for a word that is no disagreement with a safer or later one. Tracks and receipts come from many sides at once.
+func (w Word) addsNothingTo(shown Word) bool {
+	passes := func(w Word) bool { return w.Kind == Track || w.Kind == Message }
+	return w.IsRemoved() || passes(w) || w.Says != "" && w.Says == shown.Says || w.Kind == Ending && (shown.Kind == Ending || passes(shown))
+}
+
+func (w Word) reachesAllOf(other Word) bool {
+	reached, wanted := schema.EventAudience(w.Name), schema.EventAudience(other.Name)
+	return len(wanted) > 0 && !slices.ContainsFunc(wanted, func(name string) bool { return !slices.Contains(reached, name) })
+}

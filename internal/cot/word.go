@@ -1,0 +1,183 @@
+package cot
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"mime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+)
+
+// Prefix starts the names of the items that hold events.
+const Prefix = "tak/"
+
+// Kind is what a word does to its subject.
+type Kind byte
+
+// Of two words that know nothing of each other, the one of the later kind is the safer.
+const (
+	Ending    Kind = 'x' // a deletion, or an emergency's cancellation
+	Message   Kind = 'c'
+	Track     Kind = 't'
+	Marker    Kind = 'm'
+	Emergency Kind = 'e'
+
+	bySafety = "xctme"
+)
+
+const (
+	codeBytes    = 5
+	maxTypeBytes = 127
+)
+
+// Word is what one item says of its subject. The item's type has all of it, so the catalog shows what stands even while bodies are out of reach:
+//
+//	application/cot+xml;t=TIME;w=KIND.SAYS.CLIENT.SEEN;l=HOLDS.WAITED
+//
+// Numbers are milliseconds in base 36. SAYS and CLIENT are codes, and SEEN is a run of them.
+// An item of an earlier release has only its time there, and one that another program has written may have nothing.
+type Word struct {
+	Owner, Name string
+	At          time.Time // by its writer's clock
+	Kind        Kind
+	Holds       time.Duration // a track's life
+	Waited      time.Duration // before it became an item
+	Says        string        // the code of its content
+
+	id      string
+	version uint64
+	client  string   // the code of the one whose clock gave At, if known
+	seen    []string // the ids of the words that it replaces
+	aware   bool     // it has such a list
+	fate    fate
+}
+
+type fate int
+
+const (
+	stored fate = iota
+	removed
+	withdrawn
+)
+
+func code(parts ...any) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%#v", parts))
+	return base64.RawURLEncoding.EncodeToString(sum[:])[:codeBytes]
+}
+
+// WordOf returns an event as a word that replaces none. The client is its writer's uid, or "".
+func WordOf(e Event, owner, client string) Word {
+	w := Word{Owner: owner, Name: Prefix + schema.EventName(e.Subject(), e.Addressees()), aware: true}
+	if client != "" {
+		w.client = code(client)
+	}
+	w.describe(e)
+	return w
+}
+
+func (w *Word) describe(e Event) {
+	w.At, w.Says, w.Holds = e.Moment("time"), code(string(e.bare())), 0
+	switch {
+	case e.IsDeletion() || e.IsCancellation():
+		w.Kind = Ending
+	case e.IsEmergency():
+		w.Kind = Emergency
+	case e.IsMessage():
+		w.Kind = Message
+	case e.IsTrack():
+		w.Kind, w.Holds = Track, e.Moment("stale").Sub(w.At)
+	default:
+		w.Kind = Marker
+	}
+}
+
+// Replacing returns the word as one that has seen those of all that its writer knew of.
+// If the type has no room for them all, it leaves out those that most others have replaced.
+func (w Word) Replacing(all []Word, knew func(Word) bool) Word {
+	all = slices.DeleteFunc(slices.Clone(all), func(old Word) bool { return old.Owner == w.Owner && old.Name == w.Name })
+	replaced := map[string]int{}
+	for _, old := range all {
+		for _, id := range old.seen {
+			replaced[id]++
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Word) int { return replaced[a.id] - replaced[b.id] })
+	w.seen, w.Waited = nil, w.Holds // a track's longest type
+	room := (maxTypeBytes - len(w.Type())) / codeBytes
+	for _, old := range all {
+		if old.id != "" && old.fate == stored && len(w.seen) < room && knew(old) {
+			w.seen = append(w.seen, old.id)
+		}
+	}
+	w.Waited = 0
+	return w
+}
+
+// Type is the content type of its item.
+func (w Word) Type() string {
+	text := fmt.Sprintf("%s;w=%c.%s.%s.%s", schema.EventTypeAt(w.At), w.Kind, w.Says, w.client, strings.Join(w.seen, ""))
+	if holds := max(w.Holds, 0); w.Kind == Track {
+		text += ";l=" + strconv.FormatInt(holds.Milliseconds(), 36) + "." + strconv.FormatInt(min(w.Waited, holds).Milliseconds(), 36)
+	}
+	return text
+}
+
+// Listed returns what the catalog or the outbox says of an item. A queued write has the version 0.
+func Listed(owner, name, contentType string, bytes int, version uint64) Word {
+	// A version that is restored or signed again keeps its id.
+	w := Word{Owner: owner, Name: name, Kind: Marker, id: code(owner, name, contentType, bytes), version: version}
+	number := func(text string) int64 { n, _ := strconv.ParseInt(text, 36, 64); return n }
+	media, params, _ := mime.ParseMediaType(contentType)
+	if media != schema.EventType || params["t"] == "" {
+		w.id = code(w.id, version)
+		return w
+	}
+	w.At = time.UnixMilli(number(params["t"]))
+	if parts := strings.Split(params["w"], "."); len(parts) == 4 && len(parts[0]) == 1 {
+		w.Kind, w.Says, w.client, w.aware = Kind(parts[0][0]), parts[1], parts[2], true
+		for id := range slices.Chunk([]byte(parts[3]), codeBytes) {
+			w.seen = append(w.seen, string(id))
+		}
+		holds, waited, _ := strings.Cut(params["l"], ".")
+		w.Holds, w.Waited = time.Duration(number(holds))*time.Millisecond, time.Duration(number(waited))*time.Millisecond
+	}
+	return w
+}
+
+// IsDescribed reports whether the type says all that the body does, unless somebody has put another body under it.
+func (w Word) IsDescribed() bool { return w.aware }
+
+// With returns a listed word as its body has it. "cairn put" keeps a type, and what it writes is a word that nobody has seen.
+func (w Word) With(e Event) Word {
+	listed := w
+	if w.describe(e); listed.aware && (w.Says != listed.Says || !w.At.Equal(listed.At)) {
+		w.id, w.client, w.Waited = code(w.id, w.version), "", 0
+	}
+	return w
+}
+
+// Is reports whether both are the same word of the same item. A queued one has no version yet.
+func (w Word) Is(other Word) bool {
+	return w.id == other.id && w.Says == other.Says && (w.version == other.version || w.version == 0 || other.version == 0)
+}
+
+// Removed returns what is left of a word whose item is deleted. What it has replaced stays replaced, unless it was never saved.
+func (w Word) Removed(wasSaved bool) Word {
+	if w.Kind, w.Says, w.fate = Ending, "", removed; !wasSaved {
+		w.fate = withdrawn
+	}
+	return w
+}
+
+// IsRemoved reports whether it is such a rest.
+func (w Word) IsRemoved() bool { return w.fate != stored }
+
+// HasLapsed takes the age of its item. A track whose age is only a lower bound may be of any age.
+func (w Word) HasLapsed(age time.Duration, atLeast bool) bool {
+	return w.Kind == Track && (atLeast || age+w.Waited >= w.Holds)
+}

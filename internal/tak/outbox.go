@@ -1,0 +1,144 @@
+package tak
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/cot"
+	"example.com/cairn/internal/nap"
+)
+
+const (
+	// A larger emergency goes as any other item, since the API would refuse it as an urgent one.
+	maxUrgentBytes = 10_000
+	// inMemory stands for the ID of a write that waits for its turn to go to the outbox.
+	inMemory = ^uint64(0)
+)
+
+// write returns once the entry is on this device's disk, and in its picture. The outbox saves it as soon as there is a neighbour.
+func (s *Server) write(ctx context.Context, e *entry) error {
+	return s.writeThen(ctx, e, func() {})
+}
+
+// writeThen calls stored ahead of the change to the picture.
+func (s *Server) writeThen(ctx context.Context, e *entry, stored func()) error {
+	body, word := e.Bytes(), e.word
+	if word.Kind == cot.Track {
+		word.Waited = time.Since(e.made)
+	}
+	options := client.WriteOptions{Type: word.Type(), Queue: true, Wait: client.NoWait, NoPlace: true, Urgent: e.IsEmergency() && len(body) <= maxUrgentBytes}
+	switch place, _ := e.Point(); {
+	case e.IsMessage():
+	case place != client.Place{}:
+		options.Place, options.NoPlace = &place, false
+	default: // a route has no point of its own, so the device places it by its corners
+		options.NoPlace = e.FindElement("detail/link[@point]") == nil && e.FindElement("detail/link[@line]") == nil
+	}
+	written, err := s.device.Put(ctx, word.Name, body, options)
+	if err != nil {
+		return err
+	}
+	_, followsAnother := s.unsaved[word.Name]
+	if s.unsaved[word.Name] = 0; written.Queued != nil {
+		s.unsaved[word.Name] = written.Queued.ID
+	}
+	s.leaveTurn(word.Name)
+	listed := *e
+	listed.word = cot.Listed(s.self, word.Name, options.Type, len(body), 0).With(e.event)
+	stored()
+	s.shared.put(recordOf(&listed))
+	if followsAnother {
+		s.report(ctx, s.dropOvertaken(ctx, word.Name))
+	}
+	return nil
+}
+
+// dropOvertaken keeps an emergency that is sent every few seconds from filling the outbox.
+// The first write stays, since it may be under way, and would otherwise never end.
+func (s *Server) dropOvertaken(ctx context.Context, name string) error {
+	queued, err := s.device.Outbox(ctx)
+	queued = slices.DeleteFunc(queued, func(w client.QueuedWrite) bool { return w.Name != name || w.State != schema.StateWaiting })
+	for i, w := range queued {
+		if i > 0 && i < len(queued)-1 && !w.Delete && !w.MayBeSaved && !queued[i+1].Conditional && strings.HasPrefix(w.Type, schema.EventType) {
+			err = errors.Join(err, s.device.Discard(ctx, w.ID))
+		}
+	}
+	return err
+}
+
+// watchOutbox looks again and again, since nothing tells of a write that is queued, refused or removed.
+func (s *Server) watchOutbox(ctx context.Context) {
+	for <-s.loaded; nap.For(ctx, retryAfter); {
+		s.report(ctx, s.followOutbox(ctx))
+	}
+}
+
+// followOutbox shows each own item's last waiting write, and else what the catalog has.
+func (s *Server) followOutbox(ctx context.Context) (failed error) {
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
+	queued, err := s.device.Outbox(ctx)
+	if err != nil {
+		return err
+	}
+	last := map[string]client.QueuedWrite{}
+	var refusals []event
+	for _, w := range queued {
+		isEvent := strings.HasPrefix(w.Name, cot.Prefix)
+		if w.State == schema.StateWaiting && isEvent {
+			last[w.Name] = w
+		} else if w.State == schema.StateRefused && (isEvent || strings.HasPrefix(w.Name, packagePrefix)) {
+			refusals = append(refusals, notice(refusalMark+w.IdempotencyKey, fmt.Sprintf("%.120q was not shared, and has to be sent again: %.300s", w.Name, w.Detail)))
+		}
+	}
+	s.keepTelling(refusalMark, refusals)
+	for name, w := range last {
+		if s.yieldTo(name, millis(w.AgeMs)); s.unsaved[name] != w.ID && s.unsaved[name] != inMemory {
+			failed = errors.Join(failed, s.loadQueued(ctx, w))
+		}
+	}
+	for name, id := range s.unsaved {
+		if _, waits := last[name]; !waits && id != inMemory {
+			failed = errors.Join(failed, s.loadSaved(ctx, name))
+		}
+	}
+	return failed
+}
+
+func (s *Server) loadQueued(ctx context.Context, w client.QueuedWrite) error {
+	id := itemID{s.self, w.Name}
+	if w.Delete {
+		s.unsaved[w.Name] = w.ID
+		return s.takeAway(ctx, id, true)
+	}
+	body, err := s.device.QueuedBody(ctx, w.ID)
+	if err == nil {
+		s.unsaved[w.Name] = w.ID
+		s.shared.put(s.withBody(ctx, s.shared.item(id), client.Version{Owner: s.self, Name: w.Name, Type: w.Type, Body: body, Age: millis(w.AgeMs), AgeAtLeast: w.AgeAtLeast}, true))
+	}
+	return err
+}
+
+// loadSaved is for an item whose writes have left the outbox, whether saved or not.
+func (s *Server) loadSaved(ctx context.Context, name string) error {
+	id := itemID{s.self, name}
+	listed, err := s.device.Entry(ctx, s.self, name)
+	if err != nil {
+		return err
+	}
+	delete(s.unsaved, name)
+	delete(s.versions, id)
+	if listed.Version == 0 || listed.Name != name {
+		return s.takeAway(ctx, id, false)
+	}
+	if err = s.load(ctx, listed); err != nil {
+		s.unsaved[name] = 0 // so it is tried again
+	}
+	return err
+}

@@ -1,0 +1,177 @@
+package tak
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// said is one event of the story. Its text is unique, unless it repeats another.
+type said struct {
+	uid, text string
+	ends      bool
+	doubtful  bool // a later writer's device had it, so it may be replaced
+	replaced  bool // a later writer was shown it, or has written it
+}
+
+// story plays random words, splits, restarts and wrong clocks on whole devices, and keeps its own account of who knew what.
+type story struct {
+	t        *testing.T
+	random   *rand.Rand
+	stations []*station
+	phones   []*phone
+	island   []int
+	knows    []map[*said]bool
+	own      []map[string]*said // each device's last on a uid
+	words    []*said
+}
+
+var (
+	storyUIDs = []string{"gate", "house", "sos"}
+	storyText = regexp.MustCompile(`word-\d+\.`)
+)
+
+func TestAfterAMergeAllViewsAgreeAndNoWordIsLost(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := &story{t: t, random: rand.New(rand.NewPCG(seed, 53)), stations: newStations(t, "ada", "bo", "cy", "dee"), island: make([]int, 4)}
+			for _, station := range s.stations {
+				s.phones, s.knows, s.own = append(s.phones, station.connect()), append(s.knows, map[*said]bool{}), append(s.own, map[string]*said{})
+			}
+			for range 4 {
+				s.regroup(func() int { return s.random.IntN(3) })
+				for range 6 {
+					s.step(s.random.IntN(len(s.stations)))
+				}
+			}
+			s.regroup(func() int { return 0 })
+			for _, uid := range storyUIDs {
+				s.check(uid)
+			}
+		})
+	}
+}
+
+func (s *story) regroup(choose func() int) {
+	for i, station := range s.stations {
+		station.MoveTo(10 + i) // so that none passes through another's island
+	}
+	for i := range s.island {
+		s.island[i] = choose()
+	}
+	for island := range 3 {
+		s.level(island)
+	}
+}
+
+func (s *story) level(island int) {
+	var together []*station
+	known := map[*said]bool{}
+	for i, station := range s.stations {
+		if s.island[i] == island {
+			together = append(together, station)
+			maps.Copy(known, s.knows[i])
+		}
+	}
+	for i := range s.stations {
+		if s.island[i] == island {
+			s.knows[i] = maps.Clone(known)
+		}
+	}
+	if len(together) > 1 {
+		merge(island, together...)
+	}
+}
+
+func (s *story) step(i int) {
+	station := s.stations[i]
+	if s.random.IntN(8) == 0 {
+		station.restart()
+		s.phones[i] = station.connect()
+		return
+	}
+	<-station.server.loaded
+	s.level(s.island[i])
+	word := &said{uid: storyUIDs[s.random.IntN(len(storyUIDs))], text: fmt.Sprintf("word-%d.", len(s.words)), ends: s.random.IntN(4) == 0}
+	shown := ""
+	if e := station.server.shared.stands(word.uid); e != nil {
+		shown = storyText.FindString(string(e.Bytes()))
+	}
+	if word.uid == "sos" && shown != "" && !word.ends && s.random.IntN(3) == 0 {
+		word.text = shown
+	}
+	for old := range s.knows[i] {
+		if old.uid == word.uid {
+			old.doubtful = true
+			old.replaced = old.replaced || old == s.own[i][word.uid] || old.text == shown && s.isOnly(old)
+		}
+	}
+	s.words, s.knows[i][word], s.own[i][word.uid] = append(s.words, word), true, word
+	at := time.Now().Add(time.Duration(s.random.IntN(3)-1) * time.Hour)
+	switch {
+	case word.ends:
+		s.phones[i].send(deletion(word.uid, at))
+	case word.uid == "sos":
+		s.phones[i].send(emergency(word.uid, word.text, at))
+	default:
+		s.phones[i].send(marker(word.uid, word.text, at))
+	}
+	s.phones[i].settle()
+	s.level(s.island[i])
+}
+
+func (s *story) isOnly(word *said) bool {
+	return !slices.ContainsFunc(s.words, func(other *said) bool { return other != word && other.text == word.text })
+}
+
+func (s *story) check(uid string) {
+	var needed []string
+	allowed := map[string]bool{}
+	for _, word := range s.words {
+		if word.uid == uid && !word.ends {
+			if allowed[word.text] = allowed[word.text] || !word.replaced; !word.doubtful {
+				needed = append(needed, word.text)
+			}
+		}
+	}
+	texts := func(in string) []string {
+		return slices.Compact(slices.Sorted(slices.Values(storyText.FindAllString(in, -1))))
+	}
+	var onMap []string
+	for i, station := range s.stations {
+		drawn := texts(ask("GET", station.URL+"/v1/features?min=0&prefix=tak/"+uid, ""))
+		if i == 0 {
+			onMap = drawn
+		}
+		if !slices.Equal(drawn, onMap) || slices.ContainsFunc(needed, func(text string) bool { return !slices.Contains(drawn, text) }) ||
+			slices.ContainsFunc(drawn, func(text string) bool { return !allowed[text] }) {
+			s.t.Fatalf("%s draws %q as %v and ada as %v; needed are %v, and allowed %v", station.name, uid, drawn, onMap, needed, allowed)
+		}
+		if len(onMap) == 0 {
+			if e := station.server.shared.stands(uid); e != nil && !e.IsDeletion() {
+				s.t.Errorf("%s's clients have %s, which is on no map", station.name, e.Bytes())
+			}
+			continue
+		}
+		late := station.connect()
+		eventually(s.t, fmt.Sprintf("a new client of %s knows just %v", station.name, onMap), func() bool {
+			var told strings.Builder
+			for _, e := range slices.Concat(late.about(uid), late.about(noticeMark)) {
+				if e.Subject() == uid || strings.Contains(remarksOf(e), `"`+uid+`"`) {
+					told.WriteString(remarksOf(e))
+				}
+			}
+			return slices.Equal(texts(told.String()), onMap)
+		})
+		// One that has stayed is sent it too, unless it has written it.
+		if stands := remarksOf(s.stations[0].server.shared.stands(uid).event); s.own[i][uid] == nil || s.own[i][uid].text != stands {
+			s.phones[i].see(uid, stands)
+		}
+	}
+}
