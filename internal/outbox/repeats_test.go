@@ -163,3 +163,17 @@ func TestNoKindOfRepeatUndoesTheQueuedDeletionOfASavedItem(t *testing.T) {
 	}
 	d.ends(texts{"deletion"})
 }
+
+func TestTheRepeatOfAnEarlierDeletionIsNotSignedOverOneThatIsUnconfirmed(t *testing.T) {
+	d := newOwner(t)
+	d.saved("2 trapped")
+	sent := d.now
+	d.writes(deletion("earlier"))
+	d.queues(deletion("later"))
+	d.partsOnce = func() bool { return d.node.Waiting("later").MayBeSaved }
+	for d.linked = true; d.linked; {
+		d.run(time.Millisecond)
+	}
+	d.queues(dated(d.now-sent, deletion("earlier")))
+	d.ends(texts{"deletion"}, "earlier")
+}

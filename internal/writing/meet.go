@@ -236,9 +236,10 @@ func (wr *Writer) hasRoomFor(w *write) bool {
 func (wr *Writer) enterInOrder(w *write) { wr.enter(w, placeIn(wr.queues[w.key], w)) }
 
 // placeIn returns a write's position in a queue: the last, but ahead of those that are proven later and still can wait for it.
+// A signed deletion cannot wait, but drops the queued edits ahead of it.
 func placeIn(queue []*write, w *write) (at int) {
 	for at = len(queue); at > 0; at-- {
-		if next := queue[at-1]; next.again != nil || next.escaped && !(next.Delete && w.queued) || !w.ticket.SeemsBefore(next.ticket) {
+		if next := queue[at-1]; next.again != nil || next.escaped && !(next.Delete && w.queued && !w.Delete) || !w.ticket.SeemsBefore(next.ticket) {
 			break
 		}
 	}
