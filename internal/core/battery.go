@@ -34,11 +34,15 @@ type Amount = holding.Amount
 type power struct {
 	Battery
 	readAt, offAt time.Duration
-	farewells     int // beacons that are still to go in haste
+	falling       bool // its charge was last seen to go down, as it does on a weak charger
+	farewells     int  // beacons that are still to go in haste
 }
 
 // SetBattery gives a reading. Its time counts down until the next. As the end nears, the device hands over what would be left on one other.
 func (n *Node) SetBattery(clock Clock, b Battery) {
+	if was := n.power.Battery; b.Percent != was.Percent || !was.Charging {
+		n.power.falling = was.Charging && b.Percent < was.Percent
+	}
 	n.power.Battery, n.power.readAt = b, n.at(clock)
 	n.presence.Own.SetBattery(b.Percent, b.Percent >= 0)
 	n.keeper.EndsAt(n.now, n.power.endsAt())
@@ -56,8 +60,8 @@ func (n *Node) HandedOver() bool { return n.power.farewells == 0 && n.keeper.Han
 
 func (p power) endsAt() time.Duration {
 	switch {
-	case p.Charging:
-	case p.Left >= 0:
+	case p.Charging && !p.falling:
+	case p.Left >= 0 && !p.Charging:
 		return min(p.offAt, p.readAt+p.Left)
 	case p.Percent >= 0 && p.Percent <= lowPercent:
 		return min(p.offAt, p.readAt+holding.LowWithin*time.Duration(p.Percent)/lowPercent)

@@ -105,22 +105,23 @@ type Node struct {
 	signedAt             map[store.Index]time.Duration // in doubt, the times of the versions that are signed but not known to be saved
 	remounts             int                           // of the disk, as of the last tick
 
-	power       power
-	radio       radio
-	uplinks     uplinks
-	beacons     beacons
-	reads       reads
-	freedForLog int64 // bytes, since a full disk first refused it
-	fetching    fetching
-	meters      map[meterKey]meter
-	undos       []undo
-	holdings    holdings
-	index       nameIndex
-	indexed     int // entries that it has looked at
-	threads     followUpIndex
-	plans       planning
-	arrivals    arrivals
-	memory      memory
+	power        power
+	memoryWrites []memoryWrite
+	radio        radio
+	uplinks      uplinks
+	beacons      beacons
+	reads        reads
+	freedForLog  int64 // bytes, since a full disk first refused it
+	fetching     fetching
+	meters       map[meterKey]meter
+	undos        []undo
+	holdings     holdings
+	index        nameIndex
+	indexed      int // entries that it has looked at
+	threads      followUpIndex
+	plans        planning
+	arrivals     arrivals
+	memory       memory
 
 	revocations revocations
 
@@ -254,7 +255,7 @@ func (n *Node) Step(clock Clock) *Output {
 	n.reportHoldings()
 	n.flagReads()
 
-	n.output.Writes = append(n.output.Writes, n.keeper.Writer.Results()...)
+	wake = min(wake, n.answerWrites())
 	n.output.Wake = max(wake, now+time.Millisecond) - n.offset
 	last := n.delivered
 	clear(last.Frames)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -65,13 +66,16 @@ func cannotDropPages(folder string) bool {
 	return failure == 0 && state&1 != 0
 }
 
-var ramDisk = regexp.MustCompile(`/block/z?ram\d+(/|$)`)
+var ramDisk = regexp.MustCompile(`/z?ram\d+(p\d+)?(/|$)`)
 
 // deviceInMemory takes a block device's link in sysfs.
 func deviceInMemory(link string) bool {
 	if image, err := os.ReadFile(filepath.Join(link, "loop/backing_file")); err == nil {
 		var system unix.Statfs_t // not InMemory: after a change of root, that path may lead into the image itself
 		return unix.Statfs(strings.TrimSuffix(string(image), "\n"), &system) == nil && isMemory(system)
+	}
+	if layers, _ := filepath.Glob(filepath.Join(link, "slaves/*")); slices.ContainsFunc(layers, deviceInMemory) { // under the device mapper or RAID
+		return true
 	}
 	device, _ := os.Readlink(link) // a file system may have no device
 	return ramDisk.MatchString(device)

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,6 +16,16 @@ func TestARAMDiskIsKnownByItsLinkInSysfs(t *testing.T) {
 		link := filepath.Join(t.TempDir(), "1:0")
 		if err := os.Symlink("../../devices/"+device, link); err != nil || deviceInMemory(link) != want {
 			t.Errorf("%s: want %v, %v", device, want, err)
+		}
+	}
+}
+
+func TestARAMDiskIsKnownUnderAnotherLayer(t *testing.T) {
+	for device, want := range map[string]bool{"zram0": true, "sda1": false} {
+		mapped := t.TempDir()
+		err := errors.Join(os.Mkdir(filepath.Join(mapped, "slaves"), 0o755), os.Symlink("../../"+device, filepath.Join(mapped, "slaves", device)))
+		if err != nil || deviceInMemory(mapped) != want {
+			t.Errorf("over %s: want %v, %v", device, want, err)
 		}
 	}
 }

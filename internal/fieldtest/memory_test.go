@@ -17,7 +17,7 @@ func TestMain(m *testing.M) {
 func TestAWriteIsNotCalledSavedInMemoryAlone(t *testing.T) {
 	t.Parallel()
 	f := newField(t, "unshare")
-	f.connect(0, [2]string{"ada", "bob"}, [2]string{"ada", "cy"})
+	f.connect(0, [2]string{"ada", "bob"}, [2]string{"ada", "cy"}, [2]string{"ada", "di"})
 	ada, bob := f.enroll("ada", "flood"), f.enroll("bob", "flood")
 	boot := func(d *device) {
 		d.startNode("env", "-u", "CAIRN_TRUST_MEMORY", "unshare", "--mount", "sh", "-ec", `mount --mkdir -t tmpfs none "$0"; exec "$@"`, d.dataFolder())
@@ -32,6 +32,14 @@ func TestAWriteIsNotCalledSavedInMemoryAlone(t *testing.T) {
 		return strings.Contains(answer, "no-room")
 	})
 	f.addDevice("cy", "flood")
+	ada.eventually("one disk has the write", func() bool {
+		status, answer := ada.call("PUT", "/v1/items/me/victims?wait=2s", "two people")
+		if status < 300 {
+			t.Fatalf("with one disk in reach it gets %d %s", status, answer)
+		}
+		return strings.Contains(answer, "only in memory")
+	})
+	f.addDevice("di", "flood")
 	ada.saves("victims", "two people")
 	for _, d := range []*device{ada, bob} {
 		d.killNode()

@@ -15,10 +15,11 @@ const LowWithin = 15 * time.Minute
 // EndsAt says when this device's battery will be empty or it will be switched off, or wire.Never.
 func (h *Holder) EndsAt(now, at time.Duration) {
 	h.Now, h.Shelf.burdens.endsAt = now, at
-	h.lookAgain()
+	h.LookAgain()
 }
 
-func (h *Holder) lookAgain() {
+// LookAgain has the next step look for versions that lack holders.
+func (h *Holder) LookAgain() {
 	h.spread.settled = false
 	h.reviewBy(h.Now)
 }

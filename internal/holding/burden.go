@@ -106,7 +106,7 @@ func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Dur
 		b.metAt = was.metAt
 	}
 	if SetBounded(bs.told, from, b); b.low && !was.low {
-		h.lookAgain()
+		h.LookAgain()
 	}
 	if bs.watch(from); bytes >= bs.heaviest || h.Now > bs.heaviestAt+toldFor {
 		bs.heaviest, bs.heaviestAt = bytes, h.Now

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,23 +26,51 @@ func TestReadBattery(t *testing.T) {
 		"with no rate":      {[]string{"type=Battery status=Unknown capacity=7 energy_now=5 power_now=0"}, core.Battery{Percent: 7, Left: -1}},
 		"charging":          {[]string{"type=Battery status=Charging capacity=2 energy_now=1000 power_now=20000000"}, core.Battery{Percent: 2, Left: -1, Charging: true}},
 		"one after another": {[]string{laptop, "type=Battery status=Full capacity=100 energy_now=50000000 power_now=0"}, core.Battery{Percent: 60, Left: 3 * time.Hour}},
-		"nonsense":          {[]string{"type=Battery capacity=lots"}, core.NoBattery},
+		// Bugs 1120 and 1121.
+		"beside a bad charger": {[]string{"type=Battery status=Discharging capacity=3", "type=USB online=0 current_max=" + failing}, core.Battery{Percent: 3, Left: -1}},
+		"with a bad attribute": {[]string{"type=Battery status=Discharging capacity=" + failing + " charge_now=2 charge_full=100"}, core.Battery{Percent: 2, Left: -1}},
+		"with no capacity":     {[]string{"type=Battery status=Discharging energy_now=1000000 energy_full=50000000 power_now=6000000"}, core.Battery{Percent: 2, Left: 10 * time.Minute}},
+		"with only a word":     {[]string{"type=Battery status=Discharging capacity_level=Critical"}, core.Battery{Percent: 5, Left: -1}},
+		"with only a time":     {[]string{"type=UPS status=Discharging time_to_empty_now=90"}, core.Battery{Percent: -1, Left: 90 * time.Second}},
+		"idle off the mains":   {[]string{"type=Battery status=Not_charging capacity=2", "type=Mains online=0"}, core.Battery{Percent: 2, Left: -1}},
+		"idle on the mains":    {[]string{"type=Battery status=Not_charging capacity=2", "type=Mains online=0", "type=USB online=2"}, core.Battery{Percent: 2, Left: -1, Charging: true}},
+		"on a weak charger":    {[]string{"type=Battery status=Charging capacity=2 charge_now=50000 current_now=-300000", "type=USB online=1"}, core.Battery{Percent: 2, Left: 10 * time.Minute}},
 	} {
-		sys := t.TempDir()
-		for n, supply := range c.supplies {
-			folder := filepath.Join(sys, "class/power_supply", string(rune('A'+n)))
-			if err := os.MkdirAll(folder, 0o755); err != nil {
-				t.Fatal(err)
-			}
-			for attribute := range strings.FieldsSeq(supply) {
-				file, value, _ := strings.Cut(attribute, "=")
-				if err := os.WriteFile(filepath.Join(folder, file), []byte(value+"\n"), 0o644); err != nil {
-					t.Fatal(err)
-				}
-			}
-		}
-		if got := readBattery(sys); got != c.want {
-			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		if got, unreadable := readBattery(sysWith(t, c.supplies...)); got != c.want || len(unreadable) > 0 {
+			t.Errorf("%s: got %+v and cannot read %v, want %+v", name, got, unreadable, c.want)
 		}
 	}
+}
+
+func TestABatteryThatCannotBeReadIsARisk(t *testing.T) {
+	for _, supply := range []string{"type=Battery capacity=lots", "type=Battery status=Discharging capacity=" + failing, "type=" + failing} {
+		got, unreadable := readBattery(sysWith(t, supply))
+		if d := (Device{unreadBatteries: unreadable}); got != core.NoBattery || len(d.batteryRisks()) != 1 {
+			t.Errorf("%s: got %+v, with risks %q", supply, got, d.batteryRisks())
+		}
+	}
+}
+
+// failing stands for an attribute whose reading fails.
+const failing = "EISDIR"
+
+// sysWith makes a power supply class. An underscore in a value stands for a space.
+func sysWith(t *testing.T, supplies ...string) (sys string) {
+	sys = t.TempDir()
+	for n, supply := range supplies {
+		folder := filepath.Join(sys, "class/power_supply", string(rune('A'+n)))
+		for attribute := range strings.FieldsSeq(supply) {
+			file, value, _ := strings.Cut(attribute, "=")
+			path, err := filepath.Join(folder, file), os.MkdirAll(folder, 0o755)
+			if value == failing {
+				err = errors.Join(err, os.Mkdir(path, 0o755))
+			} else {
+				err = errors.Join(err, os.WriteFile(path, []byte(strings.ReplaceAll(value, "_", " ")+"\n"), 0o644))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	return sys
 }

@@ -82,6 +82,7 @@ type Device struct {
 	news      chan struct{} // closed when there is news; nil if nobody waits for it
 
 	ownBattery, toldBattery *core.Battery // the latest readings, or nil
+	unreadBatteries         []string
 }
 
 // Open locks a data folder and starts the core on it.

@@ -13,7 +13,7 @@ import (
 const heardLately = 12 * time.Second
 
 // InMemoryRisk is the risk of a data folder on tmpfs, on a RAM disk, or in an overlay over either.
-const InMemoryRisk = "The data folder is only in memory, so this device takes no backups, and neighbours cannot save through it. Switching off loses its outbox, and leaves its own items on their backups alone. Give --data a folder on a disk."
+const InMemoryRisk = "The data folder is only in memory, so this device takes no backups, and neighbours cannot save through it. Its own writes are saved only once two other devices have them, and switching off loses its outbox. Give --data a folder on a disk."
 
 // Status is the core's status, with what only the driver knows.
 type Status struct {
@@ -35,7 +35,7 @@ func (d *Device) Status() Status {
 			status.Risks = slices.Concat(d.radio.Problems(), status.Risks)
 		}
 		status.Links, status.NoRadio = d.links.describe(status.Uplinks), d.noRadio
-		status.Risks = append(status.Risks, linkRisks(status.Links)...)
+		status.Risks = slices.Concat(status.Risks, linkRisks(status.Links), d.batteryRisks())
 		if d.inMemory {
 			status.Risks = append(status.Risks, InMemoryRisk)
 		}

@@ -14,7 +14,9 @@ Switching it off is a lost disk, and it gets its items back. The risk stays in s
 | Also refuse its own writes | That is the promise to the letter. But its user could not report a gas leak, though a real disk stands by. |
 | Take backups when no other device will | The pair above is that case. For a repair, it would hide that one is still needed. |
 
-**Limit.** While such an owner is off, its items have one holder fewer. Backups that it took before the upgrade count until it is switched off.
+Its own writes have since come to need two disks: [bug 1202](1202-owner-in-memory-saves-on-one-disk.md).
+
+**Limit.** Backups that it took before the upgrade count until it is switched off.
 
 **Memory on purpose.** The lab cuts no power, so its nodes do not look. Nor do devices that tests open in their own process. Tests on real processes set `CAIRN_TRUST_MEMORY=1`, since `/tmp` is tmpfs on many systems.
 

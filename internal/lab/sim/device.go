@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/core"
@@ -66,6 +67,7 @@ func (d *device) start() error {
 	node, err := core.Start(core.Config{
 		Identity: d.identity, Disk: d.disk, Template: s.Template(), Seed: s.Secret("node", d.index, d.starts),
 		BudgetBytes: s.Device(d.index).CopyBudgetBytes, NoRadio: d.noRadio, Links: s.expectedLinks(d.index), BitsPerSecond: s.Radio.BitsPerS, Policy: s.options.Policy, Plain: s.options.Plain,
+		InMemory: slices.Contains(s.options.InMemory, d.index),
 	}, clock)
 	if err != nil {
 		return err
