@@ -93,8 +93,5 @@ func Listen(address string, a *Authority) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tlsListener{listener}, nil
+	return newTLSListener(listener), nil
 }
-
-// tlsListener tells by its type which scheme its URLs have.
-type tlsListener struct{ net.Listener }

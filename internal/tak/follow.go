@@ -77,7 +77,7 @@ func (s *Server) hear(ctx context.Context, listed client.Item) error {
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
 	if listed.Owner == s.self {
-		s.yieldTo(listed.Name, millis(listed.AgeMs))
+		s.yieldTo(listed.Name, millis(listed.AgeMs), listed.Deleted)
 		if _, waits := s.unsaved[listed.Name]; waits {
 			return nil
 		}
@@ -173,6 +173,9 @@ func (s *Server) takeAway(ctx context.Context, id itemID, wasSaved bool) error {
 }
 
 func deletionOf(e *entry) *entry {
+	if e.IsDeletion() {
+		return new(*e)
+	}
 	deletion := cot.New(e.subject+"-gone", "t-x-d-d", time.Now())
 	cot.SetAttrs(deletion.Detail("link"), "uid", e.subject, "type", e.Type(), "relation", "none")
 	deletion.Detail("__forcedelete")

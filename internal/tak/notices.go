@@ -104,6 +104,8 @@ func noticeOf(v view) (_ event, needed bool) {
 func (r record) describe() string {
 	by := fmt.Sprintf("from %q, ", r.word.Owner)
 	switch e := r.entry; {
+	case !r.isHere() && r.word.Kind == cot.Emergency:
+		return by + "an emergency whose details have not come yet"
 	case !r.isHere():
 		return by + "a word that has not come yet"
 	case e.IsDeletion():

@@ -182,13 +182,18 @@ func TestASupersededEventIsMarked(t *testing.T) {
 		p.see("zone", "OUTDATED")
 		p.see("way", "OUTDATED")
 	}
+	// A word that never comes can be replaced by one who has been told of it.
+	connected.hear("emergency", `"cy"`)
+	connected.send(deletion("way", time.Now()))
+	connected.settle()
+	s[1].connect().see("way", "t-x-d-d")
+
 	s[1].stop()
 	s[1].Stop()
 	s[1].Learn("ada", "tak/zone", news.Version, 400)
 	s[1].Start()
 	s[1].serve(nil)
 	late := s[1].connect()
-	late.see("way", ">free<")
 	if late.see("zone", "OUTDATED"); len(late.about("zone")) != 1 {
 		t.Errorf("it was first sent %s", late.about("zone")[0].Bytes())
 	}
@@ -215,6 +220,8 @@ func TestARemovedItemLeavesTheClientsAndBringsBackNoOlderWord(t *testing.T) {
 	s[0].MoveTo(1)
 	must(s[0].api.Delete(t.Context(), "tak/van", client.WriteOptions{Queue: true, Wait: client.NoWait}))
 	ada.see("van", "t-x-d-d")
+	s[0].restart()
+	s[0].connect().see("van", "t-x-d-d")
 }
 
 // Bug 1113.

@@ -99,7 +99,7 @@ func (s *Server) followOutbox(ctx context.Context) (failed error) {
 	}
 	s.keepTelling(refusalMark, refusals)
 	for name, w := range last {
-		if s.yieldTo(name, millis(w.AgeMs)); s.unsaved[name] != w.ID && s.unsaved[name] != inMemory {
+		if s.yieldTo(name, millis(w.AgeMs), w.Delete); s.unsaved[name] != w.ID && s.unsaved[name] != inMemory {
 			failed = errors.Join(failed, s.loadQueued(ctx, w))
 		}
 	}
@@ -114,6 +114,11 @@ func (s *Server) followOutbox(ctx context.Context) (failed error) {
 func (s *Server) loadQueued(ctx context.Context, w client.QueuedWrite) error {
 	id := itemID{s.self, w.Name}
 	if w.Delete {
+		if s.shared.item(id).entry == nil { // as after a start
+			if err := s.loadSaved(ctx, w.Name); err != nil {
+				return err
+			}
+		}
 		s.unsaved[w.Name] = w.ID
 		return s.takeAway(ctx, id, true)
 	}

@@ -20,6 +20,7 @@ const (
 	maxWaitingTracks = 256              // beyond it a new track is shown only on this device
 	repeatsAtOnce    = 16               // more than a person sends by hand
 	repeatsRoom      = 100              // of the outbox's writes; the rest is for what people make
+	ageError         = 2 * time.Second
 )
 
 // line has at most one entry of each item.
@@ -33,22 +34,25 @@ func (l *line) join(e *entry, most int) {
 	}
 }
 
+func (l *line) leave(name string) {
+	*l = slices.DeleteFunc(*l, func(e *entry) bool { return e.word.Name == name })
+}
+
 func (s *Server) leaveTurn(name string) {
-	for _, l := range []*line{&s.tracks, &s.repeats} {
-		*l = slices.DeleteFunc(*l, func(e *entry) bool { return e.word.Name == name })
-	}
+	s.tracks.leave(name)
+	s.repeats.leave(name)
 }
 
 // yieldTo drops what waits in memory for an own item, if another program has written that since.
-func (s *Server) yieldTo(name string, age time.Duration) {
-	if s.unsaved[name] == inMemory && age+ageError < time.Since(s.shared.item(itemID{s.self, name}).entry.made) {
+func (s *Server) yieldTo(name string, age time.Duration, deletes bool) {
+	if !deletes { // so it may be this server's own last write
+		age += ageError
+	}
+	if s.unsaved[name] == inMemory && age < time.Since(s.shared.item(itemID{s.self, name}).entry.made) {
 		s.leaveTurn(name)
 		s.unsaved[name] = 0
 	}
 }
-
-// ageError covers the time that an age takes from the device to the picture.
-const ageError = 100 * time.Millisecond
 
 func (s *Server) mayRepeatNow(repeated *entry) bool {
 	if s.repeatsAhead == repeatsAtOnce || time.Since(s.repeatedAt[repeated.word.Name]) < pace {

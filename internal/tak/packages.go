@@ -45,7 +45,7 @@ type stored struct {
 	queued     uint64 // its ID in the outbox
 }
 
-// storedAs lists the items whose hashes start so: those at hand first, and the outbox's latest ahead of all.
+// storedAs lists the items whose hashes start so: those at hand first. An item's last waiting write takes its place.
 func (s *Server) storedAs(ctx context.Context, hash string) (all []stored, _ error) {
 	add := func(it client.Item, queued uint64) {
 		if parts := packageName.FindStringSubmatch(it.Name); parts != nil && strings.HasPrefix(parts[1], hash) {
@@ -57,9 +57,12 @@ func (s *Server) storedAs(ctx context.Context, hash string) (all []stored, _ err
 	if err != nil {
 		return nil, err
 	}
+	waits := map[itemID]bool{}
 	for _, w := range slices.Backward(queued) {
-		if w.State == schema.StateWaiting && !w.Delete {
-			add(client.Item{Owner: w.Owner, Name: w.Name, Type: w.Type, Bytes: w.Bytes, AgeMs: w.AgeMs, Held: true}, w.ID)
+		if id := (itemID{w.Owner, w.Name}); w.State == schema.StateWaiting && !waits[id] {
+			if waits[id] = true; !w.Delete {
+				add(client.Item{Owner: w.Owner, Name: w.Name, Type: w.Type, Bytes: w.Bytes, AgeMs: w.AgeMs, AgeAtLeast: w.AgeAtLeast, Held: true}, w.ID)
+			}
 		}
 	}
 	for page, err := range s.device.List(ctx, client.Query{Filter: client.Filter{Prefix: packagePrefix + hash}}) {
@@ -67,7 +70,10 @@ func (s *Server) storedAs(ctx context.Context, hash string) (all []stored, _ err
 			return nil, err
 		}
 		for _, it := range page.Items {
-			add(it, 0)
+			if !waits[itemID{it.Owner, it.Name}] {
+				it.Held = it.HeldVersion != 0 // a package that is uploaded again has the same bytes
+				add(it, 0)
+			}
 		}
 	}
 	far := map[bool]int{false: 1}
@@ -87,6 +93,9 @@ func (s *Server) copiesOf(ctx context.Context, hash string) ([]stored, error) {
 	return all, nil
 }
 
+// owns reports whether a copy is this device's to send. Another owner's may be deleted beyond a split, and is evicted like any copy.
+func (s *Server) owns(p stored) bool { return p.Owner == s.self && p.Held }
+
 // readPackage returns only bytes that have the hash, since any device can write under any name.
 func (s *Server) readPackage(ctx context.Context, hash string) (body []byte, _ error) {
 	copies, err := s.copiesOf(ctx, hash)
@@ -96,7 +105,7 @@ func (s *Server) readPackage(ctx context.Context, hash string) (body []byte, _ e
 		}
 		if p.queued == 0 || err != nil { // it may have left the outbox just now
 			var got client.Version
-			got, err = s.device.Get(ctx, p.Owner, p.Name, client.ReadOptions{})
+			got, err = s.device.Get(ctx, p.Owner, p.Name, client.ReadOptions{OlderOK: p.Held})
 			body = got.Body
 		}
 		if err == nil && hashOf(body) == hash {
@@ -131,16 +140,22 @@ func checkPackage(body []byte, hash string) error {
 	return nil
 }
 
-// listedAmong returns one item of each package that searches list: all but those that some device hides and none shows.
+// listedAmong returns one item of each package that searches list: all but those whose last mark may be "private".
 func listedAmong(all []stored) (listed []stored) {
-	said, spoken, met := map[[2]string]bool{}, map[[2]string]bool{}, map[string]bool{}
+	marks := map[string][]stored{}
 	for _, p := range all {
-		if by := [2]string{p.hash, p.Owner}; p.file == "" && !spoken[by] {
-			spoken[by], said[[2]string{p.hash, p.Type}] = true, true
+		if p.file == "" {
+			marks[p.hash] = append(marks[p.hash], p)
 		}
 	}
+	met := map[string]bool{}
 	for _, p := range all {
-		if p.file != "" && !met[p.hash] && (said[[2]string{p.hash, listedType}] || !said[[2]string{p.hash, unlistedType}]) {
+		hides := func(private stored) bool {
+			return private.Type == unlistedType && !slices.ContainsFunc(marks[p.hash], func(public stored) bool {
+				return public.Type == listedType && !public.AgeAtLeast && millis(private.AgeMs-public.AgeMs) > ageError
+			})
+		}
+		if p.file != "" && !met[p.hash] && !slices.ContainsFunc(marks[p.hash], hides) {
 			met[p.hash], listed = true, append(listed, p)
 		}
 	}

@@ -10,9 +10,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/cot"
 )
 
 const formType = "multipart/form-data; boundary=edge"
@@ -93,6 +97,89 @@ func TestAPackageThatIsSentAloneIsOfferedOnceItHasCrossedTheSplit(t *testing.T) 
 	for uid, want := range map[string]bool{"medic": true, "another": false} {
 		if cy.server.hasReceived(&session{names: []string{uid}}, newEntry(offer, "ada", 0)) != want {
 			t.Errorf("that %s needs no second offer must be %v", uid, want)
+		}
+	}
+}
+
+// Bug 1218.
+func TestAfterAStartOnlyUnconfirmedPackagesAreOfferedAndInTheirOrder(t *testing.T) {
+	ada := newStations(t, "ada")[0]
+	scout, medic, began := ada.connect(), ada.connect(), time.Now()
+	medic.send(report("medic", "Medic"))
+	var want []string
+	for i := range 20 {
+		plan, uid := packageOf(int64(i)), fmt.Sprint("offer", 99-i)
+		ask("POST", ada.url("sync/missionupload"), form(plan))
+		offer := must(cot.Parse([]byte(offerOf(uid, hashOf([]byte(plan)), "http://ada"))))
+		offer.SetMoment("time", began.Add(time.Duration(i)*time.Second))
+		if scout.send(string(offer.Bytes())); i < 10 {
+			medic.send(eventText("medic", "b-f-t-a", time.Now(), `<ackresponse uid="`+uid+`" senderUid="medic" success="true"/>`))
+		} else {
+			want = append(want, uid)
+		}
+	}
+	scout.settle()
+	medic.settle()
+	ada.restart()
+	medic = ada.connect()
+	medic.send(report("medic", "Medic"))
+	medic.see("offer", want[len(want)-1])
+	var got []string
+	for _, offer := range medic.about("offer") {
+		got = append(got, offer.Subject())
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("it is offered %v", got)
+	}
+}
+
+// Bug 1222.
+func TestAPackageThatIsSentOnOutlastsItsFirstOwnersDeletion(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	photo := packageOf(1000)
+	hash := hashOf([]byte(photo))
+	content, query := "sync/content?hash="+hash, "sync/missionquery?hash="+hash
+	ask("POST", s[0].url("sync/missionupload"), form(photo))
+	eventually(t, "bo has it", func() bool { return ask("GET", s[1].url(content), "") == "200 "+photo })
+	merge(0, s...)
+	s[1].MoveTo(1)
+	must(s[0].api.Delete(t.Context(), packagePrefix+hash+"/p.zip", client.WriteOptions{Queue: true, Wait: client.NoWait}))
+	for _, station := range s {
+		if got := ask("GET", station.url(query), ""); !strings.HasPrefix(got, "404") {
+			t.Errorf("%s lets a phone skip its upload: %s", station.name, got)
+		}
+	}
+	scout, sender := s[0].connect(), s[1].connect()
+	scout.send(offerOf("lost", hash, s[0].url(content)))
+	scout.hear("lost", "no such package")
+	sender.send(offerOf("photo", hash, s[1].url(content)))
+	sender.settle()
+	merge(0, s...)
+	eventually(t, "ada gets it from bo", func() bool { return ask("GET", s[0].url(content), "") == "200 "+photo })
+}
+
+// Bug 1223.
+func TestAPackageThatIsUploadedAgainIsStillServedFromItsEarlierCopy(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	photo := packageOf(1000)
+	name, content := packagePrefix+hashOf([]byte(photo))+"/p.zip", "sync/content?hash="+hashOf([]byte(photo))
+	ask("POST", s[0].url("sync/missionupload"), form(photo))
+	eventually(t, "bo has it", func() bool { return must(s[1].api.Entry(t.Context(), "ada", name)).Held })
+	s[1].MoveTo(1)
+	held := must(s[1].api.Entry(t.Context(), "ada", name))
+	s[1].stop()
+	s[1].Stop()
+	s[1].Learn("ada", name, held.Version+1, len(photo))
+	s[1].Start()
+	s[1].serve(nil)
+	eventually(t, "bo serves it", func() bool { return ask("GET", s[1].url(content), "") == "200 "+photo })
+}
+
+func TestAPackagesLastMarkSaysWhetherItIsListed(t *testing.T) {
+	for publicAgeMs, want := range map[int64]int{10_000: 1, 59_500: 0, 90_000: 0} {
+		all := []stored{{file: "p.zip"}, {Item: client.Item{Owner: "ada", Type: listedType, AgeMs: publicAgeMs}}, {Item: client.Item{Owner: "bo", Type: unlistedType, AgeMs: 60_000}}}
+		if got := len(listedAmong(all)); got != want {
+			t.Errorf("made public %d ms ago and private a minute ago, it is listed %d times", publicAgeMs, got)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -109,19 +110,19 @@ func hashIn(r *http.Request) string { return strings.ToLower(r.URL.Query().Get("
 func (s *Server) packageURL(reached net.Addr, hash string) string {
 	at := net.TCPAddr{IP: reached.(*net.TCPAddr).IP, Port: s.Packages.Addr().(*net.TCPAddr).Port}
 	scheme := "http"
-	if _, secure := s.Packages.(tlsListener); secure {
+	if _, secure := s.Packages.(*tlsListener); secure {
 		scheme = "https"
 	}
 	return fmt.Sprintf("%s://%s%s?hash=%s", scheme, &at, contentPath, hash)
 }
 
-// query tells a sender whether it can skip its upload. It cannot if the package is only known of, since that may be out of reach.
+// query tells a sender whether it can skip its upload. It can only if the package is this device's own item.
 func (s *Server) query(w http.ResponseWriter, r *http.Request) error {
 	copies, err := s.copiesOf(r.Context(), hashIn(r))
 	if err != nil {
 		return err
-	} else if !copies[0].Held {
-		return refusal{http.StatusNotFound, errors.New("it is not on this device")}
+	} else if !slices.ContainsFunc(copies, s.owns) {
+		return refusal{http.StatusNotFound, errors.New("it has not been uploaded to this device")}
 	}
 	fmt.Fprint(w, s.packageURL(localAddress(r), hashIn(r)))
 	return nil

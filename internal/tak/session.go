@@ -44,14 +44,16 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	defer stop()
-	conn.SetReadDeadline(time.Now().Add(stallTimeout)) // a stranger keeps no place by never ending its handshake
-	if _, err := conn.Read(nil); err != nil {
+	if _, err := conn.Read(nil); err != nil { // which is that of its handshake
 		s.report(stopping, fmt.Errorf("%s is refused: %w", conn.RemoteAddr(), err))
 		return
 	}
-	conn.SetReadDeadline(time.Time{})
 	if s.Packages != nil {
-		c.offer = func(e *entry) { senders.Go(func() { s.offer(ctx, c, e) }) }
+		c.offer = func(e *entry) { // one whose package is here goes in its order
+			if s.offerIfHere(ctx, c, e) != nil {
+				senders.Go(func() { s.offer(ctx, c, e) })
+			}
+		}
 	}
 	senders.Go(func() { c.follow(ctx) })
 	for e, err := range cot.Events(conn) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"net"
 	"path"
 	"path/filepath"
 	"strings"
@@ -62,6 +63,22 @@ func TestOnlyAPhoneWithItsPackageGetsAnything(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Bug 1219.
+func TestIdleStrangersTakeNoPhonesPlace(t *testing.T) {
+	s, authority := newStations(t, "ada")[0], newAuthority(t)
+	s.stop()
+	s.serve(authority)
+	for range maxHandshakes + maxSessions {
+		defer must(net.Dial("tcp", s.address)).Close()
+	}
+	address, config := setUp(authority, s.address)
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 2 * stallTimeout}, "tcp", address, config) // they would take three
+	if err != nil {
+		t.Fatal(err)
+	}
+	newPhone(t, conn).settle()
 }
 
 func TestPlainTAKStaysOnLoopback(t *testing.T) {

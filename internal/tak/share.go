@@ -20,7 +20,7 @@ func (s *Server) take(ctx context.Context, c *session, e event) error {
 	case e.IsContact() && c.introduce(e):
 		return s.takeOwnReport(ctx, c, e)
 	default:
-		if err := s.markOffer(ctx, e); err != nil {
+		if err := s.markOffer(ctx, c, e); err != nil {
 			return err
 		}
 		return s.share(ctx, c, e)
@@ -49,10 +49,10 @@ func (s *Server) share(ctx context.Context, c *session, e event) error {
 		switch at := slices.IndexFunc(standing, func(r record) bool { return idOf(r.word) == idOf(old) }); {
 		case at < 0:
 			return true
-		case repeats || !standing[at].isHere():
+		case repeats:
 			return old.Says == word.Says
 		default:
-			return at == 0 || c.wasToldOf(subject, old)
+			return at == 0 && standing[0].isHere() || c.wasToldOf(subject, old)
 		}
 	}), 0)
 	// Its writer gets a new date back, since it would take an event that has crossed it for the later.
@@ -60,8 +60,10 @@ func (s *Server) share(ctx context.Context, c *session, e event) error {
 	switch {
 	case word.Kind == cot.Track && !next.isCard && (len(all) > 0 || word.Holds < cot.StandsFor):
 		s.tracks.join(next, maxWaitingTracks)
+		s.repeats.leave(word.Name)
 	case repeats && !next.isCard && !e.IsEmergency() && !s.mayRepeatNow(standing[0].entry):
 		s.repeats.join(next, len(s.repeats)+1)
+		s.tracks.leave(word.Name)
 	default:
 		return s.writeThen(ctx, next, note)
 	}
