@@ -69,7 +69,10 @@ func (n *Node) tickUplinks() {
 	}
 }
 
-func (n uplinkHost) Linked(farEnd item.DeviceID) { n.sumUpNotices(farEnd) }
+func (n uplinkHost) Linked(farEnd item.DeviceID) {
+	n.keeper.RepeatFarWord()
+	n.sumUpNotices(farEnd)
+}
 
 func (n *Node) sumUpNotices(to item.DeviceID) {
 	if summary := n.keeper.NoticesSummary(); summary != nil {
@@ -78,6 +81,11 @@ func (n *Node) sumUpNotices(to item.DeviceID) {
 }
 
 func (n *Node) stepUplinks() time.Duration {
+	if n.uplinks.Working() {
+		if word := n.keeper.FarWord(); word != nil {
+			n.uplinks.Tell(n.now, holding.Anyone, word)
+		}
+	}
 	packets, wake := n.uplinks.Step(n.now)
 	n.output.Packets = append(n.output.Packets, packets...)
 	return wake

@@ -26,14 +26,20 @@ type Revoked func(*item.Commit) bool
 
 // Outlives reports whether a saved commit leaves nothing of a lower one to keep: it descends from that
 // one, or from another signing of the same write, or is such a signing itself.
-// A revoked key's may be a finder's, so it costs no other bytes than its own.
+// A revoked key's may be a finder's, so it costs only a version that it repeats in full.
 func Outlives(c, old *item.Commit, revoked Revoked) bool {
-	if c.Digest != old.Digest && revoked(c) {
+	if !saysTheSame(c, old) && revoked(c) {
 		return false
 	}
 	mark := MarkOf(old)
 	restoredTwice := c.IsRestored() && old.IsRestored() && c.Digest == old.Digest && item.SameAsOf(c.Type).Version == item.SameAsOf(old.Type).Version
 	return c.Version > old.Version && (c.Follows(old) || MarkOf(c) == mark || c.Passes(mark) || restoredTwice)
+}
+
+// saysTheSame compares all that a writer gives. The digest covers only the body, and a deletion has that of an empty one.
+func saysTheSame(a, b *item.Commit) bool {
+	return a.Digest == b.Digest && a.Deleted == b.Deleted && a.Place == b.Place &&
+		item.MediaType(a.Type) == item.MediaType(b.Type) && item.IsUrgent(a.Type) == item.IsUrgent(b.Type)
 }
 
 // Fates returns what becomes of each of an item's saved versions but the highest. It rests on signatures alone, so any device may act on it.

@@ -42,6 +42,11 @@ func (bs *burdens) writeEnd(w *wire.Writer) {
 	}
 }
 
+func (b *burden) readEnd(r *wire.Reader, now time.Duration) {
+	left := time.Duration(r.Uint(uint64(LowWithin/time.Second)+1)) * time.Second
+	b.low, b.endsAt = left > 0, now+left
+}
+
 // isSettled reports whether nothing more can be done for the versions that are at risk. One that only waits for its turn is not settled.
 func (s *spread) isSettled(jobs []job) bool {
 	atRisk := func(n aim.Need) bool { return n.AtRisk || n.Step == aim.Second }

@@ -55,6 +55,7 @@ type burden struct {
 	low        bool
 	leaving    bool          // as in burdens
 	endsAt     time.Duration // if it is low
+	saidAt     time.Duration // when it last told those three, by radio or by a link
 	startedAt  time.Duration // once room has been told
 
 	metAt, heardAt time.Duration // its first and last beacons without a silence between
@@ -92,10 +93,9 @@ func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Dur
 	bs := h.Shelf.burdens
 	bytes, pinned := burdenUnit*int(r.Uint(1<<20)), burdenUnit*int(r.Uint(1<<20))
 	was, known := bs.told[from]
-	b := burden{bytes: bytes, exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now}
+	b := burden{bytes: bytes, exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now, saidAt: h.Now}
 	if b.atHome, b.room, b.roomAbroad, b.startedAt = was.atHome, was.room, was.roomAbroad, was.startedAt; r.More() {
-		left := time.Duration(r.Uint(uint64(LowWithin/time.Second)+1)) * time.Second
-		b.low, b.endsAt = left > 0, h.Now+left
+		b.readEnd(r, h.Now)
 		b.atHome, b.room = Amount{int(r.Uint(maxTold)), atHomeUnit * int64(r.Uint(maxTold))}, roomUnit*int64(r.Uint(maxTold))
 		b.roomAbroad, b.startedAt = roomUnit*int64(r.Uint(maxTold)), h.Now-runningUnit*time.Duration(r.Uint(longestRun))
 		b.leaving = ReadFlag(r)
@@ -105,12 +105,18 @@ func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Dur
 	} else if known && h.Now < was.heardAt+hushedFor {
 		b.metAt = was.metAt
 	}
-	if SetBounded(bs.told, from, b); b.low && !was.low {
-		h.LookAgain()
-	}
+	h.noteTold(from, b)
 	if bs.watch(from); bytes >= bs.heaviest || h.Now > bs.heaviestAt+toldFor {
 		bs.heaviest, bs.heaviestAt = bytes, h.Now
 	}
+}
+
+func (h *Holder) noteTold(from item.DeviceID, b burden) {
+	told := h.Shelf.burdens.told
+	if b.low && !told[from].low {
+		h.LookAgain()
+	}
+	SetBounded(told, from, b)
 }
 
 // watch takes note if a device has lost a disk.

@@ -32,6 +32,7 @@ type Holder struct {
 	learned   []store.Index   // items whose news awaits the next step
 	relayed   map[uint64]bool // the tokens of hops that have been taken
 	recheckAt time.Duration
+	farWord   farWord
 }
 
 // New takes over what the store holds. It calls newOwner once the parts that writing builds on are ready.

@@ -39,6 +39,7 @@ const (
 	opDiscards                  // those that it has, and its signature
 	opAskListed                 // key, and a mark as the token: whose list from an earlier release has this write?
 	opListed                    // key, and the version that it made
+	opFarWord                   // its battery's time and whether it is leaving, as in a beacon
 )
 
 // Anyone addresses a message to all who hear it.
@@ -93,6 +94,8 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		h.Notices.hearSummary(&m)
 	case opNotices:
 		h.Notices.hearShare(&m)
+	case opFarWord:
+		h.hearFarWord(&m)
 	case opRelayed:
 		h.hearRelayed(&m)
 	case OpRelay:

@@ -31,9 +31,9 @@ func (s *Shelf) relianceOn(f fellow, since time.Duration) reliance {
 	told, direct := s.burdens.told[f.id]
 	last, _, _, heard := s.Host.Word(f.id)
 	switch since = max(since, s.StartedAt); {
-	case s.fellows.isLost(f), !s.burdens.standing(f.id).Lasts(), told.leaving && s.Now < told.heardAt+leavesWithin:
+	case s.fellows.isLost(f), !s.burdens.standing(f.id).Lasts(), told.leaving && s.Now < told.saidAt+leavesWithin:
 		return goes
-	case direct && told.heardAt >= since && !told.low && !told.leaving:
+	case direct && told.saidAt >= since && !told.low && !told.leaving:
 		return stays
 	case heard && last >= since:
 		return runs
