@@ -19,7 +19,7 @@ import (
 	"example.com/cairn/internal/nap"
 )
 
-// DefaultSettle is how long an unconfirmed write is repeated unless WriteOptions say otherwise.
+// DefaultSettle is how long an unconfirmed write is repeated after its first try, unless WriteOptions say otherwise.
 const DefaultSettle = 20 * time.Second
 
 // SameAs names the version that another only repeats.
@@ -168,7 +168,7 @@ func (o WriteOptions) request(method, path string) request {
 // success ends the doubt: a device that has lost its disk cannot vouch for "not saved".
 func (c *Client) settle(ctx context.Context, r request, body []byte, options WriteOptions, sent sending) (answer, error) {
 	began := time.Now()
-	giveUp := began.Add(cmp.Or(options.Settle, DefaultSettle))
+	var giveUp time.Time
 	wait := effectiveWait(options.Wait)
 	if len(body) > schema.LargeAbove && options.Wait == 0 {
 		wait = schema.MaxWait
@@ -205,7 +205,7 @@ func (c *Client) settle(ctx context.Context, r request, body []byte, options Wri
 		if !errors.Is(err, ErrUnconfirmed) {
 			doubt.Detail += fmt.Sprintf(" Its last try ended in: %v", err)
 		}
-		if a.isMoving() {
+		if a.isMoving() || giveUp.IsZero() { // however long the first try has taken
 			giveUp = time.Now().Add(cmp.Or(options.Settle, DefaultSettle))
 		}
 		hopeless := answered && a.status < http.StatusInternalServerError && refusal.Kind != schema.Busy

@@ -11,7 +11,7 @@ import (
 // the item without having had the version before fetches that chain, so that it goes wherever the backup goes.
 
 const (
-	// maxLinks covers about a thousand writes in 25 KB. What lies further back counts as known.
+	// maxLinks covers about a thousand writes in 25 KB. What lies further back is unknown.
 	maxLinks = 64
 	// linkAsks is how often a link is asked for, once at each review.
 	linkAsks = 5
@@ -36,21 +36,34 @@ func (ws *witnesses) link(key item.Key, mark item.Mark) (oldest *item.Commit) {
 }
 
 // MissingLink returns the low bits of the oldest write that the chain of the held version names, or 0 if none came before that.
+// It is 0 too for a chain that is as long as any is fetched.
 func (s *Shelf) MissingLink(key item.Key) item.Mark {
+	if oldest, links := s.followChain(key); links < maxLinks {
+		return oldest
+	}
+	return 0
+}
+
+// NamesAllWrites reports whether the chain of the held version goes back to the first of its writes.
+func (s *Shelf) NamesAllWrites(key item.Key) bool {
+	oldest, _ := s.followChain(key)
+	return oldest == 0
+}
+
+func (s *Shelf) followChain(key item.Key) (oldest item.Mark, links int) {
 	held := s.HeldOf(key)
 	if held.Role != store.Pinned {
-		return 0
+		return 0, 0
 	}
-	c := s.Commit(held)
-	for links := 0; c != nil && len(c.Passed) == item.MaxPassed && links < maxLinks; links++ {
-		oldest := item.Mark(c.Passed[item.MaxPassed-1])
+	for c := s.Commit(held); c != nil && len(c.Passed) == item.MaxPassed; links++ {
+		oldest = item.Mark(c.Passed[item.MaxPassed-1])
 		next := s.witnesses.link(key, oldest)
-		if next == nil || next.Version >= c.Version {
-			return oldest
+		if next == nil || next.Version >= c.Version || links == maxLinks {
+			return oldest, links
 		}
 		c = next
 	}
-	return 0
+	return 0, links
 }
 
 // Outranked reports whether a witness shows that a write has been saved below the highest version.

@@ -144,7 +144,7 @@ func (a *arbiter) separate(held store.Body) {
 // written follows a saved write.
 func (a *arbiter) written(i store.Index, w *write) {
 	c, notices := &w.sealed.Commit, a.shelf.Notices
-	seen := c.Parent >= w.over || slices.ContainsFunc(c.Ancestry, func(line item.Ancestor) bool { return line.Last == w.over })
+	seen := max(c.Parent, w.follows) >= w.over || slices.ContainsFunc(c.Ancestry, func(line item.Ancestor) bool { return line.Last == w.over })
 	if !seen && !c.Again {
 		notices.Set(holding.VersionID{Key: w.key, Version: w.over}, holding.Kept) // its holders may be away for long
 	}

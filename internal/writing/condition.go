@@ -117,12 +117,15 @@ func (wr *Writer) Tip(name string) item.Version {
 	key := wr.keyOfName(name)
 	number := wr.Highest(key)
 	for _, w := range wr.queues[key] {
-		if w.queued || w.escaped { // any other goes with its client
+		if w.isInTip() {
 			number = max(number, w.ticket.Ceiling())
 		}
 	}
 	return number
 }
+
+// isInTip is false for a write that goes with its client.
+func (w *write) isInTip() bool { return w.queued || w.escaped }
 
 // unsavedBase returns the ticket of the write that Tip gave as another's base, if that is above a tip and was never signed.
 func (wr *Writer) unsavedBase(w *write, t tip) (base *order.Ticket) {

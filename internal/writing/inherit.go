@@ -66,6 +66,11 @@ func (wr *Writer) inheritedTicket(key item.Key, r Request) order.Ticket {
 	if tip.At <= try.Arrived && tip.Version == wr.HeldOf(key).Version {
 		try.Base = max(try.Base, tip.Version)
 	}
+	for _, signed := range wr.queues[key] { // it has no ticket, and such a release took no other write behind a queued one
+		if signed.sealed != nil && signed.ticket.Seq == 0 && signed.name != hashKey(r.IdempotencyKey) && (r.First || signed.timing.At <= try.Arrived) {
+			try.Base = max(try.Base, signed.sealed.Version)
+		}
+	}
 	return order.Admit(order.Run{Began: order.Unknown}, try, order.Tip{Version: try.Base}, last)
 }
 

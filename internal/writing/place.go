@@ -124,6 +124,9 @@ func (wr *Writer) settle(w *write) {
 	if b.Since = wr.Now; b.Partner == wr.Self {
 		b.Partner = 0
 	}
+	if held := wr.head(w.key); held != nil && held.Version < w.sealed.Version && w.sealed.Follows(held) {
+		w.follows = held.Version
+	}
 	err := wr.shelf.Install(b, life.Confirm, w.sealed)
 	wr.shelf.Announce(w.sealed, wr.shelf.Timing(w.body))
 	wr.stopPlacing(w)

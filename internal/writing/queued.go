@@ -59,7 +59,7 @@ func (wr *Writer) accept(r Request) (*write, Result) {
 		wr.receipts.put(w.receipt)
 		wr.Store.Flush()
 	}
-	if w.queued, w.held = true, true; wr.byName[w.name] != w {
+	if w.queued, w.held, w.inTipAt = true, true, wr.Now; wr.byName[w.name] != w {
 		wr.enterInOrder(w)
 	}
 	return w, result
@@ -79,7 +79,7 @@ func (wr *Writer) Queue(id uint64, r Request) {
 	w.id, w.held, wr.changed = id, false, true
 	// A deletion that cannot be refused need not have succeeded first.
 	// Accept has held it against what its user has seen of the waiting writes.
-	if w.Delete && w.IfMatch == 0 && w.After == "" && !w.IfAbsent && w.ticket.IsNewIn(wr.run) && !wr.isPassed(w) && wr.isOverSeen(w, wr.tip(w.key)) {
+	if w.Delete && w.IfMatch == 0 && w.After == "" && !w.IfAbsent && w.ticket.IsNewIn(wr.run) && !w.late && !wr.isPassed(w) && wr.isOverSeen(w, wr.tip(w.key)) {
 		wr.drop(slices.DeleteFunc(wr.ahead(w), func(p *write) bool {
 			return !p.queued || p.sealed != nil || !p.mayBePassed() || !p.ticket.Before(w.ticket)
 		}), w)

@@ -56,10 +56,12 @@ type receipt struct {
 	overUnknown bool           // it was signed over a version that this disk had not signed
 	overUnnamed bool           // that one left out writes which could still be repeated
 	undoesSent  bool           // one of those may have left the device
+	late        bool           // see isLate
 	settles     []item.Version // the conflicts that the owner knew of when it met the write as new
 
-	lastBefore order.Ticket // what its ticket was drawn above. It is not noted on the disk
-	counted    bool         // in receipts.tickets
+	lastBefore order.Ticket  // what its ticket was drawn above. It is not noted on the disk
+	inTipAt    time.Duration // since when Tip has stood for it, if in this run. Nor is this
+	counted    bool          // in receipts.tickets
 }
 
 // receipts are durable. The maps may lack those of earlier releases.
@@ -269,6 +271,7 @@ func (r *receipt) encode() (w wire.Writer) {
 	}
 	w.Raw(r.about[:])
 	w.Uint(r.ticket.Connection)
+	holding.WriteFlag(&w, r.late)
 	for _, version := range r.settles {
 		holding.WriteVersion(&w, version)
 	}
@@ -290,7 +293,7 @@ func (r *receipt) decode(note []byte) (ok bool) {
 		*flag = holding.ReadFlag(&in)
 	}
 	if copy(r.about[:], in.Raw(len(r.about))); in.More() { // format 4 ended here
-		r.ticket.Connection = in.Uint(math.MaxUint64)
+		r.ticket.Connection, r.late = in.Uint(math.MaxUint64), holding.ReadFlag(&in)
 	}
 	for in.More() {
 		r.settles = append(r.settles, holding.ReadVersion(&in))

@@ -23,7 +23,10 @@ func (wr *Writer) sign(t turn) {
 		wr.putOff(w, Result{Outcome: NotSaved, Reason: NoRoom, Cause: "This device's catalog is full, so it takes no new item; those that it lists can still be edited."})
 		return
 	}
-	if t.unchecked { // so it proves nothing later either
+	if !w.isInTip() {
+		w.inTipAt = wr.Now
+	}
+	if t.unchecked || w.late { // so it proves nothing later either
 		w.ticket.Kind, w.ticket.Earliest = order.Unchecked, order.Unknown
 	}
 	c := wr.compose(t, i)

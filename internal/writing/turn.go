@@ -52,6 +52,9 @@ func (wr *Writer) judge(w *write, over tip) turn {
 		if t.unchecked = t.verdict == order.Over && t.holds && wr.mayBeResent(w, over); t.unchecked {
 			t.verdict = order.Beside
 		}
+		if t.verdict == order.Over && w.late {
+			t.verdict = order.Beside
+		}
 	}
 	return t
 }
@@ -69,7 +72,7 @@ func (wr *Writer) turnOf(key item.Key) turn {
 	}
 	last, passed := first, []*write{first.write}
 	for _, w := range queue[1:] {
-		if !last.mayBePassed() || w.held {
+		if !last.mayBePassed() || w.held || w.late {
 			break
 		}
 		next := wr.judge(w, last.asTip())
@@ -256,7 +259,14 @@ func (wr *Writer) mayBeResent(w *write, over tip) bool {
 	if over.Commit == nil || w.IdempotencyKey == "" || w.Keyless || w.ticket.Kind == order.Dated || w.SentOver >= over.Version || w.IfMatch != 0 || w.After != "" {
 		return false
 	}
-	return (over.Ticket == nil || wr.forgotLately(w.key) != nil) && wr.shelf.MissingLink(w.key) != 0 || wr.mayBeListed(w.key, over)
+	return (over.Ticket == nil || wr.forgotLately(w.key) != nil) && wr.mayBeUnnamed(w, over) || wr.mayBeListed(w.key, over)
+}
+
+// mayBeUnnamed reports whether the commits here may leave a write out. They have room for only so many that were saved
+// or refused, and a deletion names nothing that its signer had not heard of.
+func (wr *Writer) mayBeUnnamed(w *write, over tip) bool {
+	undoesDeletion := w.ticket.Kind == order.Undated && w.IfAbsent && over.Deleted && over.Ticket == nil
+	return !wr.shelf.NamesAllWrites(w.key) || over.Ticket == nil && len(over.Commit.Overtaken()) == item.MaxOvertaken || undoesDeletion
 }
 
 // forgotLately returns the last write that went over a version which this disk had not signed, while what that replaced may be repeated.

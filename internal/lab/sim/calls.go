@@ -92,7 +92,7 @@ func (s *Sim) begin(op scenario.Op) *Call {
 		IdempotencyKey: fmt.Sprint("call-", s.calls), First: true, Wait: district.WriteWait,
 	}
 	if node := s.devices[op.Device].node; node != nil { // as Cairn's clients look it up
-		request.SentOver = node.Highest(it.Name)
+		request.SentOver = node.Tip(it.Name)
 	}
 	return s.dispatch(&Call{Op: row, WriteCall: &WriteCall{WriteRequest: request}})
 }

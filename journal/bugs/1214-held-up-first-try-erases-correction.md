@@ -1,0 +1,15 @@
+# 1214. A first try that a link or proxy has held up erases a later correction
+
+**Found** by a model reading what [257](257-late-first-try.md) had left.
+
+**Showed** in the test below: the try arrived 5 s after a correction, and went over it.
+
+**Cause.** Arrival counted as sending, even where the try's base showed that it had not known of the correction.
+
+**Fix, in part.** A first try with no condition is saved as a conflict if its base lacks a write that `tip` had been giving for over 2 s. The Go client sends no base on a first try if its look at the tip has failed. The simulator's clients now look up the tip, as the real ones do.
+
+**Left.** A try with no base, or one that lands within those 2 s, looks exactly like a second writer's. Flagging those would give conflicts to writers who only race each other. `put`, `rm` and the page send conditions, which cover both.
+
+**Cost.** A program that sends an outdated `Cairn-Sent-Over`, and not the tip, gets a conflict.
+
+**Test.** `TestAFirstTryThatWasHeldUpErasesNoCorrection` in `internal/custody`.
