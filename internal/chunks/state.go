@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -29,7 +30,8 @@ func (l *Ledger) State(b store.Body, since time.Duration) State {
 		return Absent
 	}
 	list, hasChunks := l.lists[bodyID{b.Index, b.Version}], l.Store.HasChunks(l.Store.Entry(b.Index).Key)
-	if hasChunks {
+	// The catalog has the size of the highest version only.
+	if hasChunks || b.Version != l.Store.Entry(b.Index).Version && b.Bytes <= item.MaxHeadBytes+item.MaxListBytes && !l.Idle() {
 		list = l.read(b)
 	}
 	switch {

@@ -19,6 +19,8 @@ const (
 	MinChunkBytes = 32 << 10
 	// MaxPreviewBytes bounds a list's preview, so that it fits a request's headers and costs a few frames.
 	MaxPreviewBytes = 8000
+	// MaxListBytes is the most that a list takes.
+	MaxListBytes = 2 + (MaxLargeBytes/MinChunkBytes+1)*len(Chunk{}) + MaxPreviewBytes
 	// ChunkVersion is the version of every chunk, since its name fixes its bytes.
 	ChunkVersion Version = 1
 	// ChunkMark starts the name of a chunk. It can start no item's.

@@ -3,8 +3,10 @@ package district
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
+	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/item"
@@ -120,7 +122,7 @@ func (d *District) listDiskIDs() (ids []uint32, err error) {
 	return ids, nil
 }
 
-// Inspect lists the whole versions that really lie in a device's folder. It skips files that are torn or damaged.
+// Inspect lists the whole versions that really lie in a device's folder. It skips files that are torn or damaged, and lists that lack a chunk.
 func (d *District) Inspect(device int, folder disk.FS) ([]record.Body, error) {
 	return d.InspectWith(device, folder, func(_ int, s *item.Sealed) record.Digest { return record.DigestOf(s.Body()) })
 }
@@ -134,6 +136,10 @@ func (d *District) InspectWith(device int, folder disk.FS, digest func(int, *ite
 	if err != nil {
 		return nil, err
 	}
+	hasFile := map[item.Key]bool{}
+	for _, file := range files {
+		hasFile[file.Key] = true
+	}
 	for _, file := range files {
 		content, err := folder.ReadFile(file.Name)
 		if err != nil {
@@ -142,6 +148,9 @@ func (d *District) InspectWith(device int, folder disk.FS, digest func(int, *ite
 		i, known := d.ItemOf(file.Key)
 		sealed, err := item.Parse(content)
 		if !known || err != nil || sealed.Version != file.Version || d.Identities[device].VerifyCommit(&sealed.Commit) != nil {
+			continue
+		}
+		if slices.ContainsFunc(chunks.Parts(sealed), func(p chunks.Part) bool { return !hasFile[p.Key] }) {
 			continue
 		}
 		row := record.Body{Device: int32(device), Item: int32(i), Version: uint64(sealed.Version), Bytes: int32(len(content)), SetAside: file.Role.SetAside()}

@@ -25,10 +25,10 @@ type Range struct {
 
 func (p *Plan) isLarge(item int) bool { return p.Items[item].Name == largeName }
 
-// writeLarge edits the last large body, or replaces it.
-func (g *game) writeLarge(w Write) {
+// writeLarge edits the last large body, or replaces it. Each sending is a write of its own, and so has bytes of its own.
+func (g *game) writeLarge(w Write, sending Sending) {
 	var seed [32]byte
-	binary.LittleEndian.PutUint64(seed[:], g.plan.Seed<<32+uint64(w.At.Milliseconds()))
+	binary.LittleEndian.PutUint64(seed[:], g.plan.Seed<<32+uint64((w.At+sending.After).Milliseconds()))
 	fresh := make([]byte, w.LargeBytes)
 	_, _ = rand.NewChaCha8(seed).Read(fresh) // it never fails
 	if at := w.LargeBytes / 4; w.Changed < at && at < len(g.lastLarge) {

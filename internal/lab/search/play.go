@@ -118,7 +118,7 @@ func (g *game) playRequests() {
 // send makes one request for a write. first is nil for the first.
 func (g *game) send(w Write, sending Sending, first *sim.Call) (call *sim.Call) {
 	if w.LargeBytes > 0 && w.Kind != scenario.Delete {
-		g.writeLarge(w)
+		g.writeLarge(w, sending)
 		return nil
 	}
 	if first == nil {
