@@ -153,6 +153,9 @@ func (s *Server) withBody(result core.ReadResult) whole {
 	if result.Sealed == nil {
 		return whole{ReadResult: result}
 	}
+	if result.Taken != nil {
+		defer result.Taken()
+	}
 	body := make([]byte, result.Sealed.Size)
 	if _, err := io.ReadFull(s.bodyOf(result.Sealed), body); err != nil {
 		return whole{ReadResult: core.ReadResult{Reason: core.ChannelBusy, Detail: "A part of it has just left this device."}}

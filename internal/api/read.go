@@ -65,6 +65,9 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	if result.Recycle != nil {
 		defer result.Recycle()
 	}
+	if result.Taken != nil {
+		defer result.Taken()
+	}
 	sealed, header := result.Sealed, w.Header()
 	describeCommit(header, &sealed.Commit)
 	s.threads().describe(header, &sealed.Commit)

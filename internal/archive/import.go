@@ -45,14 +45,23 @@ func Restore(r io.Reader, d Device) (schema.Imported, error) {
 
 // taken is a version that a device had once it was imported.
 type taken struct {
-	owner, name string
-	version     item.Version
-	fresh       bool
-	bytes       int
-	chunkErr    error
+	owner, name  string
+	version      item.Version
+	fresh        bool
+	bytes        int
+	chunkErr     error
+	chunksToCome int // in the file
 }
 
 func (t taken) key() item.Key { return item.KeyOf(t.owner, t.name) }
+
+// whyLacking says why a device does not have it in the end.
+func (t taken) whyLacking() error {
+	if t.chunksToCome > 0 {
+		return errLacksChunk
+	}
+	return cmp.Or(t.chunkErr, errEvicted)
+}
 
 // importVersions counts a version only if it is on d's disk in the end, and will stay there.
 func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (result schema.Imported, err error) {
@@ -68,14 +77,15 @@ func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (res
 			fresh, err = d.Import(sealed, age.Duration, flags...)
 		}
 		if isChunk(sealed) { // its version is refused in the end, unless that is whole
-			if last := len(all) - 1; last >= 0 && (fresh || err != nil) {
-				all[last].fresh, all[last].chunkErr = all[last].fresh || fresh, cmp.Or(all[last].chunkErr, err)
+			if last := len(all) - 1; last >= 0 && all[last].chunksToCome > 0 {
+				t := &all[last]
+				t.fresh, t.chunkErr, t.chunksToCome = t.fresh || fresh, cmp.Or(t.chunkErr, err), t.chunksToCome-1
 			}
 		} else if err != nil {
 			result.Refused++
 			result.Reasons = addReason(result.Reasons, len(all)+result.Refused, sealed, err)
-		} else if c, _, err := item.ParseHead(sealed); err == nil {
-			all = append(all, taken{c.Owner, c.Name, c.Version, fresh, c.Size, nil})
+		} else if s, err := item.Parse(sealed); err == nil {
+			all = append(all, taken{s.Owner, s.Name, s.Version, fresh, s.Size, nil, len(s.List().Chunks)})
 		}
 		return nil
 	})
@@ -88,9 +98,7 @@ func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (res
 		for _, t := range some {
 			why := diskErr
 			if why == nil && !d.Has(t.key(), t.version) {
-				if why = errEvicted; t.bytes > item.MaxBodyBytes {
-					why = cmp.Or(t.chunkErr, errLacksChunk)
-				}
+				why = t.whyLacking()
 			} else if why == nil && excess > 0 && t.bytes > 0 && t.owner != d.Identity().Device {
 				why, excess = errUnbudgeted, excess-int64(t.bytes)
 			}

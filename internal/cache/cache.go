@@ -50,6 +50,8 @@ type Cache struct {
 	Unhurried func(store.Index) bool
 	// Spared reports whether a copy must not be evicted for anything just now.
 	Spared func(store.Index) bool
+	// InUse reports whether a list stands for chunks that are being read or fetched. They would be of no use without it.
+	InUse func(store.Index) bool
 
 	// Loan is how far beyond the budget kept items may go, once no other copy is left to evict.
 	Loan int64
@@ -76,7 +78,7 @@ type Cache struct {
 func New(view *policy.View, p policy.Policy) *Cache {
 	sharer, _ := p.(policy.Sharer)
 	never := func(store.Index) bool { return false }
-	return &Cache{view: view, store: view.Catalog, policy: p, sharer: sharer, rankedAt: wire.LongAgo, Unhurried: never, Spared: never}
+	return &Cache{view: view, store: view.Catalog, policy: p, sharer: sharer, rankedAt: wire.LongAgo, Unhurried: never, Spared: never, InUse: never}
 }
 
 // SetKept says whether the user has asked for an item to be held.
@@ -190,7 +192,7 @@ func (c *Cache) bestDisplaced(bytes int64) (rank float32) {
 
 func (c *Cache) evictable(i store.Index) bool {
 	held, ok := c.store.Held(i)
-	return ok && held.Role == store.Copy && !c.own(i) && !c.Kept(i) && !c.Spared(i)
+	return ok && held.Role == store.Copy && !c.own(i) && !c.Kept(i) && !c.Spared(i) && !c.InUse(i)
 }
 
 // MakeRoom evicts the lowest copies until so many more bytes fit, sparing one item. It reports whether they do.

@@ -163,7 +163,10 @@ func (l *Ledger) markList(b store.Body) {
 		}
 	}
 	t := l.Count(list.parts)
-	if list.bytes = t.Stored + t.Lacking; t.Lacking > 0 && standing >= Kept && b.Version == e.Version {
+	if list.bytes = t.Stored + t.Lacking; t.Lacking > 0 && b.Version == e.Version {
+		list.bytes = min(list.bytes, e.ChunkBytes())
+	}
+	if t.Lacking > 0 && standing >= Kept && b.Version == e.Version {
 		l.lacking = append(l.lacking, b)
 	}
 }

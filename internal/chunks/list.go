@@ -68,6 +68,14 @@ func (l *Ledger) Count(parts []Part) (t Tally) {
 	return t
 }
 
+// Packed returns a version's packed size for the catalog. That of a large one is known only once it is all here.
+func (l *Ledger) Packed(s *item.Sealed) int {
+	if t := l.Count(Parts(s)); t.Lacking == 0 {
+		return store.PackedLarge(s, t.Stored)
+	}
+	return s.PackedBytes()
+}
+
 // Synced reports whether all the parts are pinned, and no crash can take one.
 func (l *Ledger) Synced(parts []Part) bool {
 	for _, p := range parts {
@@ -125,7 +133,7 @@ func (l *Ledger) Bytes(b store.Body) int {
 	} else if list := l.lists[bodyID{b.Index, b.Version}]; list != nil && list.bytes > 0 {
 		return list.bytes
 	} else if l.saysLarge(b) {
-		return int(l.Store.Entry(b.Index).Size)
+		return l.Store.Entry(b.Index).ChunkBytes()
 	}
 	return 0
 }

@@ -80,6 +80,7 @@ type ReadResult struct {
 	RetryAfter   time.Duration
 	Moving       bool   // it is large, and still arriving
 	Recycle      func() // unless nil, it lets a later read reuse the memory of Sealed, which must not be used afterwards
+	Taken        func() // unless nil, it says that the chunks of a large version have been taken. It is a call into the node
 }
 
 // HoldingState is what a device would do with its bytes of an item.

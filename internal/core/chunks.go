@@ -28,6 +28,9 @@ func (n *Node) startChunks() {
 			}
 		},
 	})
+	n.cache.InUse = func(i store.Index) bool {
+		return slices.ContainsFunc(n.fetching.list, func(f *fetch) bool { return f.item == i && !f.ahead })
+	}
 	n.fetching.worth, n.fetching.filling = map[store.Index]float32{}, map[store.Index]bool{}
 }
 
@@ -80,7 +83,9 @@ func (n *Node) holdOn(now time.Duration, p chunks.Part) {
 // hold keeps a version's chunks here as a read does, while a file is written or read.
 func (n *Node) hold(i store.Index, s *item.Sealed) {
 	if s != nil && s.IsLarge() && s.Version == n.store.Entry(i).Version {
-		n.fetchOf(i, s.Version, chunks.Parts(s), false).heldUntil = n.now + heldFor
+		f := n.fetchOf(i, s.Version, chunks.Parts(s), false)
+		f.heldUntil = n.now + heldFor
+		f.lend() // nobody says when the file is done
 	}
 }
 

@@ -50,6 +50,13 @@ type fetch struct {
 	fedAt                  time.Duration // when its reads began, or it last got a chunk
 	doublings              int           // see hungryAfter
 	unfit                  bool          // the budget has no room for the rest
+	lent                   int           // to so many answers, whose clients may still be taking them
+}
+
+// lend holds the chunks for an answer, until heldUntil or the one call of done.
+func (f *fetch) lend() (done func()) {
+	f.lent++
+	return func() { f.lent-- }
 }
 
 // fetching is the large versions that are being read or completed.
@@ -161,6 +168,23 @@ func (n *Node) shedChunks() bool {
 	return n.chunks.Shed()
 }
 
+func (n *Node) roomForChunks() int { return int(max(n.view.BudgetBytes-n.cache.FixedBytes(), 0)) }
+
+// makeWayForReads lets the chunks of reads that have ended be evicted, once a waiting one needs their room.
+// Otherwise a body that is read in ranges would fill the budget.
+func (n *Node) makeWayForReads() {
+	awaited, needed := map[*fetch]bool{}, 0
+	for _, w := range n.reads.list {
+		if f := w.fetch; !w.done && f != nil && !awaited[f] {
+			awaited[f], needed = true, needed+n.chunks.Count(f.parts).Lacking
+		}
+	}
+	if needed > 0 && needed > n.roomForChunks() {
+		n.endFetches(func(f *fetch) bool { return !f.ahead && f.lent == 0 && !awaited[f] })
+		n.settleChunks()
+	}
+}
+
 // stepFetches asks for the next few chunks of each.
 func (n *Node) stepFetches() {
 	fs := &n.fetching
@@ -168,6 +192,7 @@ func (n *Node) stepFetches() {
 		return
 	}
 	fs.due = false
+	n.makeWayForReads()
 	clear(fs.worth)
 	clear(fs.filling)
 	room := -1
@@ -177,7 +202,7 @@ func (n *Node) stepFetches() {
 			continue
 		}
 		if room < 0 {
-			room = int(max(n.view.BudgetBytes-n.cache.FixedBytes(), 0))
+			room = n.roomForChunks()
 		}
 		if f.unfit = t.ToCome() > room && n.store.Entry(f.item).OwnerID != n.self; !f.unfit && n.store.Room() > 0 {
 			n.askForChunks(f, t.Lacking)
@@ -254,6 +279,7 @@ func (n *Node) hasChunks(w *waiter, i store.Index, s *item.Sealed) bool {
 	}
 	f := n.fetchOf(i, s.Version, parts, false)
 	if f.sealed, f.heldUntil = s, n.now+heldFor; n.chunks.Check(parts) {
+		w.servedBy = f
 		return true
 	}
 	w.fetch = f

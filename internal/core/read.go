@@ -41,6 +41,7 @@ type waiter struct {
 	done     bool
 	disk     diskHold
 	fetch    *fetch // of the chunks that it lacked at its last try, or nil
+	servedBy *fetch // of those that it had, or nil
 }
 
 // reads are those that could not be answered at once.
@@ -139,7 +140,7 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 		}
 		return
 	}
-	if w.fetch = nil; known && n.serve(w, i, passing, false) {
+	if w.fetch, w.servedBy = nil, nil; known && n.serve(w, i, passing, false) {
 		return
 	}
 	if w.fetch != nil {
@@ -242,6 +243,9 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 	}
 	result := ReadResult{ID: w.id, Sealed: s, Joining: !n.news.Level(), Age: max(n.now-savedAt, 0), Checked: n.checked(i), Displaced: n.keeper.Displaced(e.Key), Conflict: n.keeper.Notices.Conflict(e.Key)}
 	result.Caveats, result.Recycle = n.caveats(i, version, savedAt), recycle
+	if w.servedBy != nil && s.IsLarge() {
+		result.Taken = w.servedBy.lend()
+	}
 	if version < e.Version {
 		result.SupersededBy = e.Version
 	}

@@ -292,7 +292,9 @@ func (s *Shelf) Announce(sealed *item.Sealed, t history.Timing) {
 	case history.SetBack:
 		guess = store.BlindGuess(s.Rand.Uint32())
 	}
-	s.Host.Announce(store.ListingOf(sealed, t.At), guess)
+	l := store.ListingOf(sealed, t.At)
+	l.Packed = s.Chunks.Packed(sealed)
+	s.Host.Announce(l, guess)
 }
 
 // scrub reads a displaced body, as the store does the pinned ones, so that damage is found.

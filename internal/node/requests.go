@@ -13,7 +13,11 @@ import (
 
 // Read waits for the core's answer. It fails only if ctx ends first.
 func (d *Device) Read(ctx context.Context, request core.ReadRequest) (core.ReadResult, error) {
-	return await(ctx, d, d.reads, func(clock core.Clock, id uint64) { d.core.Read(clock, id, request) }, d.core.CancelRead)
+	result, err := await(ctx, d, d.reads, func(clock core.Clock, id uint64) { d.core.Read(clock, id, request) }, d.core.CancelRead)
+	if taken := result.Taken; taken != nil {
+		result.Taken = func() { d.do(func(core.Clock) { taken() }) }
+	}
+	return result, err
 }
 
 // Write waits for the core's answer. It fails only if ctx ends first. A write that is not yet signed then never will be.

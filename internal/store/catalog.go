@@ -73,7 +73,7 @@ func (e *Entry) set(states entryState, on bool) {
 }
 
 // Stored returns the bytes that the body takes on a disk and on the air. Of a large one they are its list's.
-func (e *Entry) Stored() int { return min(int(cmp.Or(e.Packed, e.Size)), item.MaxBodyBytes) }
+func (e *Entry) Stored() int { return min(cmp.Or(e.PackedFile(), int(e.Size)), item.MaxBodyBytes) }
 
 func (e *Entry) logged() bool { return !e.is(unlogged | logging) }
 
@@ -294,7 +294,7 @@ func (c *catalog) Raise(i Index, version item.Version, hallmark item.Hallmark, s
 // NotePacked says how small the body of the item's version packs, unless bytes is 0. That is unsigned, so it only
 // guides ranking and planning: the budget counts the bytes that really come. It is logged with the entry's next change.
 func (c *catalog) NotePacked(i Index, bytes int) {
-	if e := c.Entry(i); bytes > 0 && bytes < int(e.Size) && bytes != int(e.Packed) {
+	if e := c.Entry(i); bytes > 0 && bytes < int(e.Size) && bytes != int(e.Packed) && bytes != e.PackedFile() {
 		c.edit(i).Packed = int32(bytes)
 	}
 }

@@ -80,7 +80,7 @@ func (t *Transfers) complete(now time.Duration, whole *partial, data []byte) {
 	if whole.encoding == deltaChain {
 		packed := 0
 		if i, version := t.known(whole.Key); version != 0 && version == whole.Version {
-			packed = int(t.Store.Entry(i).Packed)
+			packed = t.Store.Entry(i).PackedFile()
 		}
 		if c := parseChain(whole.Ref, data, packed); c != nil {
 			if t.deltas.add(whole.Key, c); t.deltas.find(whole.Ref) == nil {

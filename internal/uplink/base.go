@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
@@ -108,11 +107,9 @@ func (u *Uplinks) survey(each func(store.Index)) (spare int64) {
 
 // roomFor is how much of the budget an item takes, with its chunks.
 func (u *Uplinks) roomFor(i store.Index) int64 {
-	switch e := u.Store.Entry(i); {
-	case e.OwnerID == u.Identity.DeviceID:
+	e := u.Store.Entry(i)
+	if e.OwnerID == u.Identity.DeviceID {
 		return 0
-	case e.Size > item.MaxBodyBytes:
-		return u.bytesOf(i) + int64(e.Size)
 	}
-	return u.bytesOf(i)
+	return u.bytesOf(i) + int64(e.ChunkBytes())
 }

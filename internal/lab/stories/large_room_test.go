@@ -1,0 +1,70 @@
+package stories
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/noise"
+)
+
+const smallBudget = 2_000_000
+
+// besideSmallBudget saves a large body, and then brings in a colleague with a small budget.
+func besideSmallBudget(t *testing.T, body []byte) story {
+	t.Parallel()
+	sc := crew(3, 1000)
+	sc.Specials = []scenario.Special{{Device: colleague, CopyBudgetBytes: smallBudget}}
+	s := beginUnder(t, "lru", sc)
+	s.walk(harbour, colleague)
+	s.saveLarge(body)
+	s.walk(camp, colleague)
+	return s
+}
+
+func TestABodyOfTwiceTheBudgetIsReadInRanges(t *testing.T) { // bug 1017
+	const rangeBytes = smallBudget / 10
+	body := noise.Bytes(2 * smallBudget)
+	s := besideSmallBudget(t, body)
+	s.Expect(s.readLarge(colleague, time.Minute), record.CatchingUp) // which says to read it in ranges
+	for at := 0; at < len(body); at += rangeBytes {
+		read, span := s.readLarge(colleague, 20*time.Second), sim.Span{at, at + rangeBytes}
+		read.ReadRequest.Span = span
+		answer := s.Expect(read, record.OK).ReadResult
+		if got, err := s.LargeBytes(colleague, answer.Sealed, span); err != nil || !bytes.Equal(got, body[at:at+rangeBytes]) {
+			t.Fatalf("the range at %d has other bytes, or %v", at, err)
+		}
+		answer.Taken()
+	}
+	s.End()
+}
+
+func TestWhetherALargeKeepFitsGoesByItsPackedSize(t *testing.T) { // bug 1016
+	var layer bytes.Buffer
+	for n := 0; layer.Len() < 3*smallBudget; n++ {
+		fmt.Fprintf(&layer, `{"type": "Feature", "properties": {"id": %d, "note": "not yet searched"}},`, n)
+	}
+	t.Run("a layer", func(t *testing.T) {
+		s := besideSmallBudget(t, layer.Bytes())
+		s.Flush(colleague)
+		s.Play(colleague, scenario.Kill, scenario.Start)
+		if _, err := s.Node(colleague).Keep(s.Clock(colleague), core.Selection{}); err != nil {
+			t.Fatal(err)
+		}
+		s.Within(time.Minute, "it is kept", func() bool { return s.Node(colleague).Readiness(s.Clock(colleague), core.Selection{}).Ready() })
+		s.End()
+	})
+	t.Run("a photo", func(t *testing.T) {
+		s := besideSmallBudget(t, noise.Bytes(smallBudget))
+		if _, err := s.Node(colleague).Keep(s.Clock(colleague), core.Selection{}); !errors.Is(err, core.ErrNoRoom) {
+			t.Errorf("a keep that cannot fit gave %v", err)
+		}
+		s.End()
+	})
+}
