@@ -264,8 +264,7 @@ func (l *Ledger) isOutdated(chunk store.Index) bool {
 
 // WasDeleted reports whether a deletion has followed a version, even if the name is in use again.
 func (l *Ledger) WasDeleted(i store.Index, version item.Version) bool {
-	e := l.Store.Entry(i)
-	return e.Deleted || version <= item.RecordAfter(l.Store.Type(i), e.Version)
+	return l.Store.Entry(i).Deleted || l.Store.WasDeleted(i, version)
 }
 
 // Shed erases the chunks that only linger, since the disk is full. It reports whether there were any.

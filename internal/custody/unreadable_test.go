@@ -83,7 +83,7 @@ func TestAllBackupsOnACardThatHasDiedAreRepaired(t *testing.T) {
 }
 
 func TestABackupThatWasOutrankedWhileUnreadableIsJudgedOnceItReads(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
+	for _, fault := range []struct{ restarts, refusesRename bool }{{}, {restarts: true}, {true, true}} { // the last is bug 1211
 		for _, unseen := range []bool{false, true} {
 			c := newCrew(t, 1, 3)
 			owner, backup := c.devices[0], c.devices[1]
@@ -100,16 +100,21 @@ func TestABackupThatWasOutrankedWhileUnreadableIsJudgedOnceItReads(t *testing.T)
 				t.Fatal(err)
 			}
 			backup.Announce(store.ListingOf(later, backup.clock()), store.Measured)
+			if fault.refusesRename {
+				backup.hiccups.renames = 1
+			}
 			c.must(backup.Admit(backup.clock(), 0, later))
-			c.run(3 * time.Second)
-			if card.err = nil; restarts {
+			if c.run(3 * time.Second); fault.refusesRename {
+				c.run(time.Minute) // the copy reaches the disk
+			}
+			if card.err = nil; fault.restarts {
 				backup.restart()
 			}
 			backup.island = 0
 			c.run(30 * time.Second)
 			holders, told := c.holders(store.Displaced, "one"), owner.Displaced(later.Key())
 			if unseen && (len(holders) < 2 || told != old) || !unseen && (len(holders) > 0 || told != 0) {
-				t.Errorf("unseen %t, restarted %t: it is displaced on %v, and readers are told of %d", unseen, restarts, holders, told)
+				t.Errorf("unseen %t, %+v: it is displaced on %v, and readers are told of %d", unseen, fault, holders, told)
 			}
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // News is unsigned, so by itself it never releases a pinned body.
 func (h *Holder) Learned(now time.Duration, i store.Index) {
 	h.Notices.takeEarly(now, h.KeyOf(i))
-	if e := h.Store.Entry(i); e.OwnerID == h.Self || h.Shelf.keepsAny(i) || e.Deleted {
+	if e := h.Store.Entry(i); e.OwnerID == h.Self || h.Shelf.keepsAny(i) || e.Deleted || h.holdsDeleted(i) {
 		h.learned = append(h.learned, i)
 		h.WakeBy(now)
 	}
@@ -86,6 +86,8 @@ func (h *Holder) reconcile(i store.Index) {
 		h.owner.Reconsider(i)
 	case e.Deleted:
 		h.Shelf.supersede(i, &h.Store.Tombstone(i).Commit)
+	case held.Role == store.Copy && h.holdsDeleted(i): // its name is in use again
+		h.Shelf.letGo(held)
 	case held.Role == store.Pinned && held.Version < e.Version:
 		h.Partners.compareSoon(e.OwnerID).restUntil = h.Now // the owner may have forgotten this body
 	case h.Shelf.HasDisplaced(i):
@@ -171,12 +173,8 @@ func (h *Holder) recheck() {
 
 // holdsDeleted reports whether a body lies under a deletion. A disk that refuses a body brings back the one before, even a copy.
 func (h *Holder) holdsDeleted(i store.Index) bool {
-	e := h.Store.Entry(i)
-	if !e.Deleted {
-		return false
-	}
 	held, holds := h.Store.Held(i)
-	return holds && held.Version < e.Version
+	return holds && h.Store.WasDeleted(i, held.Version)
 }
 
 // PinPending does for a device that will not be stepped what its first step would: it pins

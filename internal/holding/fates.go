@@ -125,7 +125,7 @@ func (s *Shelf) letGo(b store.Body) {
 	switch {
 	case b.Role == store.Copy:
 		s.Drop(b, life.Evict)
-	case b.Role == store.Pinned && !s.Store.Entry(b.Index).Deleted:
+	case b.Role == store.Pinned && !s.Store.Entry(b.Index).Deleted && !s.Store.WasDeleted(b.Index, b.Version):
 		s.unpin(b, life.Spend)
 	default:
 		s.Drop(b, life.Erase)

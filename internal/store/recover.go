@@ -62,6 +62,11 @@ func (s *Store) recoverBodies(files []disk.File, logged map[versionID]Body) erro
 	}) {
 		s.accountFor(id.key, logged[id])
 	}
+	for _, note := range slices.Sorted(maps.Keys(maps.Collect(s.Notes(outrankedNotes)))) {
+		if !slices.ContainsFunc(files, func(file disk.File) bool { return outrankedNotes+file.Name == note }) {
+			s.SetNote(note, nil)
+		}
+	}
 	return nil
 }
 
@@ -77,8 +82,7 @@ func (s *Store) takeBack(file disk.File) (BodyFile, bool) {
 		if e := s.Entry(i); s.slotOf[bodyID{i, body.Version}] != 0 || e.Version <= body.Version && e.held != 0 {
 			return body, false
 		} else if e.Version > body.Version {
-			old := Body{Index: i, Version: body.Version, Bytes: body.Bytes, Role: Displaced, SavedAt: s.savedAtOf(body)}
-			s.unreadBodies = append(s.unreadBodies, slot{Body: old, file: name, outranked: true})
+			s.recoverOutranked(slot{Body: Body{Index: i, Version: body.Version, Bytes: body.Bytes, SavedAt: s.savedAtOf(body)}, file: name})
 			return body, false
 		}
 	}
@@ -111,7 +115,11 @@ func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
 	}
 	body.Index = i
 	e := s.edit(i)
-	if s.slotOf[body.id()] != 0 || body.Role.servable() && e.held != 0 || body.Role == Copy && e.Deleted && body.Version < e.Version {
+	if body.Role == Pinned && e.held != 0 && s.slotOf[body.id()] == 0 && s.Note(outrankedNotes+file.Name) != nil {
+		s.recoverOutranked(body)
+		return nil
+	}
+	if s.slotOf[body.id()] != 0 || body.Role.servable() && e.held != 0 || body.Role == Copy && s.WasDeleted(i, body.Version) {
 		s.litter = append(s.litter, file.Name)
 		e.set(exposed, true)
 		s.markUnlinked(i)
@@ -137,6 +145,13 @@ func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
 	body.listed = !e.is(unlogged) && body.Version <= e.Version // a pending one is ahead of the catalog
 	s.shelve(body)
 	return nil
+}
+
+// recoverOutranked has a pinned body that lies beside a higher one come back as displaced, once it has been read. Only its commit
+// can tell whether its owner had seen it.
+func (s *Store) recoverOutranked(body slot) {
+	body.Role, body.outranked = Displaced, true
+	s.unreadBodies = append(s.unreadBodies, body)
 }
 
 // listBody finds a body's item. If the body is ahead of the catalog, the catalog

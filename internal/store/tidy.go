@@ -93,11 +93,15 @@ func (s *Store) takeTidyWork(busy bool) *tidyWork {
 	return new(w)
 }
 
-// isDeleted reports whether a deletion has followed a version, even if the name has been written again since.
-// A chunk's entry cannot tell, so the small last chunk of a large body always counts.
-func (s *Store) isDeleted(i Index, version item.Version) bool {
+// WasDeleted reports whether a deletion has followed a version, even if the name has been written again since.
+func (s *Store) WasDeleted(i Index, version item.Version) bool {
 	e := s.Entry(i)
-	return e.Deleted || s.IsChunk(i) || version <= item.RecordAfter(s.Type(i), e.Version)
+	return version < e.Version && (e.Deleted || version <= item.RecordAfter(s.Type(i), e.Version))
+}
+
+// isDeleted also holds for the deletion itself. A chunk's entry cannot tell, so the small last chunk of a large body always counts.
+func (s *Store) isDeleted(i Index, version item.Version) bool {
+	return s.Entry(i).Deleted || s.IsChunk(i) || s.WasDeleted(i, version)
 }
 
 func (s *Store) takeSettledCopies() (files []string) {

@@ -13,6 +13,10 @@ import (
 // slowestReread bounds the pause between two tries, which grows since a bad sector can hold up the writes for seconds.
 const slowestReread = time.Minute
 
+// outrankedNotes name the pinned files that were outranked while unread. If the disk refuses to set one aside, nothing else tells a start
+// that it has not been judged.
+const outrankedNotes = "outranked/"
+
 // unread is the bodies that the disk has failed to read. They count as lost, so that other devices make up for them.
 // But a loose contact looks like a bad sector, so their files stay, and are tried again until something takes their place.
 type unread struct {
@@ -93,6 +97,8 @@ func (s *Store) outrankUnread(i Index, by item.Version) {
 	}
 	old := s.unreadBodies[at]
 	if s.giveUpUnread(i, outranked); old.Role == Pinned {
+		s.SetNote(outrankedNotes+old.file, []byte{1})
+		s.flushes.due = s.clock.now
 		old.Role, old.outranked, old.vouched = Displaced, true, false
 		s.unreadBodies = append(s.unreadBodies, old)
 	}

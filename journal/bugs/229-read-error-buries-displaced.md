@@ -8,6 +8,6 @@
 
 **Fix.** Its file is still set aside, so that it is never served, but it is tried again, also after a restart. Once it reads it comes back as displaced, and is judged like any other (`store/unread.go` `outrankUnread`).
 
-**Cost.** If the card also refuses the renaming, and the node restarts with the higher version held, the file is removed.
+A card that also refuses the renaming is [bug 1211](1211-unread-backup-removed-at-start.md).
 
 **Test.** `TestABackupThatWasOutrankedWhileUnreadableIsJudgedOnceItReads` in `internal/custody`, which failed before.

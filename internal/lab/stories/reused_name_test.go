@@ -1,0 +1,30 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/noise"
+)
+
+// Bug 1005. The new body does not fit the returning devices, so nothing takes the old one's place.
+func TestADeletionErasesThoughItsNameIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	away := []int{backup, newcomer} // a backup and a copy
+	sc := crew(4, 5000)
+	for _, device := range away {
+		sc.Specials = append(sc.Specials, scenario.Special{Device: device, CopyBudgetBytes: 400_000})
+	}
+	s := beginUnder(t, "lru", sc)
+	deleted := s.Expect(s.Get(newcomer, note), record.OK).Version
+	s.walk(hill, away...)
+	s.Expect(s.Delete(owner, owner, note), record.Saved)
+	s.saveLarge(noise.Bytes(600_000))
+	s.walk(camp, away...)
+	for _, device := range away {
+		s.Within(45*time.Second, "the deleted bytes are gone", func() bool { return !slices.Contains(s.Holds(device, note), deleted) })
+	}
+}
