@@ -2,6 +2,7 @@ package tak
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -29,31 +30,40 @@ func TestAnEmergencysUpdatesAreOnTheDiskAndDoNotFillTheOutbox(t *testing.T) {
 	s[1].connect().see("sos", "step 29")
 }
 
-func burst(name string, count int) (text string) {
-	for i := range count {
-		text += marker(fmt.Sprint(name, i), "victim", time.Now())
+// pileUp sends 40 markers to a server that is busy, so that most are still in its socket while it meets a fault.
+func pileUp(s *station, conn net.Conn, fault func()) {
+	<-s.server.loaded
+	s.server.sharing.Lock()
+	defer s.server.sharing.Unlock()
+	for i := range 40 {
+		must(io.WriteString(conn, marker(fmt.Sprint("new", i), "victim", time.Now())))
+		time.Sleep(5 * time.Millisecond)
 	}
-	return text
+	fault()
+	time.Sleep(time.Second)
 }
 
 // Bug 1102.
 func TestWhatHasArrivedIsStoredThoughItsSenderHasGone(t *testing.T) {
 	s := newStations(t, "ada")[0]
-	other := s.connect()
-	other.send(burst("old", 20))
-	other.settle()
 	conn := must(net.Dial("tcp", s.address))
-	must(conn.Write([]byte(burst("new", 40))))
-	conn.Close()
-	other.send(marker("more", "to send", time.Now()))
-	other.see("new39", "victim")
+	pileUp(s, conn, func() {
+		conn.Close()
+		for i := range 5 {
+			s.server.showPosition(devicesEntry(notice(fmt.Sprint(i), "something to send to it"), 0))
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+	s.connect().see("new39", "victim")
 }
 
 func TestWhatHasArrivedIsStoredThoughTheDeviceStops(t *testing.T) {
 	s := newStations(t, "ada")[0]
+	s.holdTurns()
 	ada := s.connect()
+	ada.send(track("dog", "", time.Now(), time.Hour))
 	ada.settle()
-	ada.send(track("dog", "", time.Now(), time.Hour), burst("new", 40))
+	pileUp(s, ada.conn, func() { go s.stop() })
 	s.restart()
 	if queued := must(s.api.Outbox(t.Context())); len(queued) != 41 {
 		t.Errorf("%d of 41 are stored", len(queued))
