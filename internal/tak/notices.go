@@ -124,10 +124,45 @@ func remarksOf(e event) string {
 	return ""
 }
 
-// markOutdated leaves it on the map, since an old hazard or emergency is better than none.
-func markOutdated(e event) {
-	e.Detail("remarks").SetText(strings.TrimSpace("OUTDATED: a later version has not come yet. " + remarksOf(e)))
-	if callsign := e.Find("detail/contact", "callsign"); callsign != "" && !e.IsContact() {
-		e.Detail("contact").CreateAttr("callsign", callsign+" (outdated)")
+// caveat is what a client is shown on an event itself. That stays on its map, since an old hazard or emergency is better than none.
+type caveat struct{ afterCallsign, beforeRemarks string }
+
+var (
+	outdated = caveat{" (Cairn: outdated)", "OUTDATED: a later version has not come yet. "}
+	disputed = caveat{afterCallsign: " (Cairn: disputed)"}
+)
+
+func caveatOf(v view) caveat {
+	switch {
+	case v.shown.word.Kind == cot.Ending:
+	case v.isOutdated():
+		return outdated
+	case len(v.standing) > 1 && v.shown.hasLabel():
+		return disputed
+	}
+	return caveat{}
+}
+
+// hasLabel reports whether it has a callsign that is only there to be read. A contact is reached by its own.
+func (e *entry) hasLabel() bool { return e.Find("detail/contact", "callsign") != "" && !e.IsContact() }
+
+func (c caveat) addTo(e event, hasLabel bool) {
+	if c.beforeRemarks != "" {
+		e.Detail("remarks").SetText(c.beforeRemarks + remarksOf(e))
+	}
+	if hasLabel {
+		e.Detail("contact").CreateAttr("callsign", e.Find("detail/contact", "callsign")+c.afterCallsign)
+	}
+}
+
+// dropCaveats takes them out of a client's edit of such an event.
+func dropCaveats(e event) {
+	for _, c := range []caveat{outdated, disputed} {
+		if callsign, marked := strings.CutSuffix(e.Find("detail/contact", "callsign"), c.afterCallsign); marked {
+			e.Detail("contact").CreateAttr("callsign", callsign)
+		}
+	}
+	if remarks, marked := strings.CutPrefix(remarksOf(e), outdated.beforeRemarks); marked {
+		e.Detail("remarks").SetText(remarks)
 	}
 }

@@ -103,6 +103,25 @@ func TestWordsThatKnewNothingOfEachOtherAreBothShown(t *testing.T) {
 	}
 }
 
+func TestADisputedMarkerSaysSoUntilItIsEdited(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[1].MoveTo(1)
+	ada, bo, now := s[0].connect(), s[1].connect(), time.Now()
+	ada.send(eventText("house", "a-u-G", now, `<contact callsign="Clear"/>`))
+	bo.send(eventText("house", "a-u-G", now.Add(-time.Minute), `<contact callsign="Gas"/>`))
+	ada.settle()
+	bo.settle()
+	merge(0, s...)
+	ada.see("house", `"Clear (Cairn: disputed)"`)
+	edit := bo.see("house", `"Clear (Cairn: disputed)"`).Clone()
+	bo.hear("Gas")
+	edit.SetMoment("time", now.Add(time.Minute))
+	edit.Detail("remarks").SetText("aired")
+	bo.send(string(edit.Bytes()))
+	ada.see("house", `"Clear"`)
+	bo.see("house", `"Clear"`)
+}
+
 func TestAPhoneCancelsItsEmergencyAtAnotherDevice(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	s[1].MoveTo(1)

@@ -69,12 +69,12 @@ func TestAClientThatStaysIsSentAMarkerAgainBeforeItGoesStale(t *testing.T) {
 	p.put(recordOf(newEntry(must(cot.Parse([]byte(marker("gate", "open", time.Now())))), "ada", 0)))
 	var was shown
 	v := p.view(keyOf("gate"), nil)
-	first, _ := was.update(v, nil, clock{})
-	if _, again := was.update(v, nil, clock{}); again || was.renew.IsZero() || !was.renew.Before(first.Moment("stale")) {
+	first, _ := was.update(v, nil, clock{}, false)
+	if _, again := was.update(v, nil, clock{}, false); again || was.renew.IsZero() || !was.renew.Before(first.Moment("stale")) {
 		t.Fatalf("it is sent again: %v, and renewed at %v", again, was.renew)
 	}
 	was.renew = time.Now().Add(-time.Second)
-	if _, again := was.update(v, nil, clock{}); !again {
+	if _, again := was.update(v, nil, clock{}, false); !again {
 		t.Error("it is not renewed")
 	}
 }

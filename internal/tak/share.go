@@ -20,6 +20,7 @@ func (s *Server) take(ctx context.Context, c *session, e event) error {
 	case e.IsContact() && c.introduce(e):
 		return s.takeOwnReport(ctx, c, e)
 	default:
+		dropCaveats(e)
 		if err := s.markOffer(ctx, c, e); err != nil {
 			return err
 		}

@@ -18,12 +18,12 @@ type shownKey struct {
 
 // shown is what a client has of a subject.
 type shown struct {
-	entry    *entry
-	at       time.Time // as it was dated for the client
-	clock    clock
-	outdated bool
-	differs  bool      // the client has sent something else since
-	renew    time.Time // when the same has to be sent again, if ever
+	entry   *entry
+	at      time.Time // as it was dated for the client
+	clock   clock
+	caveat  caveat
+	differs bool      // the client has sent something else since
+	renew   time.Time // when the same has to be sent again, if ever
 
 	troubled time.Time // since when it has been outdated or disputed
 	told     string    // the uid of the notice of that
@@ -113,7 +113,7 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 	e, isSent := v.shown, false
 	var out event
 	if e != nil && (lasts || !v.isOutdated()) && !e.isCard && !(e.IsContact() && slices.Contains(names, e.subject)) {
-		out, isSent = was.update(v, names, clock)
+		out, isSent = was.update(v, names, clock, lasts)
 	}
 	isTold := isTroubled && lasts && was.told != trouble.Get("uid")
 	if isTold {
@@ -135,14 +135,17 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 }
 
 // update returns the event to send, if the client needs one.
-func (was *shown) update(v view, names []string, clock clock) (_ event, needed bool) {
+func (was *shown) update(v view, names []string, clock clock, troubleLasts bool) (_ event, needed bool) {
 	e, old, now := v.shown, was.entry, time.Now()
-	isTrack, outdated := e.word.Kind == cot.Track, v.isOutdated() && e.word.Kind != cot.Ending
+	isTrack, mark := e.word.Kind == cot.Track, caveat{}
+	if troubleLasts {
+		mark = caveatOf(v)
+	}
 	isSameWord := old != nil && old.word.Says == e.word.Says && old.word.At.Equal(e.word.At)
 	saysTheSame := isSameWord || old != nil && old.word.Says == e.word.Says && !isTrack && !was.differs
 	clockMatters := isTrack && (clock.ahead-was.clock.ahead).Abs() > clockSlack || clock.ahead-was.clock.ahead > cot.StandsFor/4
 	switch {
-	case saysTheSame && outdated == was.outdated && !was.needsRenewal(now) && (!clockMatters || e.word.Kind == cot.Message || e.word.Kind == cot.Ending):
+	case saysTheSame && mark == was.caveat && !was.needsRenewal(now) && (!clockMatters || e.word.Kind == cot.Message || e.word.Kind == cot.Ending):
 		return event{}, false
 	case old != nil && !old.isFor(names) && old.word.At.After(e.word.At): // it has that under its last callsign
 		return event{}, false
@@ -155,10 +158,8 @@ func (was *shown) update(v view, names []string, clock clock) (_ event, needed b
 		least = later(least, v.last.Add(time.Millisecond))
 	}
 	out := clock.served(e, least)
-	if outdated {
-		markOutdated(out)
-	}
-	was.entry, was.at, was.clock, was.outdated, was.differs, was.renew = e, out.Moment("time"), clock, outdated, false, renewal(e, clock)
+	mark.addTo(out, e.hasLabel())
+	was.entry, was.at, was.clock, was.caveat, was.differs, was.renew = e, out.Moment("time"), clock, mark, false, renewal(e, clock)
 	return out, true
 }
 
@@ -186,10 +187,10 @@ func (c *session) has(e *entry, needsItBack bool) {
 	switch {
 	case !e.isFor(c.names):
 		was.differs, was.renew = true, time.Time{}
-	case needsItBack:
+	case needsItBack || was.caveat != caveat{}: // which it may still show
 		was.entry = nil
 	default:
-		was.entry, was.at, was.clock, was.outdated, was.differs, was.renew = e, later(was.at, e.word.At), clock, false, false, time.Time{}
+		was.entry, was.at, was.clock, was.caveat, was.differs, was.renew = e, later(was.at, e.word.At), clock, caveat{}, false, time.Time{}
 	}
 	c.shown[key] = was
 }

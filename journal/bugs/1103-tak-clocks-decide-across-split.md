@@ -6,7 +6,7 @@
 
 **Cause.** The latest `time` stood, and nothing recorded what a writer had seen.
 
-**Fix.** An item's type names the words that it replaces, by codes of five characters, so the catalog alone still says what stands (`cot.Standing`). Words that nobody has replaced all stay. The safest is the one under the uid, clients get a chat message with all of them, and the map draws all as disputed. An edit replaces a rival only if its client was told of that. Items of b5f928ba name nothing, and keep their order by time among themselves.
+**Fix.** An item's type names the words that it replaces, by codes of five characters, so the catalog alone still says what stands (`cot.Standing`). Words that nobody has replaced all stay. The safest is the one under the uid, with a mark in its callsign. Clients get a chat message with all of them, and the map draws all as disputed. An edit replaces a rival only if its client was told of that. Items of b5f928ba name nothing, and keep their order by time among themselves.
 
 **Not chosen.** Ordering by the items' ages, judged on paper: they differ by up to 2 s + 1% between devices, so two devices could disagree for good.
 
