@@ -210,5 +210,24 @@ func record(t *testing.T, c Config) *Record {
 	if err := r.Save(filepath.Join(c.Folder, "record.jsonl.gz")); err != nil {
 		t.Fatal(err)
 	}
+	if *out == "" {
+		t.Cleanup(func() { keepIfFailed(t, r) })
+	}
 	return r
+}
+
+// keepIfFailed saves a record from its test's folder, since real timing does not repeat.
+func keepIfFailed(t *testing.T, r *Record) {
+	if !t.Failed() {
+		return
+	}
+	folder, err := os.MkdirTemp("", "cairn-blackbox-")
+	path := filepath.Join(folder, "record.jsonl.gz")
+	if err == nil {
+		err = r.Save(path)
+	}
+	if err != nil {
+		t.Fatalf("keeping the record: %v", err)
+	}
+	t.Logf("check it again with -replay %s", path)
 }

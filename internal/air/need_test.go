@@ -99,6 +99,18 @@ func TestAPrecautionYieldsToAMuchHeavierOneTwoHopsAway(t *testing.T) {
 	}
 }
 
+func TestAPrecautionThatEndsGivesTheAirBack(t *testing.T) {
+	c := newChannel(1, 0, 0).inARow().meet()
+	c.stations[0].State([]Need{c.overdue(PrecautionGrade(30*time.Second), 10_000)})
+	if c.run(2 * time.Second); !c.makesRoom(1) {
+		t.Fatal("no room is made for it")
+	}
+	c.stations[0].State(nil)
+	if c.run(3 * c.stations[0].Period()); c.makesRoom(1) {
+		t.Error("the air is still left empty")
+	}
+}
+
 func TestLargeWritesAreRefusedBesideEndangeredRepairsButKeepAFloor(t *testing.T) {
 	const length, wait = 64 * time.Second, 5 * time.Second
 	for _, hops := range []int{1, 2} {

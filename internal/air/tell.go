@@ -36,11 +36,13 @@ type heardNeed struct {
 // told is what this device has heard and said of needs. Carrier sense gives every sender an equal turn,
 // and none to a device between senders that do not sense each other, so only the others can make room.
 type told struct {
-	heard  []heardNeed // in the order of hearing
-	write  Need        // this device's, as last told
-	saidAt time.Duration
-	window time.Duration // a moment in the next window
-	passAt time.Duration
+	heard      []heardNeed   // in the order of hearing
+	write      Need          // this device's, as last told
+	precaution Need          // the same, until it is withdrawn
+	neededAt   time.Duration // when it last had a need of that class
+	saidAt     time.Duration
+	window     time.Duration // a moment in the next window
+	passAt     time.Duration
 }
 
 func (t *told) standing(now time.Duration) iter.Seq[*heardNeed] {
@@ -91,10 +93,13 @@ func (s *Scheduler) Tell(now time.Duration, out *wire.Outbox) time.Duration {
 		for _, n := range s.own {
 			if (heardNeed{Need: n, from: uint16(s.self), urgency: s.urgency(now, n)}).write(&w); n.Grade >= Write {
 				t.write = n
+			} else if n.Grade.Class() == Repair {
+				t.precaution = n
 			}
 		}
 		t.saidAt = now
 	}
+	s.withdraw(now, &w)
 	if now >= t.passAt {
 		drawn := s.drawn()
 		for n := range t.standing(now) {
@@ -112,6 +117,19 @@ func (s *Scheduler) Tell(now time.Duration, out *wire.Outbox) time.Duration {
 		return t.passAt
 	}
 	return min(t.passAt, t.window)
+}
+
+// withdraw takes back the need of a precaution that has ended, mostly since its silent partner was heard again.
+// The neighbours would otherwise leave the air empty for seconds. A gap between two batches is shorter than a period.
+func (s *Scheduler) withdraw(now time.Duration, w *wire.Writer) {
+	t := &s.told
+	if slices.ContainsFunc(s.own, func(n Need) bool { return n.Grade.Class() == Repair }) {
+		t.neededAt = now
+	} else if grade := t.precaution.Grade; grade != 0 && now >= t.neededAt+s.clock.period {
+		if t.precaution = (Need{}); grade < Starved {
+			heardNeed{Need: Need{Grade: grade}, from: uint16(s.self)}.write(w)
+		}
+	}
 }
 
 // toTell reports whether this device's needs are to be told now. A new write's rides in the frame that asks for a backup.

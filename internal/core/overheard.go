@@ -14,7 +14,7 @@ const overhearers, overheardFor = 5, 15 * time.Second
 
 // overhear gives a version that duty, if it is being repaired and this device is drawn.
 func (n *Node) overhear(i store.Index, grade air.Grade) {
-	if !n.provident || grade <= air.Starved || grade.Class() != air.Repair || n.store.IsChunk(i) {
+	if !n.provident || !grade.Presses() || n.store.IsChunk(i) {
 		return
 	}
 	if item.Scramble(uint64(n.store.Entry(i).Key)^uint64(n.self))%uint64(len(n.links.Neighbours())+1) < overhearers {

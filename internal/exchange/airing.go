@@ -34,6 +34,7 @@ func (x *Exchange) Aired(now time.Duration, heard transfer.Airing) {
 	} else if !heard.Rider {
 		x.Air.Heard(now, heard.From, heard.Label, x.Overlap(heard.From))
 		x.noteChunk(now, heard)
+		x.notePlaced(heard.Grade)
 	}
 	if onward {
 		return
@@ -159,7 +160,7 @@ func (x *Exchange) served(now time.Duration, e *entry, a transfer.Airing, pieces
 		if a.Ending && (begun || !a.Rider) && (a.For(x.Self) || x.enough(e, &e.told, a, pieces)) {
 			e.told.spent = true
 			if x.Holder(e.index) == 0 {
-				e.hunger.starved = false // it has had the air, and more would not mend a bad link
+				e.hunger.starved, e.hunger.insisted = false, false // it has had the air, and more would not mend a bad link
 			}
 		}
 		if now < e.deadline || e.told.waits(now) || x.pressing(now, e) {

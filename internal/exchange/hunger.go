@@ -4,12 +4,17 @@ import (
 	"time"
 
 	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/transfer"
 )
 
 // A price, a higher class or the senders all around can keep the air from a want for ever, however many reads that has
 // already cost. So an item that has been missed beside a holder for hungryAfter, and once for every bytesPerMiss, is
 // no longer a copy among others: it goes at air.Starved, and its sender states a need.
 const hungryAfter, bytesPerMiss = time.Minute, 2000
+
+// A note delays nothing, so it starves as soon as it is read again after a refusal. Such notes get one part in insistPart
+// of the channel among all neighbours. Each waits out its own cost, so that a longer one does not use up a shorter one's share.
+const insistPart = 32
 
 // starvedReads is the worth by which a want says so. No other want but a write's has as much.
 const starvedReads = 40_960
@@ -18,16 +23,24 @@ const starvedReads = 40_960
 type hunger struct {
 	misses       int
 	starved      bool
+	insisted     bool // it is a note that was read again, within that share
 	since, until time.Duration
 }
 
-// miss counts another read.
-func (h *hunger) miss(now time.Duration, bytes int) {
+// miss counts another read of an item that is in reach.
+func (x *Exchange) miss(now time.Duration, e *entry) {
+	h, bytes := &e.hunger, x.wholeBytes(e.index)
 	if h.misses == 0 || now > h.until {
 		*h = hunger{since: now}
 	}
 	h.misses, h.until = h.misses+1, now+wantLife
-	h.starved = now >= h.since+hungryAfter && h.misses >= bytes/bytesPerMiss
+	if !h.insisted && h.misses > 1 && now >= e.deadline && isNote(bytes) {
+		frames := (transfer.Pieces(bytes) + 1) * insistPart * (len(x.audience.listeners) + 1) // the want takes one too
+		if now >= x.insistedAt+time.Duration(frames)*x.Air.FrameTime() {
+			h.insisted, x.insistedAt = true, now
+		}
+	}
+	h.starved = h.insisted || now >= h.since+hungryAfter && h.misses >= bytes/bytesPerMiss
 }
 
 // starving reports whether the run is that long. The item is then wanted for the next read too,

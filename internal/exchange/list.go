@@ -115,7 +115,7 @@ func (x *Exchange) consider(now time.Duration, e *entry, least int) {
 	}
 	from := x.source(now, e.index)
 	w := x.ownWant(now, e, from)
-	if w.empty() {
+	if w.empty() && !x.leftToPull(now, e, from) {
 		e.pursued = false // it is among the wishes again once there is room
 	}
 	if !x.due(now, e, &w) {

@@ -46,7 +46,7 @@ func (x *Exchange) Needs(now time.Duration, placings []Placing, backlog int, nee
 		}
 		e.grade = air.Copy                                                              // its placement has ended
 		if i, known := x.Store.Find(e.Key); known && x.Store.Entry(i).OwnerID == e.to { // an owner's lost item goes ahead of mere moves
-			e.grade = air.Precaution
+			e.grade = air.Regain
 		}
 	}
 	var writes, pieces int

@@ -23,6 +23,7 @@ type pull struct {
 	due    time.Duration
 	since  time.Duration
 	began  time.Duration // of the present wait for pieces
+	ahead  int           // Exchange.placedPieces at since
 }
 
 // Collect pulls a version, which the catalog may not know yet, from one neighbour until it arrives or is abandoned.

@@ -42,7 +42,7 @@ func (x *Exchange) Await(now time.Duration, i store.Index, deadline time.Duratio
 	share := float32(min(fairWaits*waitMemory.Seconds()/ws.count, 1))
 	e, reads := x.table.entry(i), waitReads*share*share
 	if x.InReach(i) {
-		e.hunger.miss(now, x.wholeBytes(i))
+		x.miss(now, e)
 	}
 	if now < e.deadline {
 		reads += e.waiting

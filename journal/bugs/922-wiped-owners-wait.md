@@ -1,31 +1,47 @@
 # 922. Wiped owners wait long for their items, and small reads are refused meanwhile
 
-**Open.** **Found** by the black box on seed 4671 at e725860e, as `owner-lacks-item` and `unreadable-at-end`. Nothing was lost in that run.
+**Fixed.** **Found** by the black box on seed 4671 at e725860e, as `owner-lacks-item` and `unreadable-at-end`. Nothing was lost in that run.
+At aeddf9d9 it also failed CI once: on seed 2, the audit was refused a note of 3 KB as `channel-busy`. That record was not kept, so the black box now keeps the record of every run that fails.
 
-**Cause of the wait.** Four of the run's five wipes hit one crew, whose four owners had 10.7 MB between them.
-An owner's fetch ranks below every due repair, so device 45, whose items had two backups again, came last. The crew newly pinned this in the 70 s of calm:
+**How it was traced.** We played the black box's plans in the simulator, added the audit's reads of a note, and listed every piece and every refusal.
+Plans 4671 and 31 then showed the refusal, which no run on real processes had repeated.
 
-| The version had | On its owner, MB | On another device, MB |
+**Causes.**
+
+| What happened | Why |
+| --- | --- |
+| An owner's item crossed twice: about one in seven, in the story | The owner pulled it from one holder, and also told a want, which any holder answered. A pull that had only waited 8 s for the air was also made anew, to another holder |
+| Notes were refused at once | Those wants were worth far more than a read, and set the price in the one period of four that placing leaves to reads |
+| The same, with no owner fetching | For ten minutes after a lost disk, thirds take three periods of four, and all of them when a partner seems silent. In a crowd partners often do. 64 reads then bid against each other for what is left |
+| An owner's last item came up to 8 s late | It had missed the word that the holder had evicted its copy, and the holder said nothing to its pulls |
+| The air stood empty for seconds | A precaution's need outlasted it, when the silent partner was heard again |
+
+**Fix.**
+- A lost item of over 20 KB with a holder in reach is only pulled. A pull stands while it waits, and a holder that lacks the item says so at once. An owner asks for 1.5 s of air at a time.
+- Those pulls have a grade of their own, `Regain`, which leaves copies only their floor. Their wants had taken the reads' period anyway.
+- A note that is read again after a refusal starves at once, and starving reads go ahead of all placing that has no deadline. Such notes get a 32nd of the channel.
+- A precaution that has ended withdraws its need.
+
+| In the simulator | Before | After |
 | --- | --- | --- |
-| one holder | 2.2 | 4.0 |
-| two or more | 3.1 | 6.2 |
+| The story: owners have all their items, s. They need about 61 s of the channel | over 70, on 6 seeds of 6 | at most 66, on 32 seeds |
+| Plan 4671: devices of 64 that are refused their note four times | 0 to 34, and some in 7 draws of 8 | 0, in 4 draws |
+| Plans 7, 19 and 31: the same | 2, in 1 draw of 6 | 0, in 12 draws |
+| Plan 4671: items that their owners lack at the audit | 3 to 47 | 0, 0, 9 and 21 |
 
-About 1.5 MB was left. Pinning an overheard copy takes no air, so the table overstates what was sent.
-In the simulated plan, bodies took 59 s of air in those 70: 19 for repairs, 20 for owners' other items and 14 for further backups. Three draws of it ended with 0, 1 and 1 items lacking.
+**What is left** is plan 4671's last row. Its repairs alone fill the channel until 45 to 55 s into the calm, and they must go first. That is the debt of [bug 160](160-black-box-plans-fail.md).
 
-**The refused read** came 92 s into the calm, when the record no longer shows what took the air. Six of 64 such reads were refused at first. It looks like [bug 393](393-read-refused-after-the-calm.md), and is not traced.
+**Attempts that failed.**
 
-**The story** has 16 devices with 28 maps of 100 KB each. Two come back empty after a minute, just as a third is wiped.
-On each of seeds 1 to 6, owners lacked 1 to 11 items after 70 s. On the five that were timed they had all by 79 s, and the others sent 14 to 15 MB, near all that the channel carries.
-Once every surviving item was on two devices, a wiped owner still missed four reads of a 4 KB note in a row, on all six.
+| Attempt | Result |
+| --- | --- |
+| No wants, and nothing else | Worse: 8 to 17 items lacking. Fetching ahead took the period that the wants had won |
+| Also pause fetching ahead and further backups beside an owner's pulls | The story passed. But a crowd's waiting reads then kept a third of the air, and `TestAWipedOwnerGetsItsItemsBackBeforeACrowdGetsCopies` failed |
+| No want until the inventories have come | An owner began 5 s later |
+| A note's share paid afterwards | One note of 20 KB left its reader in debt for minutes, and a short one was refused four times |
+| After a pull in vain, leave the item to a want for 20 s | The want waited for its allowance, and single items came over 20 s late |
 
-**Seed 5 loses one item, and promise 5 excuses it.** We guessed that the first two wipes took both its holders at once. That was wrong: it lay on devices 13 and 5, wiped at 10 s and 70 s.
-Device 13 stayed off meanwhile, so device 5 could not know of the loss. It acted on the silence after about 30 s, and had passed on 27 of the 28 items when its own disk went.
-The checker reports one excused loss and no violation. The story waits only for items that outlive the wipes, and leaves the rest to the checker.
+**Cost.** While an owner fetches, a first read of an item that is not on the device is refused as `channel-busy`, as it mostly was. Notes that are read again can take 3% of the air from thirds. Grades on the air have moved, within frame format 10.
+[The round's price](../bug-round-price.md) has the whole runs.
 
-**Next:** let a small waiting read go ahead of an owner's fetch, and see whether further backups can wait for the owners.
-
-**Test.** `TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile` is marked. `TestPromises` applies both rules, and no mark covers them there.
-
-**It can fail CI.** At aeddf9d9, seed 2 of `TestPromises` broke `unreadable-at-end` once: in the audit, device 43 was refused a note of 3 KB as `channel-busy`. That looks like this bug, but the record was not kept, so it is not traced.
-We left the rule unmarked, since a mark would also hide an item that nobody can read.
+**Tests.** `TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile` has lost its mark. It, `TestANoteThatIsReadAgainGoesAheadOfThirdsForSilentDevices` and `TestAPrecautionThatEndsGivesTheAirBack` each failed without the fix.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -37,20 +36,46 @@ func (s story) filesOf() []map[int]bool {
 	return holders
 }
 
-// Two owners come back empty just as a third loses its disk. The limits are those of the black box's audit.
-func TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile(t *testing.T) {
-	longtest.Slow(t)
-	t.Parallel()
+// crewWithMaps has sixteen devices with 2.8 MB each, and one note.
+func crewWithMaps() (sc *scenario.Scenario, hazard int) {
 	const devices, row, maps, bytes = 16, 8, 28, 100_000
-	const calm, tries, wait = 70 * time.Second, 4, 5 * time.Second
-	const first, second, third = 13, 10, 5
-	sc := crew(0)
+	sc = crew(0)
 	sc.CopyBudgetBytes = 10_000_000
 	for device := range devices {
 		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: float64(device % row * 15), Y: float64(device / row * 15)})...)
 		addItems(sc, device, "maps/", maps, bytes)
 	}
-	hazard := addItems(sc, 7, "hazards/", 1, 4000)[0]
+	return sc, addItems(sc, 7, "hazards/", 1, 4000)[0]
+}
+
+func TestANoteThatIsReadAgainGoesAheadOfThirdsForSilentDevices(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	const reader = 0
+	sc, hazard := crewWithMaps()
+	s := beginUnder(t, "lru", sc) // or all would fetch the note ahead
+	s.Play(13, scenario.Kill)
+	s.Play(10, scenario.Kill)
+	s.RunFor(40 * time.Second)
+	if s.Await(s.Read(reader, reader, hazard)).Outcome == record.OK {
+		t.Fatal("the first read was answered, so the thirds do not fill the air")
+	}
+	s.RunFor(2 * time.Second)
+	s.Get(reader, hazard)
+	before := s.Counters()["thirds_made"]
+	if s.RunFor(5 * time.Second); s.Counters()["thirds_made"] == before {
+		t.Error("no thirds are being made")
+	}
+	s.End()
+}
+
+// Two owners come back empty just as a third loses its disk. The limits are those of the black box's audit.
+func TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	const calm, tries, wait = 70 * time.Second, 4, 5 * time.Second
+	const first, second, third = 13, 10, 5
+	sc, hazard := crewWithMaps()
 	s := begin(t, sc)
 	s.Play(first, scenario.Kill, scenario.Wipe)
 	s.Play(second, scenario.Kill, scenario.Wipe)
@@ -70,7 +95,7 @@ func TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile(t *testing.T) {
 		return true
 	})
 
-	known, refused := knownbug.Expect(t, 922, "^owners lack|^a note is refused"), 0
+	refused := 0
 	for range tries {
 		read := s.Read(second, second, hazard)
 		if s.RunFor(wait); s.Await(read).Outcome != record.OK {
@@ -78,7 +103,7 @@ func TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile(t *testing.T) {
 		}
 	}
 	if refused == tries {
-		known.Errorf("a note is refused %d times in a row", tries)
+		t.Errorf("a note is refused %d times in a row", tries)
 	}
 	lacking := func() (n int) {
 		for item, holders := range s.filesOf() {
@@ -89,7 +114,7 @@ func TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile(t *testing.T) {
 		return n
 	}
 	if s.RunFor(max(audit-s.Now(), 0)); lacking() > 0 {
-		known.Errorf("owners lack %d items after %v", lacking(), calm)
+		t.Errorf("owners lack %d items after %v", lacking(), calm)
 	}
 	s.Within(time.Minute, "every owner has its items", func() bool { return lacking() == 0 })
 	s.EndTogether()
