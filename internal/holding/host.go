@@ -65,7 +65,7 @@ type Host interface {
 	SpareRoom() int64
 	// MakeRoom evicts copies so that a backup of this size fits the budget.
 	MakeRoom(bytes int) bool
-	// Evict frees at least so much of a full disk, if it has that in copies. It reports whether it evicted any.
+	// Evict frees at least so much of a full disk, if it has that in copies. It reports whether room is on its way.
 	Evict(bytes int) bool
 }
 

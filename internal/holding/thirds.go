@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -57,18 +58,28 @@ func (s *Shelf) maySpare(b store.Body, within time.Duration) bool {
 // isFirm reports whether a body could not give way just now, even to a repair.
 func (s *Shelf) isFirm(b store.Body) bool { return !s.isThird(b) || !s.maySpare(b, confirmedInNeedFor) }
 
-// dropThirds turns at least so many bytes of thirds into copies, on word that is no older than a time, and reports whether there were any.
+// dropThirds has at least so many bytes of thirds give way, on word that is no older than a time, and reports whether there were any.
 func (s *Shelf) dropThirds(bytes int64, within time.Duration) (some bool) {
 	if bytes <= 0 { // as for most backups, each of which would have all bodies listed anew
 		return false
 	}
 	for _, b := range slices.Backward(s.Bodies()) {
 		if bytes > 0 && s.isThird(b) && s.maySpare(b, within) {
-			s.release(b)
+			s.giveWay(b)
 			bytes, some = bytes-int64(b.Bytes), true
 		}
 	}
 	return some
+}
+
+// giveWay leaves a copy, unless the disk is full: a bundle's member would need a file of its own for that. A handover still covers it.
+func (s *Shelf) giveWay(b store.Body) {
+	if s.Store.Shortfall() == 0 || s.burdens.leaving() {
+		s.release(b)
+		return
+	}
+	s.Drop(b, life.Shed)
+	s.Counters["backups_released"]++
 }
 
 // trimThirds drops those that take the room of reads, of kept items or of the log.

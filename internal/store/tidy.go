@@ -40,6 +40,7 @@ func Unbundled(folder disk.FS) (bundle.Folder, error) {
 }
 
 type tidying struct {
+	reclaim
 	bundles      *bundle.Set
 	tidyDue      bundle.Scope
 	tidiedLast   bool // so other work has the next turn
@@ -67,9 +68,13 @@ func (s *Store) WriteOut() {
 	_ = s.catchUp() // they are only copies
 }
 
+func (s *Store) mayTidy() bool {
+	return s.clock.now >= s.tidyAfter && s.settled && s.newFormat == nil && len(s.litter)+len(s.misnamed) == 0
+}
+
 // takeTidyWork returns nil if there is none, or it must wait. No batch is running.
 func (s *Store) takeTidyWork(busy bool) *tidyWork {
-	if busy && s.tidiedLast || s.clock.now < s.tidyAfter || !s.settled || s.newFormat != nil || len(s.litter)+len(s.misnamed) > 0 {
+	if s.stepReclaim(); busy && s.tidiedLast || !s.mayTidy() {
 		return nil
 	}
 	if s.tidyDue&bundle.Outworn != 0 && s.mayErase {
@@ -132,7 +137,7 @@ func (s *Store) finishTidy(w *tidyWork) {
 		return
 	}
 	if w.err != nil {
-		s.tidyAfter = s.clock.now + tidyRetry
+		s.tidyAfter, s.reclaiming = s.clock.now+tidyRetry, false
 	}
 	for _, name := range w.obstacles {
 		body, _ := parseBodyName(name)

@@ -25,7 +25,9 @@ func (s *Set) Over(folder disk.FS) Folder { return Folder{folder, s} }
 // List implements disk.FS.
 func (f Folder) List() ([]disk.File, error) {
 	files, err := f.FS.List()
-	files = slices.DeleteFunc(files, func(file disk.File) bool { return strings.HasSuffix(file.Name, suffix) || f.set.Has(file.Name) })
+	files = slices.DeleteFunc(files, func(file disk.File) bool {
+		return strings.HasSuffix(file.Name, suffix) || f.set.Has(file.Name) || file.Name == reserveName
+	})
 	for name, m := range f.set.members {
 		files = append(files, disk.File{Name: name, Size: int(m.size)})
 	}

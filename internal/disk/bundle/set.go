@@ -44,11 +44,12 @@ type Set struct {
 	number  uint64 // the highest so far
 	loose   map[*Kind]map[string]bool
 
-	unfiled        []*bundle // their names are behind
-	extra          []string  // files that Load found to be left over
-	moved          bool      // a place that is to be given up may still be its file's only durable one
-	synced, unsure bool      // the last sync of the folder has succeeded; has failed
-	removed        []id      // since the last that succeeded
+	unfiled                []*bundle // their names are behind
+	extra                  []string  // files that Load found to be left over
+	moved                  bool      // a place that is to be given up may still be its file's only durable one
+	synced, unsure         bool      // the last sync of the folder has succeeded; has failed
+	reserved, reserveTried bool      // see reserve.go
+	removed                []id      // since the last that succeeded
 
 	mu      sync.Mutex // guards these two, and the names of bundles' files
 	members map[string]*member
@@ -71,6 +72,8 @@ func Load(folder disk.FS, names *disk.Names, rules Rules) (*Set, error) {
 			if err := s.load(folder, b, file.Size, byID); err != nil {
 				return nil, err
 			}
+		} else if file.Name == reserveName {
+			s.reserved = file.Size == reserveBytes
 		} else if s.noteLoose(file.Name) {
 			sizes[file.Name] = file.Size
 		}

@@ -44,7 +44,7 @@ func (s *Set) Condemn(chosen func(name string) bool) {
 
 // Untidy reports whether Tidy has anything to do.
 func (s *Set) Untidy(scope Scope) bool {
-	return scope&Waiting != 0 && len(s.waiting) > 0 || scope&Crowds != 0 && slices.ContainsFunc(s.rules.Kinds, s.crowded) || scope&Outworn != 0 && len(s.outworn()) > 0
+	return scope&Waiting != 0 && len(s.waiting) > 0 || scope&Crowds != 0 && slices.ContainsFunc(s.rules.Kinds, s.crowded) || scope&Outworn != 0 && (len(s.outworn()) > 0 || s.wantsReserve())
 }
 
 func (s *Set) crowded(kind *Kind) bool { return len(s.loose[kind]) >= kind.Loose }
@@ -108,6 +108,9 @@ func (f Folder) Tidy(scope Scope) (obstacles []string, err error) {
 		}
 		files, unreadable, readErr := f.gather(names, most*maxBytes)
 		moveErr := f.move(kind, files)
+		if disk.IsFull(moveErr) && kind.Erase && len(first) > 0 && f.spendReserve() {
+			moveErr = f.move(kind, files)
+		}
 		if obstacles, err = append(obstacles, unreadable...), errors.Join(err, readErr, moveErr); disk.IsFull(moveErr) {
 			obstacles = append(obstacles, first...)
 		}
@@ -118,6 +121,7 @@ func (f Folder) Tidy(scope Scope) (obstacles []string, err error) {
 	if len(outworn) > 0 {
 		err = errors.Join(err, f.SyncDir())
 	}
+	f.keepReserve()
 	return obstacles, err
 }
 

@@ -25,6 +25,7 @@ type Disk struct {
 
 	opsLeft      int // until power is lost; negative means never
 	full         bool
+	capacity     int // in blocks, or 0 for no limit
 	failSyncs    bool
 	dropNames    bool
 	remounts     int
@@ -136,6 +137,7 @@ func (d *Disk) WriteFile(name string, data []byte) error {
 		d.files[name] = f
 		d.unsynced = append(d.unsynced, nameChange{to: name, file: f})
 	}
+	f.now = empty
 	data, err := d.fit(name, data)
 	*f = file{now: content{head: d.pool.share(data)}, synced: f.synced, dirty: true}
 	return err
@@ -143,7 +145,7 @@ func (d *Disk) WriteFile(name string, data []byte) error {
 
 // WriteParts implements disk.FS.
 func (d *Disk) WriteParts(name string, parts [][]byte) error {
-	if d.full || len(parts) == 0 {
+	if d.full || d.capacity != 0 || len(parts) == 0 {
 		return d.WriteFile(name, slices.Concat(parts...))
 	}
 	err := d.WriteFile(name, parts[0])
@@ -279,16 +281,38 @@ func (d *Disk) Space() disk.Space {
 	if d.full {
 		return disk.Space{Files: disk.Unlimited, Remounts: d.remounts}
 	}
+	if d.capacity != 0 {
+		return disk.Space{Bytes: int64(d.capacity-d.blocks()) * blockBytes, Files: disk.Unlimited, Remounts: d.remounts}
+	}
 	return disk.Space{Bytes: disk.Unlimited, Files: disk.Unlimited, Remounts: d.remounts}
 }
+
+const blockBytes = 4096
+
+func blocksOf(bytes int) int { return (bytes + blockBytes - 1) / blockBytes }
+
+func (d *Disk) blocks() (used int) {
+	for _, f := range d.files {
+		used += blocksOf(f.now.size())
+	}
+	return used
+}
+
+// Fill leaves the disk only the blocks that it uses now. Unlike after SetFull, those that are freed can be used again.
+func (d *Disk) Fill() { d.capacity = d.blocks() }
 
 // BytesWritten counts the content written since the disk was made.
 func (d *Disk) BytesWritten() int64 { return d.bytesWritten }
 
 // fit returns the part of data that the disk has room for.
 func (d *Disk) fit(name string, data []byte) (written []byte, err error) {
-	if d.full && len(data) > 0 {
-		data, err = data[:d.rand.IntN(len(data))], &fs.PathError{Op: "write", Path: name, Err: syscall.ENOSPC}
+	size := d.files[name].now.size()
+	if len(data) > 0 && (d.full || d.capacity != 0 && d.blocks()-blocksOf(size)+blocksOf(size+len(data)) > d.capacity) {
+		part := 0
+		if d.full {
+			part = d.rand.IntN(len(data))
+		}
+		data, err = data[:part], &fs.PathError{Op: "write", Path: name, Err: syscall.ENOSPC}
 	}
 	d.bytesWritten += int64(len(data))
 	return data, err

@@ -38,6 +38,7 @@ const (
 	Spend                    // it has a successor, and its bytes may serve as a base
 	Erase                    // the same, and they are of no use
 	Release                  // its owner has enough other holders
+	Shed                     // the same, and the disk is full
 	Discard                  // a person has it forgotten
 )
 
@@ -89,6 +90,7 @@ var table = [...]transition{
 	Spend:       {either, Pinned, Copy, outlived},
 	Erase:       {either, Pinned | Displaced | Replaced, Absent, outlived},
 	Release:     {Holder, Pinned, Copy, onTwoOthers},
+	Shed:        {Holder, Pinned, Absent, onTwoOthers},
 	Discard:     {either, Displaced | Replaced, Absent, unwanted},
 }
 
