@@ -12,7 +12,7 @@ import (
 // meetsManyKeys has the owner refuse more writes than it keeps receipts of.
 func (d *owner) meetsManyKeys() {
 	for n := range 16_500 {
-		d.node.Note(d.clock(), of("gas", edit(fmt.Sprint("reading ", d.starts, n))))
+		d.node.Note(d.clock(), of("gas", edit(fmt.Sprint("reading ", d.now, n))))
 	}
 	d.run(time.Second)
 }

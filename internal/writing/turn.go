@@ -133,14 +133,18 @@ func (w *write) isDriven() bool { return len(w.waiters) > 0 || w.sealed != nil |
 
 // awaitsCard holds an unsigned write back while the version that it replaces is here, but the card does not give it. It would be written over unseen.
 func (wr *Writer) awaitsCard(w *write) bool {
-	held := wr.HeldOf(w.key)
-	needsBody := w.PlaceOver != nil && w.KeepPlace || w.After != ""
-	if w.sealed != nil || held.Version == 0 || wr.shelf.Commit(held) != nil && (!needsBody || wr.shelf.Read(held) != nil) {
+	if !wr.lacksReplaced(w) {
 		return false
 	}
 	w.behindAt, w.notBefore = wr.Now, wr.Now+holding.UrgentRetry
 	wr.WakeBy(w.notBefore)
 	return true
+}
+
+func (wr *Writer) lacksReplaced(w *write) bool {
+	held := wr.HeldOf(w.key)
+	needsBody := w.PlaceOver != nil && w.KeepPlace || w.After != ""
+	return w.sealed == nil && held.Version != 0 && (wr.shelf.Commit(held) == nil || needsBody && wr.shelf.Read(held) == nil)
 }
 
 // prepare ends a write whose fate is already decided, and reports whether it can go on.

@@ -15,4 +15,4 @@ Each new receipt has two of those that were kept looked at again, so they do not
 
 **Cost.** One receipt, in memory and in the log, for each own item.
 
-**Tests.** `forgetting_test.go` in `internal/outbox`.
+**Tests.** `forgetting_test.go` in `internal/outbox`. `TestQueuedEditsKeepTheirOrderAtRandom` there draws pipelined and paused arrivals, restarts and floods of keys; 8 of its 100 seeds fail if no receipt is kept.
