@@ -105,3 +105,16 @@ func TestAnEarlierReleasesQueuedWriteGoesOverItsUnconfirmedOne(t *testing.T) {
 	c.expectOnTop("bridge is out")
 	c.expectAnyRole("bridge is safe")
 }
+
+// Its client's look at the tip has timed out in that pause, so it has sent its floor.
+func TestAnOldBaseMakesNoConflictOnAWriteThatWaitedOutAPause(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, edit := c.devices[0], firstTry("3 trapped", "last")
+	edit.SentOver = owner.save("note", "not searched")
+	owner.save("note", "2 trapped")
+	c.run(10 * time.Second)
+	edit.Arrived = owner.clock() - time.Second
+	owner.expect(writing.Saved, edit)
+	c.run(time.Minute)
+	c.expectAnyRole("2 trapped")
+}

@@ -15,6 +15,9 @@ func (wr *Writer) isLate(key item.Key, r Request, t order.Ticket) bool {
 	if t.Kind != order.First || t.Restore || r.SentOver == 0 || r.IsConditional() || r.Seen != nil {
 		return false
 	}
+	if wr.Now > t.Latest+order.AtOnce { // the owner was slow, so the look at the tip may have failed
+		return false
+	}
 	missed := func(other *receipt) bool {
 		named := r.SentOver >= other.ticket.Ceiling() || other.version != 0 && r.SentOver >= other.version
 		return !named && other.ticket.Run.ID != 0 && other.inTipAt+ageError < t.Earliest

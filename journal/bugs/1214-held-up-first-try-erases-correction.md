@@ -8,7 +8,9 @@
 
 **Fix, in part.** A first try with no condition is saved as a conflict if its base lacks a write that `tip` had been giving for over 2 s. The Go client sends no base on a first try if its look at the tip has failed. The simulator's clients now look up the tip, as the real ones do.
 
-**Left.** A try with no base, or one that lands within those 2 s, looks exactly like a second writer's. Flagging those would give conflicts to writers who only race each other. `put`, `rm` and the page send conditions, which cover both.
+**A first attempt** made a needless conflict in a run of 24 real nodes: a client's look at a paused device timed out, and it sent its floor. A try that the owner reads late now counts as timely.
+
+**Left.** That try, one with no base, or one that lands within those 2 s, looks exactly like a second writer's. Flagging those would give conflicts to writers who only race each other. `put`, `rm` and the page send conditions, which cover both.
 
 **Cost.** A program that sends an outdated `Cairn-Sent-Over`, and not the tip, gets a conflict.
 
