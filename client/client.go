@@ -151,12 +151,21 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 
 // open returns the body of a successful answer, which may be a long stream.
 func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
+	response, err := c.openAnswer(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// openAnswer is open with the header too.
+func (c *Client) openAnswer(ctx context.Context, r request) (*http.Response, error) {
 	response, err := c.send(ctx, r)
 	if err != nil {
 		return nil, err
 	}
 	if response.StatusCode < http.StatusBadRequest {
-		return response.Body, nil
+		return response, nil
 	}
 	whole, err := c.readAnswer(response)
 	if err != nil {

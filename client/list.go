@@ -34,6 +34,7 @@ type Query struct {
 	NotUrgent    bool
 	NearestFirst bool // instead of by name; needs Near
 	Limit        int  // of items in all; none if 0
+	BelowFloors  bool // the device's entries as they are, even where a later version has been seen
 }
 
 func (q Query) query() url.Values {
@@ -70,6 +71,7 @@ func (c *Client) Entry(ctx context.Context, owner, name string) (Item, error) {
 
 // List gives the catalog page by page, by name and then owner. There is at least one page.
 // If a page is Behind, the catalog may lack news, and an empty list does not mean that there is nothing.
+// Items below the client's floors are left out, and named in Outdated.
 // A long listing is fetched up to three pages ahead.
 func (c *Client) List(ctx context.Context, q Query) iter.Seq2[Listing, error] {
 	return func(yield func(Listing, error) bool) {
@@ -96,6 +98,7 @@ const pagesAhead = 3
 func (c *Client) fetchPages(ctx context.Context, q Query, pages chan<- func() (Listing, error)) {
 	defer close(pages)
 	query := q.query()
+	var floorOf func(owner, name string) uint64
 	for listed := 0; q.Limit <= 0 || listed < q.Limit; listed += schema.MaxPageItems { // only the last page is not full
 		size := schema.MaxPageItems
 		if q.Limit > 0 {
@@ -103,11 +106,18 @@ func (c *Client) fetchPages(ctx context.Context, q Query, pages chan<- func() (L
 		}
 		query.Set("limit", strconv.Itoa(size))
 		a, err := c.exchange(ctx, request{method: http.MethodGet, path: "/v1/items", query: query}, 0)
+		if err == nil && floorOf == nil && !q.BelowFloors {
+			floorOf = c.floorsOf(a.header.Get(schema.HeaderIncident))
+		}
+		floorOf := floorOf
 		decoded := sync.OnceValues(func() (page Listing, _ error) {
 			if err != nil {
 				return page, err
 			}
 			err := a.decode(&page)
+			if floorOf != nil {
+				withoutOutdated(&page, floorOf)
+			}
 			return page, err
 		})
 		go decoded()

@@ -134,8 +134,13 @@ func (c *Client) raiseFloors(asked, stored ItemID, version uint64) (uint64, erro
 	return max(floor, other), err
 }
 
-func (c *Client) raiseFloor(id ItemID, version uint64) (uint64, error) {
-	floor, err := c.config.Floors.Raise(id, version)
+func (c *Client) raiseFloor(id ItemID, version uint64) (floor uint64, err error) {
+	if version != 0 {
+		err = c.noteStatus(id)
+	}
+	if err == nil {
+		floor, err = c.config.Floors.Raise(id, version)
+	}
 	if err != nil {
 		return 0, fmt.Errorf("keeping the floor of %s/%s: %w", id.Owner, id.Name, err)
 	}

@@ -37,11 +37,12 @@ type Event struct {
 // Watch gives versions, deletions and the arrivals of bodies as they come, until ctx ends or it gives an error.
 // With a Listing's Cursor nothing falls between the two; with none it starts now.
 // It reconnects by itself, unless the device did not answer in the first place.
+// It leaves out versions below the client's floors, and below those that it has given. It raises no floor.
 func (c *Client) Watch(ctx context.Context, filter Filter, cursor string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		w := watcher{cursor, yield}
+		w := watcher{cursor: cursor, yield: yield, floors: c.config.Floors}
 		if cursor == "" {
-			for page, err := range c.List(ctx, Query{Limit: 1}) {
+			for page, err := range c.List(ctx, Query{Limit: 1, BelowFloors: true}) {
 				if w.cursor = page.Cursor; err != nil {
 					yield(Event{}, err)
 					return
@@ -66,6 +67,18 @@ func (c *Client) Watch(ctx context.Context, filter Filter, cursor string) iter.S
 type watcher struct {
 	cursor string
 	yield  func(Event, error) bool
+
+	incident string // of the open stream
+	floors   Floors
+	given    MemoryFloors // a device whose folder is put back tells of older versions again
+}
+
+// isOutdated reports whether a later version of an item has been read, or given. Where no floor can be kept, nothing has been read.
+func (w *watcher) isOutdated(it *Item) bool {
+	id := ItemID{w.incident, it.Owner, it.Name}
+	read, _ := w.floors.Raise(id, 0)
+	given, _ := w.given.Raise(id, it.Version)
+	return it.Version < max(read, given)
 }
 
 // follow opens one stream and relays it. It gives up on a device that has hung, whose connection stays open.
@@ -74,12 +87,13 @@ func (w *watcher) follow(ctx context.Context, c *Client, query url.Values) (want
 	defer cancel(nil)
 	silence := time.AfterFunc(longestSilence, func() { cancel(context.DeadlineExceeded) })
 	defer silence.Stop()
-	stream, err := c.open(ctx, request{method: http.MethodGet, path: "/v1/watch", query: query})
+	stream, err := c.openAnswer(ctx, request{method: http.MethodGet, path: "/v1/watch", query: query})
 	if err != nil {
 		return false, err
 	}
-	defer stream.Close()
-	return w.relay(timedReader{stream, silence}), nil
+	defer stream.Body.Close()
+	w.incident = stream.Header.Get(schema.HeaderIncident)
+	return w.relay(timedReader{stream.Body, silence}), nil
 }
 
 // timedReader runs a timer while it waits for the device, and not while its caller is busy.
@@ -112,7 +126,7 @@ func (w *watcher) relay(stream io.Reader) bool {
 			}
 		}
 		clear(fields)
-		if w.cursor = event.Cursor; !w.yield(event, nil) {
+		if w.cursor = event.Cursor; (event.Item == nil || !w.isOutdated(event.Item)) && !w.yield(event, nil) {
 			return false
 		}
 	}

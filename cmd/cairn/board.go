@@ -25,7 +25,8 @@ func init() {
 		Use:   "board [victim | hazard | worksite]",
 		Short: "Count and list victims, hazards and worksites by status and sector",
 		Long: `Gives every record that this device has heard of, with its present status. It exits 3
-if some could not be read: those are listed too, and their sector is not known.`,
+if some could not be read: those are listed too, and their sector is not known.
+So is a record that is dealt with here, if you have seen a later word on it.`,
 		Example:   "  cairn board victim --near me --within 1000\n  cairn board --csv > board.csv",
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
 		ValidArgs: kindNames(),
@@ -81,7 +82,11 @@ func (s *session) printBoard(b client.Board) error {
 	table := tabwriter.NewWriter(s.out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "KIND\tSECTOR\tSTATUS\tRECORDS\tPEOPLE")
 	for _, c := range b.Counts {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\n", c.Kind, oneLine(c.Sector), c.Status, c.Records, c.People)
+		doubt := ""
+		if c.BeforeEdit > 0 {
+			doubt = fmt.Sprintf("  (%s edited since)", formatCount(c.BeforeEdit, "record"))
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d%s\n", c.Kind, oneLine(c.Sector), c.Status, c.Records, c.People, doubt)
 	}
 	fmt.Fprintln(table, "\nRECORD\tSECTOR\tSTATUS\tBY\tAGE\tUSNG\tNOTE")
 	for _, r := range b.Records {

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"example.com/cairn/client"
@@ -24,18 +23,7 @@ func (s *session) followUpsOf(got client.Version) []client.FollowUp {
 	if listed.Version != got.Version {
 		fmt.Fprintf(s.log, "Its follow-ups are given as they stand to version %d.\n", listed.Version)
 	}
-	return notBelowFloors(status.IncidentID, listed.FollowUps.All())
-}
-
-// notBelowFloors leaves out the follow-ups of which the user has seen a later version or a deletion.
-func notBelowFloors(incident string, followUps []client.FollowUp) []client.FollowUp {
-	return slices.DeleteFunc(followUps, func(f client.FollowUp) bool {
-		if f.Item == nil {
-			return false
-		}
-		floor, _ := userFloors{}.Raise(client.ItemID{Incident: incident, Owner: f.Item.Owner, Name: f.Item.Name}, 0) // where none can be kept, nothing has been read
-		return f.Item.Version < floor
-	})
+	return client.NotBelowFloors(listed.FollowUps.All(), userFloors{}.ofMany(status.IncidentID))
 }
 
 // tellFollowUps gives each a line.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -71,24 +70,10 @@ func (s *session) list(query client.Query, emptyOK bool) error {
 	if s.asJSON {
 		printItems = printJSONRows
 	}
-	status, err := s.Status(s.ctx)
-	if err != nil {
-		return err
-	}
 	var last client.Listing
 	var outdated []string
-	floorOf := userFloors{}.ofMany(status.IncidentID)
 	for page, err := range s.List(s.ctx, query) {
-		page.Items = slices.DeleteFunc(page.Items, func(it client.Item) bool {
-			floor := floorOf(it.Owner, it.Name)
-			if it.Version < floor {
-				outdated, page.Behind = append(outdated, it.Owner+"/"+it.Name), true
-			}
-			return it.Version < floor
-		})
-		for i, it := range page.Items {
-			page.Items[i].FollowUps = schema.FollowUpsOf(notBelowFloors(status.IncidentID, it.FollowUps.All()))
-		}
+		outdated = append(outdated, page.Outdated...)
 		if err == nil && len(page.Items) > 0 {
 			err = printItems(out, page.Items, count.Load() == 0)
 		}
@@ -139,9 +124,18 @@ func (s *session) list(query client.Query, emptyOK bool) error {
 	return s.checkSelected(query)
 }
 
+// Kept makes a long listing quick.
+func (*commandFloors) Kept(incident string) (func(owner, name string) bool, error) {
+	folder, err := userFloors{}.folder()
+	if err != nil {
+		return nil, err
+	}
+	return folder.Kept(incident)
+}
+
 // checkSelected fails if a query's selection has no item, which may be a slip. Its other filters may well leave none.
 func (s *session) checkSelected(query client.Query) error {
-	selection := client.Query{Filter: query.Filter, Near: query.Near, WithinM: query.WithinM, Limit: 1}
+	selection := client.Query{Filter: query.Filter, Near: query.Near, WithinM: query.WithinM, Limit: 1, BelowFloors: true}
 	if selection.Filter == (client.Filter{}) && selection.Near == "" {
 		return nil
 	}

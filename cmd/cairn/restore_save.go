@@ -70,7 +70,7 @@ func (r *restorer) restore() error {
 
 func (r *restorer) list() error {
 	r.catalog, r.listedAt = map[string]client.Item{}, time.Now()
-	for page, err := range r.List(r.ctx, client.Query{Filter: client.Filter{Owner: client.Me, Prefix: r.Prefix}}) {
+	for page, err := range r.List(r.ctx, client.Query{Filter: client.Filter{Owner: client.Me, Prefix: r.Prefix}, BelowFloors: true}) {
 		if err != nil {
 			return err
 		}

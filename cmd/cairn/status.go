@@ -31,7 +31,7 @@ func init() {
 		table := tabwriter.NewWriter(s.out, 0, 0, 2, ' ', 0)
 		printDevice(table, status)
 		printLinks(table, status.Links)
-		printNeighbours(table, status.Neighbours)
+		printNeighbours(table, status)
 		printFurtherDevices(table, status)
 		return table.Flush()
 	})
@@ -95,9 +95,10 @@ func describeBattery(b client.Battery) string {
 	return strings.Join(parts, ", ")
 }
 
-func printNeighbours(out io.Writer, neighbours []client.Neighbour) {
+func printNeighbours(out io.Writer, status client.Status) {
+	neighbours := status.Neighbours
 	if len(neighbours) > 0 {
-		fmt.Fprintln(out, "\nNEIGHBOUR\tGROUP\tHEARD FOR\tQUALITY\tUP\tLASTS 5 MIN\tDISTANCE\tRELATIVE SPEED")
+		fmt.Fprintln(out, "\nNEIGHBOUR\tGROUP\tHEARD FOR\tQUALITY\tUP\tLASTS 5 MIN\tDISTANCE\tRELATIVE SPEED\tLAST PLACE")
 	}
 	slices.SortFunc(neighbours, func(a, b client.Neighbour) int { return strings.Compare(a.Name, b.Name) })
 	for _, n := range neighbours {
@@ -111,7 +112,11 @@ func printNeighbours(out io.Writer, neighbours []client.Neighbour) {
 		if n.Movement != nil {
 			movement = fmt.Sprintf("%.0f m\t%.1f m/s", n.Movement.DistanceM, n.Movement.RelativeSpeed)
 		}
-		fmt.Fprintf(out, "%s\t%s\t%s\t%.0f%%\t%.0f%%\t%.0f%%\t%s\n", n.Name, group, formatAge(n.AgeMs), 100*n.Quality, 100*n.UpShare, 100*n.Lasts, movement)
+		place := "-"
+		if i := slices.IndexFunc(status.Devices, func(d client.Device) bool { return d.Name == n.Name }); i >= 0 {
+			place = lastPlace(status.Devices[i])
+		}
+		fmt.Fprintf(out, "%s\t%s\t%s\t%.0f%%\t%.0f%%\t%.0f%%\t%s\t%s\n", n.Name, group, formatAge(n.AgeMs), 100*n.Quality, 100*n.UpShare, 100*n.Lasts, movement, place)
 	}
 }
 

@@ -16,7 +16,7 @@ func init() {
 	command := addClientCommand(&cobra.Command{
 		Use:   "watch [PREFIX]",
 		Short: "Print versions, deletions and bodies as they come",
-		Long:  "Prints a line for each version and deletion, and \"arrived\" when a body comes after its news,\nuntil interrupted. It outlasts a restart of the device.",
+		Long:  "Prints a line for each version and deletion, and \"arrived\" when a body comes after its news,\nuntil interrupted. It outlasts a restart of the device, and prints no version below one that you have seen.",
 		Args:  cobra.MaximumNArgs(1),
 	}, func(s *session, args []string) error {
 		filter.Prefix = strings.Join(args, "")

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"net/http"
-	"slices"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/board"
@@ -133,7 +132,8 @@ func (g *gathering) judge(record *schema.Record, first schema.Claim, thread []sc
 	if record.Place != nil {
 		record.USNG = usng.Format(*record.Place)
 	}
-	board.Judge(record, kind, first, slices.DeleteFunc(slices.Clone(thread), func(f schema.FollowUp) bool {
-		return f.Item != nil && g.isBelowFloor(f.Item.Owner, f.Item.Name, f.Item.Version)
-	}))
+	board.Judge(record, kind, first, thread)
+	if record.Heard = g.heardOf(kind, *record, thread); g.lacksSeenStatus(kind, *record) {
+		board.Outdate(record)
+	}
 }

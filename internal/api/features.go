@@ -80,11 +80,15 @@ func (s *Server) features(w http.ResponseWriter, r request) error {
 	out, separator := bufio.NewWriterSize(w, 64<<10), ""
 	encoder, sum := json.NewEncoder(out), lacks{Unplaced: g.Unplaced, Behind: g.Behind, Problems: []namedProblem{}}
 	out.WriteString(`{"type":"FeatureCollection","features":[` + "\n")
-	t := s.threads()
+	t, outbox := threads{Server: s}, s.threads() // what waits is not shown, but is told of
 	for _, l := range g.Items {
 		features, problem := g.featuresOf(t, l)
+		waits := outbox.changes(l)
 		sum.count(l, problem, len(features) > 0)
 		for _, f := range features {
+			if waits {
+				f.Properties["cairn_waiting"] = true
+			}
 			out.WriteString(separator)
 			if separator = ","; encoder.Encode(f) != nil {
 				return nil // the client has gone
@@ -190,8 +194,10 @@ func draw(body []byte, claimed bool, own map[string]any) (drawn whereabouts.Draw
 
 func describeRecord(marker, own map[string]any, record schema.Record) {
 	own["cairn_kind"], own["cairn_status"], own["cairn_disputed"] = record.Kind, record.Present.Status, len(record.Disputes) > 0
-	if record.Present.Revoked {
-		own["cairn_revoked"] = true
+	for name, holds := range map[string]bool{"cairn_revoked": record.Present.Revoked, "cairn_before_edit": record.Present.BeforeEdit, "cairn_outdated": record.Outdated} {
+		if holds {
+			own[name] = true
+		}
 	}
 	if fields := record.Fields; fields != nil {
 		maps.Copy(marker, map[string]any{"sector": fields.Sector, "people": fields.People, "triage": fields.Triage, "description": fields.Note})

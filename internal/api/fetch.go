@@ -33,6 +33,8 @@ type gathering struct {
 	deadline time.Time
 	floors   map[item.Key]item.Version // nil if the client has sent none
 	fetched  map[item.Key]core.ReadResult
+
+	followUpFloors map[item.Key][]followUpFloor // by their record's recordKey
 }
 
 // gather takes a request's parameters. Its caller lists the items.
@@ -72,10 +74,14 @@ func (g *gathering) parseFloors() error {
 			return badRequest("min must be 0, or one item's floor as VERSION,OWNER/NAME.")
 		}
 		if g.floors == nil {
-			g.floors = map[item.Key]item.Version{}
+			g.floors, g.followUpFloors = map[item.Key]item.Version{}, map[item.Key][]followUpFloor{}
 		}
 		key := item.KeyOf(g.resolve(owner), name)
 		g.floors[key] = max(g.floors[key], floor)
+		if recordOwner, record, follows := item.Followed(name); follows && floor > 0 {
+			key = recordKey(recordOwner, record)
+			g.followUpFloors[key] = append(g.followUpFloors[key], followUpFloor{g.resolve(owner), name, floor})
+		}
 	}
 	return nil
 }

@@ -3,10 +3,12 @@ package api
 import (
 	"net/http"
 	"path"
+	"slices"
 	"strconv"
 	"time"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/board"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/followup"
 	"example.com/cairn/internal/item"
@@ -52,7 +54,8 @@ func (t threads) itemJSON(l core.Listed) schema.Item {
 func (t threads) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
 	queued := t.Server.queuedJSON(entry)
 	record := t.queuedEntry(queued)
-	record.After = t.standing(queued.Owner, queued.Name).After
+	last := t.standing(queued.Owner, queued.Name)
+	record.After, record.BeganAt = last.After, last.BeganAt
 	queued.Thread = t.of(record)
 	return queued
 }
@@ -87,7 +90,10 @@ func (t threads) followUps(record followup.Entry) (thread []schema.FollowUp) {
 		candidates, shown = append(candidates, t.queuedEntry(queued)), append(shown, schema.FollowUp{Queued: &queued})
 	}
 	for _, l := range t.device.FollowUps(record.Name) {
-		candidates, shown = append(candidates, listedEntry(l)), append(shown, schema.FollowUp{Item: new(itemJSON(l))})
+		if saved := listedEntry(l); !saved.Gone {
+			saved.Gone = len(t.waitingFor(l.Owner, l.Name)) > 0
+			candidates, shown = append(candidates, saved), append(shown, schema.FollowUp{Item: new(itemJSON(l))})
+		}
 	}
 	for _, judged := range followup.Thread(record, candidates) {
 		f := shown[judged.Index]
@@ -105,15 +111,28 @@ func (t threads) standing(owner, name string) followup.Entry {
 	if len(waiting) == 0 {
 		return record
 	}
-	after := record.After
+	after, began, gone := record.After, waiting[0].ID, record.Gone
 	for _, entry := range waiting {
-		if record.Gone || entry.Write.Delete {
+		if gone {
+			began = entry.ID
+		}
+		if gone || entry.Write.Delete {
 			after = item.MaxVersion // it is a new record, of which no version is saved
 		}
+		gone = entry.Write.Delete
 	}
 	record = t.queuedEntry(t.Server.queuedJSON(waiting[len(waiting)-1]))
-	record.After = after
+	record.After, record.BeganAt = after, began
 	return record
+}
+
+// changes reports whether a write in the outbox will change an item or, if that is a record, its status.
+func (t threads) changes(l core.Listed) bool {
+	kind, _, isRecord := board.KindOf(l.Name)
+	return len(t.waitingFor(l.Owner, l.Name)) > 0 || isRecord && slices.ContainsFunc(t.following[item.Look(l.Name)], func(entry outbox.Entry) bool {
+		owner, _, _ := item.Followed(entry.Write.Name)
+		return !entry.Refused() && item.Look(owner) == item.Look(l.Owner) && board.GivesStatus(kind, path.Base(entry.Write.Name))
+	})
 }
 
 func (t threads) waitingFor(owner, name string) []outbox.Entry {
@@ -134,7 +153,7 @@ func listedEntry(l core.Listed) followup.Entry {
 func (t threads) queuedEntry(q schema.QueuedWrite) followup.Entry {
 	entry := followup.Entry{
 		Owner: q.Owner, Name: q.Name, Type: q.Type, Age: time.Duration(q.AgeMs) * time.Millisecond, AgeAtLeast: q.AgeAtLeast,
-		Gone: q.Delete || q.State != schema.StateWaiting,
+		OutboxID: q.ID, Gone: q.Delete || q.State != schema.StateWaiting,
 	}
 	if q.SameAs != nil {
 		entry.SameAs = item.SameAs{Version: item.Version(q.SameAs.Version), Earlier: time.Duration(q.SameAs.EarlierMs) * time.Millisecond}

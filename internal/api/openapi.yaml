@@ -354,6 +354,9 @@ paths:
                             cairn_kind: {type: string, description: "Of a record, as on the board."}
                             cairn_status: {type: string}
                             cairn_disputed: {type: boolean}
+                            cairn_outdated: {type: boolean, description: As outdated on the board.}
+                            cairn_before_edit: {type: boolean, description: "Its status is from before its last edit."}
+                            cairn_waiting: {type: boolean, description: "A change of it, or of its status, is in this device's outbox, and is not shown."}
                             cairn_basemap:
                               type: object
                               description: Of a PMTiles item.
@@ -740,13 +743,13 @@ components:
               triages: {type: array, items: *text}
         counts:
           type: array
-          items: {type: object, properties: {kind: *text, sector: *text, status: *text, records: *count, people: *count}}
+          items: {type: object, properties: {kind: *text, sector: *text, status: *text, records: *count, people: *count, before_edit: *count}}
         records:
           type: array
           items:
             type: object
             description: It has an item, or is queued on this device.
-            required: [kind, id, owner, name, place, usng, fields, present, disputes, furthest, saw, open]
+            required: [kind, id, owner, name, place, usng, fields, present, disputes, furthest, saw, heard, open]
             properties:
               kind: *text
               id: *text
@@ -755,11 +758,17 @@ components:
               place: *place
               usng: *text
               fields: {type: object, nullable: true, properties: {status: *text, sector: *text, people: *count, triage: *text, note: *text}}
-              problem: {type: object, description: "Why it has no fields. With the reason deleted, only follow-ups are left of it, and item is what stands in its place.", properties: {reason: *text, detail: *text}}
+              problem: {type: object, description: "Why it has no fields, or no status. With the reason deleted, only follow-ups are left of it, and item is what stands in its place.", properties: {reason: *text, detail: *text}}
               present: {$ref: "#/components/schemas/Claim"}
               disputes: {type: array, description: "They say that it is further on, and nobody has knowingly taken them back.", items: {$ref: "#/components/schemas/Claim"}}
               furthest: {type: string, description: "The furthest status of those. Whoever has seen them gives it as over= in a follow-up's type."}
               saw: {type: string, description: "Names the follow-ups that give a status, parted by dots. Whoever has seen them gives it as saw= in a follow-up's type. If that is too long, leave off the last names."}
+              waiting: {type: boolean, description: "It, a follow-up with a status, or the deletion of one is in this device's outbox."}
+              outdated: {type: boolean, description: "The catalog is below the floor of a follow-up with a status. A status that would leave nothing to do is then unknown."}
+              heard:
+                type: array
+                description: The follow-ups with a status that the catalog has under this name, deleted ones too. Keep their floors.
+                items: {type: object, properties: {owner: *text, name: *text, version: {$ref: "#/components/schemas/Version"}}}
               open: {type: boolean, description: "There is still something to do, or that is not known."}
               item: {$ref: "#/components/schemas/Item"}
               queued: {$ref: "#/components/schemas/QueuedWrite"}

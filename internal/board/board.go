@@ -69,7 +69,7 @@ func Parse(kind schema.Kind, body []byte) (*schema.RecordFields, error) {
 	} else if err != nil || fields == nil {
 		return nil, errors.New("it is not a JSON object")
 	}
-	fields.Sector, fields.Status = strings.ToUpper(strings.TrimSpace(fields.Sector)), cmp.Or(statusWord(fields.Status), kind.Statuses[0])
+	fields.Sector, fields.Status = item.Look(strings.ToUpper(strings.TrimSpace(fields.Sector))), cmp.Or(statusWord(fields.Status), kind.Statuses[0])
 	if err := CheckStatus(kind, fields.Status); err != nil {
 		return nil, err
 	}
@@ -109,9 +109,12 @@ func Sum(records []schema.Record) schema.Board {
 		} else if r.Kind == "victim" {
 			count.People++
 		}
+		if r.Present.BeforeEdit {
+			count.BeforeEdit++
+		}
 		if r.Problem != nil && r.Problem.Reason == schema.ReasonBroken {
 			board.Broken++
-		} else if r.Problem != nil && r.Problem.Reason != schema.ReasonDeleted {
+		} else if r.Problem != nil && (r.Problem.Reason != schema.ReasonDeleted || r.Present.Status == schema.StatusUnknown) {
 			board.Missing++
 		}
 		board.Disputed += min(len(r.Disputes), 1)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,6 +14,8 @@ import (
 )
 
 var columns = strings.Fields("kind id owner sector status status_by status_age_s doubts people triage note lat lon usng version")
+
+const incomplete = "INCOMPLETE: its device may lack records and later statuses"
 
 // WriteCSV gives each record a row. It starts with a byte order mark, without which spreadsheets misread UTF-8.
 func WriteCSV(to io.Writer, board schema.Board) error {
@@ -23,7 +26,7 @@ func WriteCSV(to io.Writer, board schema.Board) error {
 	for _, r := range board.Records {
 		doubts := Doubts(r)
 		if board.Behind { // in every row, since the file is passed on, sorted and filtered
-			doubts = append(doubts, "INCOMPLETE: its device may lack records and later statuses")
+			doubts = append(doubts, incomplete)
 		}
 		fields := cmp.Or(r.Fields, &schema.RecordFields{})
 		var people, lat, lon, version string
@@ -40,6 +43,11 @@ func WriteCSV(to io.Writer, board schema.Board) error {
 			r.Kind, asText(r.ID), asText(r.Owner), asText(fields.Sector), r.Present.Status, asText(r.Present.By), fmt.Sprint(r.Present.AgeMs / 1000),
 			asText(strings.Join(doubts, "; ")), people, asText(fields.Triage), asText(fields.Note), lat, lon, r.USNG, version,
 		})
+	}
+	if board.Behind && len(board.Records) == 0 { // or it would say that there are none
+		row := make([]string, len(columns))
+		row[slices.Index(columns, "doubts")] = incomplete
+		rows = append(rows, row)
 	}
 	return csv.NewWriter(to).WriteAll(rows)
 }
@@ -63,9 +71,10 @@ func Doubts(r schema.Record) (doubts []string) {
 		holds bool
 		words string
 	}{
+		{r.Outdated, "OUTDATED: you have seen a word on its status that this device lacks"},
 		{r.Present.BeforeEdit, "status from before the last edit"},
 		{r.Present.AgeAtLeast || r.Present.AgeGuessed, "its age is not certain"},
-		{r.Present.Waiting || r.Queued != nil, "in the outbox"},
+		{r.Waiting, "in the outbox"},
 		{r.Item != nil && r.Item.Conflict, "in conflict with another version"},
 		{lost, "from a lost device"},
 		{r.Present.Revoked && !lost, "status from a lost device"},

@@ -221,3 +221,10 @@ func TestNoWordIsLostThatNobodyOverruledWhateverTheAges(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEmptyBoardThatIsBehindSaysSoInItsFile(t *testing.T) {
+	var file strings.Builder
+	if err := WriteCSV(&file, schema.Board{Behind: true}); err != nil || !strings.Contains(file.String(), "\n,,,,,,,INCOMPLETE") {
+		t.Errorf("%q: %v", &file, err)
+	}
+}

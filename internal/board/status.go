@@ -1,6 +1,7 @@
 package board
 
 import (
+	"fmt"
 	"slices"
 
 	"example.com/cairn/internal/api/schema"
@@ -8,6 +9,9 @@ import (
 
 // cancelled ends a record, but is no step onward: it takes back all that was said.
 const cancelled = "cancelled"
+
+// onlyOlder is the reason of a read that is refused for its floor.
+const onlyOlder = "only-older"
 
 // Judge gives a record its status. own is the record's own word, and thread its follow-ups, the newest first.
 //
@@ -22,6 +26,9 @@ func Judge(r *schema.Record, kind schema.Kind, own schema.Claim, thread []schema
 	if w, found := o.safest(func(int) bool { return true }); found {
 		r.Present = w.Claim
 	}
+	r.Waiting = own.Waiting || slices.ContainsFunc(thread, func(f schema.FollowUp) bool {
+		return f.Queued != nil && f.Queued.State == schema.StateWaiting && (f.Counts || f.Queued.Delete) && GivesStatus(kind, f.Label)
+	})
 	standing := make([]bool, len(o.words))
 	for i := range standing {
 		standing[i] = !o.isTakenBack(i)
@@ -43,11 +50,24 @@ func Judge(r *schema.Record, kind schema.Kind, own schema.Claim, thread []schema
 	r.Furthest = slices.MaxFunc(append([]schema.Claim{r.Present}, r.Disputes...), func(a, b schema.Claim) int { return rank(a) - rank(b) }).Status
 }
 
+// Outdate marks a judged record whose reader has seen a follow-up that the device lacks. A status that leaves nothing to do
+// may be the very one that was corrected, so it gives way to none.
+func Outdate(r *schema.Record) {
+	if r.Outdated = true; r.Open {
+		return
+	}
+	if r.Problem == nil {
+		r.Problem = &schema.Problem{Reason: onlyOlder, Detail: fmt.Sprintf("Its status is not known. Here %s said %s.", r.Present.By, r.Present.Status)}
+	}
+	r.Present, r.Disputes, r.Open = schema.Claim{Status: schema.StatusUnknown, By: r.Owner, AgeAtLeast: true}, []schema.Claim{}, true
+}
+
 // Outlasts reports whether a judged record stays on the board though its owner has deleted it.
 //
 // An owner can take back only its own words. If another device has given a status, the record stays until its kind's
 // last one, and the deletion is a dispute for as long as there is something to do.
 func Outlasts(r *schema.Record, kind schema.Kind, deletion schema.Claim, thread []schema.FollowUp) bool {
+	r.Waiting = r.Waiting || deletion.Waiting
 	if deletion.Status = schema.ReasonDeleted; r.Open {
 		r.Disputes = append(r.Disputes, deletion)
 	}

@@ -38,11 +38,27 @@ func (w word) name() string { return cmp.Or(w.savedName, w.waitingName) }
 // wordsOf returns the words that count for a record, in the order of its thread.
 func wordsOf(kind schema.Kind, thread []schema.FollowUp) (words []word) {
 	for _, f := range thread {
-		if w, stands := wordOf(kind, f); stands && f.Counts && w.rank >= 0 {
+		if w, stands := wordOf(kind, f); stands && f.Counts && w.rank >= 0 && !isReplaced(f, thread) {
 			words = append(words, w)
 		}
 	}
 	return words
+}
+
+// isReplaced reports whether a later write of a follow-up, or its deletion, waits in the outbox.
+func isReplaced(f schema.FollowUp, thread []schema.FollowUp) bool {
+	return slices.ContainsFunc(thread, func(other schema.FollowUp) bool {
+		q := other.Queued
+		if q == nil || q.State != schema.StateWaiting || item.Look(other.Label) != item.Look(f.Label) {
+			return false
+		}
+		return f.Item != nil && f.Item.Owner == q.Owner || f.Queued != nil && f.Queued.ID < q.ID
+	})
+}
+
+// GivesStatus reports whether a follow-up with this label does.
+func GivesStatus(kind schema.Kind, label string) bool {
+	return slices.Contains(kind.Statuses, statusWord(label))
 }
 
 func wordOf(kind schema.Kind, f schema.FollowUp) (w word, stands bool) {

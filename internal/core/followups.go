@@ -67,11 +67,11 @@ func (n *Node) placeFor(s Selection, i store.Index) item.Place {
 	return own
 }
 
-// FollowUps lists the follow-ups to any owner's item of this name.
+// FollowUps lists the follow-ups to any owner's item of this name, deleted ones too.
 func (n *Node) FollowUps(clock Clock, name string) (followUps []Listed) {
 	n.at(clock)
 	for _, i := range n.followUpsTo(name) {
-		if n.exists(i) {
+		if n.store.Entry(i).Version > 0 {
 			followUps = append(followUps, n.listed(i))
 		}
 	}

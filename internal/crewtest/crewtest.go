@@ -51,6 +51,7 @@ type Device struct {
 	island      int
 	leaving     *int // for this island
 	east, north float64
+	noFix       bool
 }
 
 // New makes an incident.

@@ -95,8 +95,18 @@ func (d *Device) StandAt(east, north float64) {
 	d.east, d.north = east, north
 }
 
+// LoseFix has the device's receiver say from now on that it has no position.
+func (d *Device) LoseFix() {
+	d.crew.mu.Lock()
+	defer d.crew.mu.Unlock()
+	d.noFix = true
+}
+
 func (d *Device) position() item.Place {
 	d.crew.mu.Lock()
 	defer d.crew.mu.Unlock()
+	if d.noFix {
+		return item.Place{}
+	}
 	return item.PlaceAt(lat, lon).Moved(d.east, d.north)
 }

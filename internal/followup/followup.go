@@ -24,6 +24,9 @@ type Entry struct {
 	AgeAtLeast  bool
 	Gone        bool // it is deleted, refused or unknown
 	OfWaiting   bool // it is a follow-up to a write that still waits
+
+	OutboxID uint64 // while it waits there. Later writes have higher ones
+	BeganAt  uint64 // of a record that waits: the OutboxID of its first write that does, since any deletion
 }
 
 // first is the number that a version keeps when it is signed again, restored or made urgent.
@@ -81,6 +84,8 @@ func Judge(followUp, record Entry) schema.Bearing {
 		return schema.Bearing{Subject: schema.SubjectNewer}
 	case record.Gone, about != 0 && (about == record.Version || about == record.first()), !named && !older && !followUp.AgeAtLeast:
 		return schema.Bearing{Subject: schema.SubjectCurrent, Counts: true}
+	case followUp.OfWaiting && record.BeganAt != 0 && followUp.OutboxID > record.BeganAt:
+		return schema.Bearing{Subject: schema.SubjectEarlier, Counts: true}
 	case !named && older && !record.AgeAtLeast:
 		return schema.Bearing{Subject: schema.SubjectEarlier, Counts: record.After == 0}
 	case !named:

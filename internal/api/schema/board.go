@@ -46,15 +46,25 @@ type Record struct {
 	Name     string        `json:"name"`
 	Place    *Place        `json:"place"`
 	USNG     string        `json:"usng"`
-	Fields   *RecordFields `json:"fields"` // nil if there is a Problem
+	Fields   *RecordFields `json:"fields"` // nil if its body is the Problem
 	Problem  *Problem      `json:"problem,omitempty"`
 	Present  Claim         `json:"present"`
-	Disputes []Claim       `json:"disputes"` // say that it is further on, and nobody has knowingly taken them back
-	Furthest string        `json:"furthest"` // of Present and Disputes: what a follow-up by somebody who has seen them gives as over=
-	Saw      string        `json:"saw"`      // names its follow-ups with a status: what such a follow-up gives as saw=
-	Open     bool          `json:"open"`     // there is still something to do, or that is not known
+	Disputes []Claim       `json:"disputes"`           // say that it is further on, and nobody has knowingly taken them back
+	Furthest string        `json:"furthest"`           // of Present and Disputes: what a follow-up by somebody who has seen them gives as over=
+	Saw      string        `json:"saw"`                // names its follow-ups with a status: what such a follow-up gives as saw=
+	Open     bool          `json:"open"`               // there is still something to do, or that is not known
+	Waiting  bool          `json:"waiting,omitempty"`  // it, a follow-up with a status or the deletion of one is in this device's outbox
+	Outdated bool          `json:"outdated,omitempty"` // the reader has seen a follow-up with a status, or its deletion, that the device lacks
+	Heard    []Heard       `json:"heard"`
 	Item     *Item         `json:"item,omitempty"`
 	Queued   *QueuedWrite  `json:"queued,omitempty"`
+}
+
+// Heard is a follow-up that gives a status to a record of some name, or its deletion. A client keeps its floor.
+type Heard struct {
+	Owner   string `json:"owner"`
+	Name    string `json:"name"`
+	Version uint64 `json:"version"`
 }
 
 // FollowUps returns a record's, the newest first.
@@ -74,6 +84,8 @@ type Count struct {
 	Status  string `json:"status"`
 	Records int    `json:"records"`
 	People  int    `json:"people"` // a victim's record that does not say counts as one
+	// BeforeEdit is how many of the records have a status from before their last edit, which may have added people.
+	BeforeEdit int `json:"before_edit,omitempty"`
 }
 
 // Board is the records of a selection.

@@ -47,6 +47,8 @@ type Listing struct {
 	Tip          uint64 `json:"tip,omitempty"`           // with name=, for an own item: the version that a write would go over, which may still wait
 	Cursor       string `json:"cursor"`                  // send as since= to watch
 
+	Outdated []string `json:"-"` // as OWNER/NAME, the items that the Go client has left out for being below their floors
+
 	Unsearched int        `json:"unsearched,omitempty"` // left out of a search of texts only because their bodies are large, or not here
 	FollowUps  []FollowUp `json:"follow_ups,omitempty"` // of the one name that was asked for, if that has no entry
 }

@@ -1,6 +1,7 @@
 // @ts-check
 // The device's HTTP API, which /v1/openapi.yaml describes.
 
+import { ageing } from "./ageing.js";
 import { atFloor, seenUrgent } from "./floors.js";
 import { reasons } from "./reasons.js";
 
@@ -105,7 +106,12 @@ export async function send(path, query = {}, init = {}) {
 export const itemPath = (owner, name, route = "items") => `/v1/${route}/${encodeURIComponent(owner)}/${encodeURIComponent(name)}`;
 
 /** @returns {Promise<Status>} */
-export const getStatus = async () => (await send("/v1/status")).json();
+export async function getStatus() {
+  /** @type {Status} */
+  const status = (await send("/v1/status")).json();
+  for (const device of status.devices) ageing(device, "heard_ms", "place_age_ms");
+  return status;
+}
 
 /** @param {Record<string, string>} query @returns {Promise<Listing>} */
 export async function list(query, path = "/v1/items") {
@@ -118,6 +124,7 @@ export async function list(query, path = "/v1/items") {
     const missed = await missedUrgent(incident, items, query.search ?? "");
     for (const item of missed) items.splice(items.findLastIndex((other) => other.name <= item.name) + 1, 0, item);
   }
+  for (const item of items) ageing(item, "age_ms", "checked_ms");
   return { ...listing, items: items.filter((item) => (!item.deleted || "name" in query) && (item.urgent || !query.urgent)) };
 }
 

@@ -1,7 +1,7 @@
 // @ts-check
 // The frame of the page: which view is shown, and the device's state above it.
 
-import { expected, getStatus } from "./api.js";
+import { Silence, expected, getStatus } from "./api.js";
 import { boardView } from "./board.js";
 import { catalogView } from "./catalog.js";
 import { deviceView } from "./device.js";
@@ -14,6 +14,7 @@ import { keepFresh, remember, remembered } from "./live.js";
 import { mapView } from "./map.js";
 import { outboxView } from "./outbox.js";
 import { readyView } from "./ready.js";
+import { deletedView } from "./records.js";
 import { urgentBanner } from "./urgent.js";
 
 /** @import { Status } from "./api.js" */
@@ -23,7 +24,7 @@ import { urgentBanner } from "./urgent.js";
 const views = new Map(Object.entries({
   "#/items": catalogView, "#/item": itemView, "#/write": writeView, "#/edit": editView,
   "#/follow-up": followUpView, "#/outbox": outboxView, "#/map": mapView, "#/ready": readyView, "#/device": deviceView,
-  "#/board": boardView, "#/record": recordView,
+  "#/board": boardView, "#/record": recordView, "#/deleted": deletedView,
 }));
 
 /** @type {Status} */
@@ -66,21 +67,37 @@ function showStatus() {
     risks.length > 0 && location.hash !== "#/device" && el("p", {}, el("a", { href: "#/device" }, `${count(risks.length, "warning")} about this device`)));
 }
 
-const refreshStatus = keepFresh(new AbortController().signal, async () => {
+/** A device that hangs fails no request for a long while. */
+const lateMs = 4000;
+/** When the open request for the status was made, and why the one before has failed. */
+const asking = { since: Infinity, failure: "" };
+
+/** It stays on the screen however that is scrolled. */
+function showSilence() {
+  const words = asking.failure || (Date.now() - asking.since > lateMs && new Silence().message);
+  show(byId("silence"), words && el("strong", {}, words), words && answeredAt > 0 && ` What you see is from ${ago(Date.now() - answeredAt)}.`);
+}
+
+const always = new AbortController().signal;
+keepFresh(always, async () => showSilence());
+const refreshBanner = keepFresh(always, async () => void (status && show(byId("banner"), ...(await urgentBanner(status)))));
+const refreshStatus = keepFresh(always, async () => {
+  asking.since = Date.now();
   const answer = await getStatus().catch(expected);
-  if (answer instanceof Error) {
-    show(byId("alerts"), notice("warning", answer.message, answeredAt > 0 && `What you see is from ${ago(Date.now() - answeredAt)}.`));
-    return;
-  }
+  Object.assign(asking, { since: Infinity, failure: answer instanceof Error ? answer.message : "" });
+  showSilence();
+  if (answer instanceof Error) return show(byId("alerts"));
   const isNew = answer.incident_id !== status?.incident_id || answer.device !== status.device;
   [status, answeredAt] = [answer, Date.now()];
   showStatus();
-  if (isNew) openView();
-  show(byId("banner"), ...(await urgentBanner(status)));
+  if (!isNew) return;
+  openView();
+  refreshBanner();
 });
 
 // This fires as the address changes. Until the later hashchange, the old view would live on, and could save again or put its address back.
 addEventListener("popstate", () => {
   if (status && location.hash !== remembered) openView();
   refreshStatus();
+  refreshBanner();
 });

@@ -49,14 +49,17 @@ const deviceRow = (name, ...facts) => el("li", {}, el("b", {}, nameText(name)), 
 
 /** @param {Neighbour} neighbour @param {Place | null} here @param {Device} [device] */
 const neighbourRow = ({ name, member, one_way, quality, place }, here, device) =>
-  deviceRow(name, member ? "your group" : "another group", one_way ? "does not hear you" : `link\u00a0${Math.round(100 * quality)}%`, way(here, place), batteryText(device));
+  deviceRow(name, member ? "your group" : "another group", one_way ? "does not hear you" : `link\u00a0${Math.round(100 * quality)}%`, place ? way(here, place) : lastPlace(here, device), batteryText(device));
+
+/** @param {Place | null} here @param {Device} [device] */
+const lastPlace = (here, device) => (device?.place ? `was ${whereabouts(here, device.place)} ${ago(device.place_age_ms ?? 0, device.place_age_at_least)}` : "");
 
 /** @param {Device} [device] */
 const batteryText = (device) => (typeof device?.battery_percent === "number" ? `battery\u00a0${device.battery_percent}%` : "");
 
 /** @param {Device} device @param {Place | null} here */
 function heardRow(device, here) {
-  const { name, heard_ms, place, place_age_ms = 0, place_age_at_least } = device;
+  const { name, heard_ms } = device;
   return deviceRow(name, heard_ms === null ? "not heard of since this device started" : `last heard of ${ago(heard_ms)}`,
-    place ? `was ${whereabouts(here, place)} ${ago(place_age_ms, place_age_at_least)}` : "", batteryText(device));
+    lastPlace(here, device), batteryText(device));
 }

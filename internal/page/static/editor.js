@@ -64,11 +64,16 @@ const kindNamed = async (view, name) => (await new Records(view).get({ owner: "m
 /** Short enough to say on the radio, and without letters that pass for digits. */
 const newID = () => Array.from(crypto.getRandomValues(new Uint8Array(4)), (n) => "34679ACDEFHJKMNPRTWXY"[n % 21]).join("");
 
-/** @param {View} view */
+/** @param {View} view @returns {Promise<void>} */
 export async function recordView(view) {
   const at = view.parameters.get("at");
   const kind = await kindNamed(view, view.parameters.get("kind")).catch(expected);
-  if (!kind || kind instanceof Error) return show(view.root, notice("warning", "No form", kind?.message ?? "There is no such kind of record."));
+  if (kind instanceof Error && !view.signal.aborted) {
+    show(view.root, notice("warning", "No form yet", kind.message));
+    return sleep(refreshMs).then(() => recordView(view));
+  }
+  if (!kind || kind instanceof Error) return show(view.root, notice("warning", "No form", "There is no such kind of record."));
+  show(view.root);
   const form = new Form(view, await Draft.open(view, `record/${kind.name}/${at}`), { place: parsePlace(at), urgent: kind.name === "hazard" }, "");
   form.name.value ||= newID();
   form.element.prepend(el("label", {}, "ID", form.name));
@@ -109,11 +114,12 @@ export async function followUpView(view) {
   const seen = view.parameters.get("seen") ?? seenOf(record);
   const say = marking?.given.say ?? "";
   if (!view.signal.aborted) remember(link("follow-up", { ...original, seen, ...marking?.given }));
-  const form = new Form(view, await Draft.open(view, `follow-up/${prefix}${say}`), { place: record?.place }, seen);
+  const form = new Form(view, await Draft.open(view, `follow-up/${prefix}${say}${say && seen === "0" ? "/deleted" : ""}`), { place: say && seen === "0" ? null : record?.place }, seen);
   const changed = el("div", { id: "conflict" });
   const refresh = keepFresh(view.signal, async () => {
     const now = await standing(original);
-    show(changed, !wasSeen(form.fields.base, now) && notice("warning", now ? "This item has changed" : "This item is deleted",
+    const isOfDeleted = say !== "" && seen === "0";
+    show(changed, !isOfDeleted && !wasSeen(form.fields.base, now) && notice("warning", now ? "This item has changed" : "This item is deleted",
       "Your follow-up is about the version that you saw, and will be shown as that.",
       now && actions(wasSeen(seen, now)
         ? button("It is about the item as it is now", () => (form.changed({ base: seen }), refresh()))

@@ -1,7 +1,7 @@
 // @ts-check
 // What this browser has seen of each item, by incident, so that neither a read nor a listing goes back.
 
-import { parseFollowUp } from "./threads.js";
+import { keyOf, parseFollowUp } from "./threads.js";
 
 /** @import { Bearing, FollowUp, Item } from "./api.js" */
 /** @import { View } from "./live.js" */
@@ -73,30 +73,53 @@ export function seenUrgent(incident) {
     });
 }
 
+/** Returns the follow-ups that have a floor here, by the key of their item. @param {string} incident */
+export function followUpFloors(incident) {
+  const start = `floor/${incident}/`;
+  const ids = [...new Set([...Object.keys(localStorage), ...unstored.keys()])].filter((at) => at.startsWith(start)).flatMap((at) => {
+    const [owner, ...rest] = at.slice(start.length).split("/");
+    const original = parseFollowUp(rest.join("/"));
+    return original ? [{ incident, owner, name: rest.join("/"), original }] : [];
+  });
+  return Map.groupBy(ids, ({ original }) => keyOf(original));
+}
+
 /** Stands for what the device has judged by an older version than this browser has seen. @type {Bearing} */
 const unjudged = { subject: "unknown", counts: false };
 
 /** Returns a device's entry with its thread, or what this browser knows of later versions. @param {ItemID} id @param {Item} listed @returns {Item} */
 export function atFloor(id, listed) {
   const item = labelled(id, listed);
+  let isBehind = false;
   const follow_ups = listed.follow_ups?.flatMap(/** @returns {FollowUp[]} */ (followUp) => {
     const judged = item === listed ? followUp : { ...followUp, ...unjudged, latest: false };
     if (!followUp.item) return [judged];
     const seen = labelled({ ...id, owner: followUp.item.owner, name: followUp.item.name }, followUp.item);
     if (seen === followUp.item) return [judged];
+    isBehind = true;
     return seen.deleted ? [] : [{ label: followUp.label, item: seen, ...unjudged, latest: false }];
-  });
+  }).map((followUp) => (isBehind ? { ...followUp, latest: false } : followUp));
   const record = parseFollowUp(listed.name);
   const isOutdated = record && (item !== listed || raiseFloor({ ...id, ...record }) > (listed.bearing?.record_version ?? Infinity));
   return { ...item, follow_ups, bearing: isOutdated ? unjudged : listed.bearing };
 }
 
+/** The highest versions that this page has listed, by key. They are too many to store. @type {Map<string, Label>} */
+const listedLabels = new Map();
+
 /** @param {ItemID} id @param {Item} listed @returns {Item} */
 function labelled(id, listed) {
-  const version = raiseFloor(id);
-  if (listed.version >= version) return listed;
+  const last = listedLabels.get(key("label", id));
+  const version = Math.max(raiseFloor(id), last?.version ?? 0);
+  if (listed.version >= version) {
+    const { bytes, type, place, extent, urgent, deleted, age_at_least } = listed;
+    const label = { version: listed.version, savedAt: Date.now() - listed.age_ms, bytes, type, place, extent, urgent, deleted, age_at_least };
+    if (deleted) raiseFloor(id, label);
+    else listedLabels.set(key("label", id), label);
+    return listed;
+  }
   /** @type {Label | null} */
-  const stored = JSON.parse(load(key("label", id)) ?? "null");
+  const stored = last?.version === version ? last : JSON.parse(load(key("label", id)) ?? "null");
   const label = stored?.version === version ? stored : undefined;
   const age_ms = label ? Math.max(Date.now() - label.savedAt, 0) : 0;
   const age_at_least = !label || label.age_at_least;

@@ -140,10 +140,10 @@ export class Form {
     this.#chooser.parentElement?.remove();
   }
 
-  /** Takes away the choice of a place, where it would have no effect. @param {Place | null} place */
+  /** Takes away the choice of a place, where it would have no effect. @param {Place} place */
   fixPlace(place) {
     this.#position.clear();
-    Object.assign(this.fields, { where: place ? "spot" : "nowhere", spot: place, position: "" });
+    Object.assign(this.fields, { where: "spot", spot: place, position: "" });
     this.#place.remove();
     this.#position.element.remove();
   }

@@ -81,7 +81,7 @@ export function itemView(view) {
     // The outbox comes first: a write that has left it by now is in the catalog.
     if (mine) await queued.refresh((write) => sameName(write.name, name));
     const [entry, thread] = await Promise.all([entryOf(owner, name), threadOf({ owner, name }), followUps?.load()]);
-    const [listed, listedAt] = [unlessDeleted(entry), Date.now()];
+    const listed = unlessDeleted(entry);
     const [usng, progress] = await Promise.all([usngOf(listed?.place), progressOf(queued.writes.find(({ state }) => state === "waiting") ?? (listed?.held ? undefined : listed))]);
     queued.writes = writesOf(queued.writes, name, entry);
     onlyQueued = !listed && !reader.got && (onlyQueued || queued.writes.length > 0);
@@ -123,7 +123,7 @@ export function itemView(view) {
       got && (got.deleted ? !listed && notice("plain", "Deleted by its owner") : bodyElement(got, name)),
       captionElement(got?.type ?? listed?.type ?? ""),
       ...(await displaced.of({ owner, name }, entry)));
-    showFacts = () => show(known, !onlyQueued && facts(reader, listed && olderBy(listed, Date.now() - listedAt), view.status(), usng));
+    showFacts = () => show(known, !onlyQueued && facts(reader, listed, view.status(), usng));
     showFacts();
     const over = waiting ? !waiting.delete && waiting.idempotency_key : listed?.version;
     show(buttons, actions(
@@ -145,9 +145,6 @@ function availability(reader, listed, refresh) {
     got && !got.deleted && listed && notice("warning", "Outdated", `Below is an older version. Its owner wrote a newer one ${age(listed)}.`),
   ];
 }
-
-/** @param {Item} item @param {number} ms @returns {Item} */
-const olderBy = (item, ms) => ({ ...item, age_ms: item.age_ms + Math.max(ms, 0), checked_ms: item.checked_ms + Math.max(ms, 0) });
 
 /** Describes the version on the screen, or else the one that is awaited. @param {Reader} reader @param {Item | undefined} listed @param {Status} status @param {string} usng */
 function facts({ owner, got: read }, listed, { device, place: here }, usng) {

@@ -6,22 +6,21 @@ import { el, notice, table } from "./dom.js";
 import { raiseUnlabelled } from "./floors.js";
 import { age, ago, duration, itemLink, nameText } from "./format.js";
 import { metresTo, sides } from "./geo.js";
-import { refreshMs } from "./live.js";
+import { oldMs, refreshMs } from "./live.js";
 import { tag } from "./rows.js";
 import { atMiddle, boxAround, drawingOf, grades, joinBoxes, paintShapes } from "./shapes.js";
 import { keyOf } from "./threads.js";
 import { Basemap, paintLabels } from "./tiles.js";
+import { noteVanished } from "./vanished.js";
 
-/** @import { Extent, Item, Place } from "./api.js" */
+/** @import { Extent, Item, Place, QueuedWrite } from "./api.js" */
 /** @import { View } from "./live.js" */
 /** @import { Projection } from "./markers.js" */
 /** @import { Drawing, Feature, Shape } from "./shapes.js" */
 
 /** One version, as far as it can be drawn. @typedef {{version: number, writtenAt: number, drawing?: Drawing, basemap?: Basemap, broken?: string}} Got */
-/** @typedef {{item: Item, got?: Got, busy?: "held" | "radio", triedAt: number, reason?: string}} Layer */
+/** @typedef {{item: Item, got?: Got, busy?: "held" | "radio", triedAt: number, reason?: string, waiting?: QueuedWrite}} Layer */
 
-/** After this long without word of its owner, a layer may well have changed unseen. */
-const oldMs = 30 * 60_000;
 /** More would cost the radio too much to fetch unasked, or the browser to draw. */
 const [mostUnaskedBytes, mostLayers] = [2_000_000, 200];
 /** A browser has few connections to one host, and the rest of the page needs some. */
@@ -33,6 +32,9 @@ const isBasemap = ({ item, got }) => Boolean(got?.basemap) || /\.pmtiles$/i.test
 
 /** @param {Layer} layer */
 const widthOf = ({ item }) => (item.extent ? Math.hypot(...sides(item.extent)) : 0);
+
+/** Its owner's own map does not show what they have changed or deleted, though that still waits. @param {Layer} layer */
+const shownOf = (layer) => (layer.waiting && !isBasemap(layer) ? undefined : layer.got);
 
 export class Layers {
   /** The nearest first. @type {Layer[]} */
@@ -46,17 +48,19 @@ export class Layers {
     this.changed = () => (this.revision++, redraw());
   }
 
-  /** Returns how many items have no place. @param {Record<string, string>} area @param {Place} middle */
-  async load(area, middle) {
+  /** Returns how many items have no place. @param {Record<string, string>} area @param {Place} middle @param {Map<string, QueuedWrite>} waiting */
+  async load(area, middle, waiting) {
     const { items, unplaced } = await list(area, "/v1/layers");
+    await noteVanished(this.#layers.map(({ item }) => item).filter((item) => metresTo(middle, item) < Number(area.within)), items);
     const [before, known] = [this.#drawn(), new Map(this.#layers.map((layer) => [keyOf(layer.item), layer]))];
     this.#layers = items.filter((item) => item.place).sort((a, b) => metresTo(middle, a) - metresTo(middle, b))
-      .map((item) => Object.assign(known.get(keyOf(item)) ?? { triedAt: -Infinity }, { item }));
+      .map((item) => Object.assign(known.get(keyOf(item)) ?? { triedAt: -Infinity }, { item, waiting: waiting.get(keyOf(item)) }));
     for (const layer of this.#layers) {
       if (layer.got && layer.got.version < this.#floor(layer)) layer.got = undefined; // another tab has seen a later one
       layer.got?.basemap?.fetch();
     }
-    if (before.some((got) => !this.#layers.some((layer) => layer.got === got))) this.revision++;
+    const drawn = this.#drawn();
+    if (before.length !== drawn.length || before.some((got) => !drawn.includes(got))) this.revision++;
     this.#fetchDue();
     return unplaced;
   }
@@ -68,7 +72,7 @@ export class Layers {
 
   /** The widest first, so that none covers a smaller one. */
   #drawn() {
-    return this.#layers.toSorted((a, b) => widthOf(b) - widthOf(a) || keyOf(a.item).localeCompare(keyOf(b.item))).flatMap(({ got }) => got ?? []);
+    return this.#layers.toSorted((a, b) => widthOf(b) - widthOf(a) || keyOf(a.item).localeCompare(keyOf(b.item))).flatMap((layer) => shownOf(layer) ?? []);
   }
 
   #fetchDue() {
@@ -150,7 +154,7 @@ export class Layers {
     const size = (/** @type {Shape} */ { box }) => box[2] - box[0] + box[3] - box[1];
     // A house may be smaller than a finger, so a near miss counts where nothing is hit.
     for (const besidePx of [0, 2, 4, 6, 9, 12]) {
-      const hits = this.#layers.flatMap((layer) => (layer.got?.drawing ? atMiddle(layer.got.drawing, project, besidePx) : []).map((shape) => ({ layer, shape })));
+      const hits = this.#layers.flatMap((layer) => ((drawing) => (drawing ? atMiddle(drawing, project, besidePx) : []))(shownOf(layer)?.drawing).map((shape) => ({ layer, shape })));
       if (hits.length > 0) return hits.sort((a, b) => size(a.shape) - size(b.shape)).slice(0, besidePx > 0 ? 1 : undefined);
     }
     return [];
@@ -193,7 +197,8 @@ function boxOf({ south, west, north, east }, project) {
 }
 
 /** @param {Layer} layer @param {number} [rank] by distance @returns {{kind: "unknown" | "old", words: string} | undefined} */
-function doubtOf({ item, got, triedAt, reason }, rank = 0) {
+function doubtOf({ item, got, triedAt, reason, waiting }, rank = 0) {
+  if (waiting) return { kind: "unknown", words: `${waiting.delete ? "Deleted" : "Changed"} in your outbox` };
   if (!got) {
     const isComing = item.held || triedAt === -Infinity || reason === "channel-busy";
     return { kind: "unknown", words: rank >= mostLayers ? "Zoom in" : !item.held && item.bytes > mostUnaskedBytes ? "Open it to fetch it" : isComing ? "Fetching…" : "Out of reach" };

@@ -13,6 +13,9 @@ import { expected } from "./api.js";
 
 export const refreshMs = 2000;
 
+/** After this long without word of its owner, an item may well have changed unseen. */
+export const oldMs = 30 * 60_000;
+
 /** The address of the view that is open. */
 export let remembered = "";
 

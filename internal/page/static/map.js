@@ -1,21 +1,23 @@
 // @ts-check
 // The map: markers over layers, a basemap and a grid in metres, with north up.
 
-import { list, listAll } from "./api.js";
+import { entryOf, list, listAll } from "./api.js";
 import { actions, button, el, linkButton, notice, searchBox, show, toggles } from "./dom.js";
 import { count, distance, link, nameText, unplacedText, unsearchedText, whereabouts } from "./format.js";
 import { metres, metresTo, moved, offset, parsePlace, placeText } from "./geo.js";
 import { onGestures } from "./gestures.js";
 import { Layers } from "./layers.js";
 import { keepFresh, remember } from "./live.js";
-import { crewMarkers, itemMarkers, legend, peopleMarkers, shadeBeyond } from "./markers.js";
+import { crewMarkers, itemMarkers, legend, notLoadedBeyond, peopleMarkers, shadeBeyond } from "./markers.js";
 import { PositionBox, usngOf } from "./position.js";
+import { kindIn } from "./recordfields.js";
 import { Records, markedBy, recordRow } from "./records.js";
 import { rows } from "./rows.js";
-import { keyOf } from "./threads.js";
+import { keyOf, parseFollowUp } from "./threads.js";
+import { noteVanished } from "./vanished.js";
 import { Waiting, unplaced, withWaiting } from "./waiting.js";
 
-/** @import { Entry, Place } from "./api.js" */
+/** @import { Entry, Item, Place } from "./api.js" */
 /** @import { View } from "./live.js" */
 /** @import { Projection } from "./markers.js" */
 /** @import { BoardRecord } from "./records.js" */
@@ -42,6 +44,8 @@ export function mapView(view) {
   let items = [];
   /** If there were too many items, the circle that has those on the map. @type {{centre: Place, radiusM: number} | undefined} */
   let drawn;
+  /** The circles that the device has last told of. @type {Record<"items" | "records", {centre: Place, radiusM: number} | undefined>} */
+  const loaded = { items: undefined, records: undefined };
   const leftOut = { unplaced: 0, unsearched: 0 };
   const waiting = new Waiting();
   /** With "picture", only layers, records and urgent items are shown. */
@@ -93,7 +97,7 @@ export function mapView(view) {
   /** A crowd of other items hides no record, though a search does. */
   function entries() {
     const listed = new Set(items.map(keyOf));
-    return search && !only ? items : items.concat([...records].filter(([key]) => !listed.has(key)).map(([, record]) => record.item ?? record.queued));
+    return search && !only ? items : items.concat([...records].filter(([key]) => !listed.has(key)).flatMap(([, record]) => markedBy(record) ?? []));
   }
 
   function draw() {
@@ -110,6 +114,7 @@ export function mapView(view) {
     const marked = all.filter((item) => "state" in item || (!layers.isOverruled(item) && (item.urgent || !areLayers.has(keyOf(item)))));
     show(marks,
       el("div", {}, ...layers.zones(project, [map.clientWidth / 2, map.clientHeight / 2])),
+      el("div", {}, ...Object.values(loaded).map((circle) => notLoadedBeyond(project(circle?.centre ?? origin ?? /** @type {Place} */ (centre)), ((circle?.radiusM ?? 0) * squarePx) / squareM))),
       el("div", {}, drawn && shadeBeyond(project(drawn.centre), (drawn.radiusM * squarePx) / squareM)),
       el("div", {}, ...crewMarkers(status(), project)),
       el("div", {}, ...peopleMarkers(status(), project)),
@@ -157,10 +162,13 @@ export function mapView(view) {
   // Records may wait for the radio, so they come apart from the rest.
   const refreshRecords = keepFresh(signal, async () => {
     if (!centre || map.hidden) return;
-    records = new Map((await board.get(areaAround(centre))).records.map((record) => [keyOf(markedBy(record)), record]));
+    const [middle, area] = [centre, areaAround(centre)];
+    const found = (await board.get(area)).records;
+    records = new Map(found.flatMap((record) => ((item) => (item ? [[keyOf(item), record]] : []))(markedBy(record))));
+    loaded.records = { centre: middle, radiusM: Number(area.within) };
     draw();
   });
-  let recordsOf = "";
+  let [recordsOf, asked] = ["", ""];
 
   const refresh = keepFresh(signal, async () => {
     const here = status().place;
@@ -175,15 +183,32 @@ export function mapView(view) {
     const queued = await waiting.find(search, true);
     const [nearest, urgent, text, allUnplaced] = await Promise.all([
       only ? undefined : list({ ...area, search, text: "true", order: "near", limit: String(mostItems) }), listAll({ ...area, urgent: "true" }),
-      usngOf(middle), layers.load(area, middle)]);
+      usngOf(middle), layers.load(area, middle, waiting.byKey())]);
     usng = { of: placeText(middle), text };
-    items = withWaiting([...urgent, ...(nearest?.items ?? []).filter((item) => !item.urgent)], queued.filter((write) => metresTo(middle, write) <= Number(area.within)));
+    const isInArea = (/** @type {Entry} */ item) => metresTo(middle, item) <= Number(area.within);
+    const listed = await withoutLeftBehind([...urgent, ...(nearest?.items ?? []).filter((item) => !item.urgent)]);
+    const before = asked === (asked = `${only}/${search}`) && nearest?.next === undefined ? items.filter(isInArea) : [];
+    items = withWaiting(listed, queued.filter(isInArea));
+    loaded.items = { centre: middle, radiusM: Number(area.within) };
     Object.assign(leftOut, { unplaced: ((nearest ? nearest.unplaced : allUnplaced) ?? 0) + unplaced(queued), unsearched: nearest?.unsearched });
     // A follow-up may be listed by its record's place.
     const last = nearest?.items.findLast((item) => !item.bearing);
     drawn = nearest?.next === undefined ? undefined : { centre: middle, radiusM: last ? metresTo(middle, last) : 0 };
     draw();
+    await noteVanished(before, items);
   });
+  // Ages go on while the device is silent. A drag that is under way keeps its sheet.
+  keepFresh(signal, async () => void (sheet.style.translate === "" && draw()));
+}
+
+/** Leaves out the follow-ups to records that have been moved out of the area, since they have the old place. @param {Item[]} items */
+async function withoutLeftBehind(items) {
+  const listed = new Set(items.map(keyOf));
+  const recordOf = (/** @type {Item} */ item) => (item.bearing?.counts && item.bearing.subject !== "current" && !item.urgent ? parseFollowUp(item.name) : null);
+  const absent = new Map(items.flatMap((item) => ((record) => (record && kindIn(record.name) && !listed.has(keyOf(record)) ? [[keyOf(record), record]] : []))(recordOf(item))));
+  const placed = new Set();
+  for (const [key, { owner, name }] of absent) if ((await entryOf(owner, name))?.place) placed.add(key);
+  return items.filter((item) => ((record) => !record || !placed.has(keyOf(record)))(recordOf(item)));
 }
 
 async function anyPlace() {

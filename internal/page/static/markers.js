@@ -4,7 +4,7 @@
 import { pictureType } from "./contenttype.js";
 import { button, el } from "./dom.js";
 import { ago, count, nameText } from "./format.js";
-import { capital } from "./records.js";
+import { capital, mayBeOpen } from "./records.js";
 import { keyOf, parseFollowUp } from "./threads.js";
 
 /** @import { Entry, Place, Status } from "./api.js" */
@@ -53,8 +53,8 @@ function placed(element, [x, y]) {
 function signOf(item, record) {
   if (!record) return { className: kindOf(item), label: `${kinds[kindOf(item)]}: ${item.name}`, words: item.name.replace(/^.*\/(?=.)/s, "") };
   const { kind, id, open, fields, present, disputes } = record;
-  const status = present.status + (disputes.length > 0 ? "?" : "");
-  return { className: `${kind} ${open ? "open" : "closed"}`, label: `${capital(kind)} ${id}: ${status}`, words: kind === "victim" && fields?.people ? `${fields.people} ${status}` : status };
+  const status = present.status + (disputes.length > 0 || (record.outdated && !record.problem) || mayBeOpen(record) ? "?" : "");
+  return { className: `${kind} ${open || present.before_edit ? "open" : "closed"}`, label: `${capital(kind)} ${id}: ${status}`, words: kind === "victim" && fields?.people ? `${fields.people} ${status}` : status };
 }
 
 /**
@@ -65,7 +65,7 @@ export function itemMarkers(items, records, project, picked, pick) {
   const byKey = new Map(items.map((item) => [keyOf(item), item]));
   const marked = items.flatMap((item) => {
     const record = byKey.get(keyOf(parseFollowUp(item.name) ?? { owner: "", name: "" }));
-    return !record ? [item] : item.urgent ? [{ ...item, place: item.place ?? record.place }] : [];
+    return !record || records.has(keyOf(item)) ? [item] : item.urgent ? [{ ...item, place: item.place ?? record.place }] : [];
   });
   // The first of a cluster gives it its place and sign, so the order must not change as the map moves.
   const weight = (/** @type {Entry} */ item) => ((record) => (record?.open === false ? -1 : 3 * Number(item.urgent) + (record?.kind === "victim" ? 2 : record ? 1 : 0)))(records.get(keyOf(item)));
@@ -77,10 +77,13 @@ export function itemMarkers(items, records, project, picked, pick) {
     const words = things.length === 1 ? nameText(sign.words) : record ? `${sign.words} +${things.length - 1}` : `×${things.length}`;
     const marker = button("", () => pick(things), "marker");
     marker.classList.toggle("out-of-reach", things.some((item) => "reach" in item && item.reach === "out-of-reach"));
-    marker.classList.toggle("queued", things.some((item) => "state" in item));
+    marker.classList.toggle("queued", things.some((item) => "state" in item || records.get(keyOf(item))?.waiting));
     marker.ariaPressed = String(things.some((item) => picked.has(keyOf(item))));
     marker.ariaLabel = things.length > 1 ? count(things.length, "item") : sign.label;
-    marker.append(el("i", { className: `sign ${sign.className}` }), el("small", {}, words));
+    // Neither a victim nor a hazard hides the other.
+    const hidden = new Set(things.flatMap((item) => ((other) => (other?.open && other.kind !== record?.kind ? other.kind : []))(records.get(keyOf(item)))));
+    marker.append(el("i", { className: `sign ${sign.className}` }), el("small", {}, words),
+      ...[...hidden].sort().map((kind, i) => el("i", { className: `sign ${kind} open ${i === 0 ? "beside" : "before"}` })));
     return placed(marker, at);
   });
 }
@@ -93,9 +96,10 @@ export function peopleMarkers({ place, neighbours }, project) {
     el("div", { className: "person" }, el("i", { className: first === me ? "dot me" : "dot" }), el("small", {}, nameText(first.name), others.length > 0 && ` +${others.length}`)), at));
 }
 
-/** Shows where the devices beyond the group were last heard. The latest of a cluster names it. @param {Status} status @param {Projection} project */
-export function crewMarkers({ device, group, devices }, project) {
-  const others = devices.filter(({ name }) => name !== device && !group.includes(name)).map((other) => ({ ...other, place: other.place ?? null, ms: other.place_age_ms ?? 0 }));
+/** Shows where the devices were last heard that are not drawn as of the group, such as one that has lost its fix. The latest of a cluster names it. @param {Status} status @param {Projection} project */
+export function crewMarkers({ device, neighbours, devices }, project) {
+  const drawn = new Set([device, ...neighbours.filter(({ member, place }) => member && place).map(({ name }) => name)]);
+  const others = devices.filter(({ name }) => !drawn.has(name)).map((other) => ({ ...other, place: other.place ?? null, ms: other.place_age_ms ?? 0 }));
   return clusters(others.sort((a, b) => a.ms - b.ms), project).map(({ at, things: [first, ...rest] }) => placed(
     el("div", { className: "crew" }, el("i", { className: "dot far" }),
       el("small", {}, nameText(first.name), rest.length > 0 && ` +${rest.length}`, el("br"), `${first.place_age_at_least ? "≥" : ""}${ago(first.ms)}`)), at));
@@ -106,6 +110,13 @@ export function shadeBeyond(at, radiusPx) {
   const shade = placed(el("i", { className: "shade" }), at);
   shade.style.setProperty("--radius", `${Math.round(radiusPx)}px`);
   return shade;
+}
+
+/** Hatches the ground that the device has not told of. @param {Point} at @param {number} radiusPx of what it has */
+export function notLoadedBeyond(at, radiusPx) {
+  const zone = el("i", { className: "not-loaded unknown" });
+  zone.style.mask = `radial-gradient(circle ${Math.round(radiusPx)}px at calc(50% + ${Math.round(at[0])}px) calc(50% + ${Math.round(at[1])}px), transparent 99%, #000)`;
+  return zone;
 }
 
 export const legend = () => el("p", { className: "legend facts" },

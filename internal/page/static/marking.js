@@ -7,7 +7,7 @@ import { el, show } from "./dom.js";
 import { utf8 } from "./form.js";
 import { parsePlace } from "./geo.js";
 import { kindIn } from "./recordfields.js";
-import { Records } from "./records.js";
+import { Records, statusWord } from "./records.js";
 
 /** @import { Content, Form } from "./form.js" */
 /** @import { View } from "./live.js" */
@@ -39,7 +39,7 @@ export class Marking {
 
   /** @param {Form} form */
   #statusIn(form) {
-    const words = form.name.value.trim().replace(/ \(\d+\)$/, "").toLowerCase();
+    const words = statusWord(form.name.value.trim());
     return this.statuses?.find((status) => status === words);
   }
 
@@ -48,7 +48,8 @@ export class Marking {
     const { say, at } = this.given;
     if (say) {
       Object.assign(form.name, { value: say, readOnly: true }).parentElement?.setAttribute("hidden", "");
-      form.fixPlace(at === undefined ? form.start.place ?? null : parsePlace(at));
+      const place = at === undefined ? form.start.place : parsePlace(at);
+      if (place) form.fixPlace(place); // otherwise the follow-up's is all that the map has
     }
     const effect = el("p", { id: "effect" });
     const tell = () => {

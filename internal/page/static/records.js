@@ -1,16 +1,17 @@
 // @ts-check
 // Victims, hazards and worksites, and the words for their status. The rule itself is in package board.
 
+import { ageing } from "./ageing.js";
 import { send, waitSeconds } from "./api.js";
 import { actions, el, linkButton, notice, show } from "./dom.js";
-import { raiseUnlabelled } from "./floors.js";
-import { age, count, itemLink, link, nameText, way } from "./format.js";
+import { followUpFloors, raiseOpened, raiseUnlabelled } from "./floors.js";
+import { age, count, duration, itemLink, link, nameText, way } from "./format.js";
 import { placeText } from "./geo.js";
-import { keepFresh } from "./live.js";
-import { tag } from "./rows.js";
-import { firstVersion } from "./threads.js";
+import { keepFresh, oldMs } from "./live.js";
+import { followUpRow, tag } from "./rows.js";
+import { firstVersion, keyOf } from "./threads.js";
 
-/** @import { Age, Item, Place, QueuedWrite } from "./api.js" */
+/** @import { Age, Entry, Item, Place, QueuedWrite } from "./api.js" */
 /** @import { View } from "./live.js" */
 
 /** @typedef {{name: string, statuses: string[], open: number, triages: string[]}} Kind */
@@ -18,14 +19,18 @@ import { firstVersion } from "./threads.js";
 /** @typedef {{status?: string, sector?: string, people?: number, triage?: string, note?: string}} RecordFields */
 /**
  * @typedef {{kind: string, id: string, owner: string, name: string, place: Place | null, usng: string, fields: RecordFields | null,
- *   problem?: {reason: string, detail: string}, present: Claim, disputes: Claim[], furthest: string, saw: string, open: boolean}
+ *   problem?: {reason: string, detail: string}, present: Claim, disputes: Claim[], furthest: string, saw: string, open: boolean,
+ *   waiting?: boolean, outdated?: boolean, heard: {owner: string, name: string, version: number}[]}
  *   & ({item: Item, queued?: undefined} | {item?: undefined, queued: QueuedWrite})} BoardRecord
  */
-/** @typedef {{kind: string, sector: string, status: string, records: number, people: number}} Count */
+/** @typedef {{kind: string, sector: string, status: string, records: number, people: number, before_edit?: number}} Count */
 /** @typedef {{kinds: Kind[], counts: Count[], records: BoardRecord[], missing: number, broken: number, disputed: number, behind: boolean}} Board */
 
 /** @param {string} word */
 export const capital = (word) => word.charAt(0).toUpperCase() + word.slice(1);
+
+/** Returns the status that a follow-up's label gives, if it is one. @param {string} label */
+export const statusWord = (label) => label.replace(/ \(\d+\)$/, "").trim().toLowerCase();
 
 /** Leads to the forms. @param {string | null} [at] */
 export const recordButtons = (at) => el("div", { className: "actions toggles" },
@@ -37,7 +42,7 @@ export class Records {
   #floors = new Map();
   #seconds = 0;
 
-  /** @param {View} view */
+  /** @param {{signal?: AbortSignal}} view */
   constructor(view) {
     this.view = view;
   }
@@ -52,16 +57,25 @@ export class Records {
     const { json, headers } = await send("/v1/board", this.parameters({ ...query, wait: `${this.#seconds}s` }), { signal: this.view.signal });
     /** @type {Board} */
     const board = json();
+    const incident = headers.get("Cairn-Incident") ?? "";
+    const seenFollowUps = followUpFloors(incident);
     let isBelow = false;
-    for (const { item, queued, fields } of board.records) {
-      for (const part of [item, ...((item ?? queued).follow_ups ?? []).map((followUp) => followUp.item)]) {
-        if (!part) continue;
-        const { owner, name, version } = part;
-        const floor = raiseUnlabelled({ incident: headers.get("Cairn-Incident") ?? "", owner, name }, part === item && fields ? version : 0);
-        if (floor <= Math.max(version, this.#floors.get(`${owner}/${name}`) ?? 0)) continue;
-        this.#floors.set(`${owner}/${name}`, floor);
-        isBelow = true;
+    /** @param {{owner: string, name: string, version: number}} listed @param {boolean} isRead */
+    const check = ({ owner, name, version }, isRead) => {
+      const floor = raiseUnlabelled({ incident, owner, name }, isRead ? version : 0);
+      if (floor <= Math.max(version, this.#floors.get(`${owner}/${name}`) ?? 0)) return;
+      this.#floors.set(`${owner}/${name}`, floor);
+      isBelow = true;
+    };
+    for (const record of board.records) {
+      const { item, fields, heard, present, disputes } = record;
+      if (item) check(ageing(item, "age_ms", "checked_ms"), Boolean(fields || item.deleted));
+      for (const word of heard) check(word, true);
+      const statuses = board.kinds.find(({ name }) => name === record.kind)?.statuses ?? [];
+      for (const seen of seenFollowUps.get(keyOf(record)) ?? []) {
+        if (statuses.includes(statusWord(seen.original.label)) && !heard.some((word) => keyOf(word) === keyOf(seen))) check({ ...seen, version: 0 }, false);
       }
+      for (const claim of [present, ...disputes]) ageing(claim, "age_ms");
     }
     if (isBelow) return this.get(query);
     // While something is lacking, every other answer waits for it, and those between keep the rest fresh.
@@ -70,56 +84,92 @@ export class Records {
   }
 }
 
-/** Returns the item whose marker stands for a record. Of a deleted one that is a follow-up. @param {BoardRecord} record */
-export const markedBy = (record) => (record.problem?.reason === "deleted" ? record.item?.follow_ups?.find(({ item }) => item?.place)?.item : undefined) ?? record;
+/** Only follow-ups are left of such a record, and another may have its name by now. @param {BoardRecord} record */
+export const isDeleted = ({ problem }) => problem?.reason === "deleted";
+
+/** Returns the item whose marker stands for a record. Of a deleted one that is a follow-up. @param {BoardRecord} record @returns {Entry | undefined} */
+export const markedBy = (record) => (isDeleted(record) ? record.item?.follow_ups?.find(({ item }) => item?.place)?.item : record.item ?? record.queued);
+
+/** @param {BoardRecord} record */
+const isUnheardOf = ({ item }) => item !== undefined && item.checked_ms > oldMs;
+
+/** Reports whether there may be something to do, though the status says that there is not. An edit may have added people. @param {BoardRecord} record */
+export const mayBeOpen = (record) => !record.open && Boolean(record.present.before_edit || isUnheardOf(record));
 
 /** @param {BoardRecord} record */
 export const peopleText = ({ fields }) => (fields?.people === undefined ? "" : `${fields.people} ${fields.people === 1 ? "person" : "people"}`);
 
 /** @param {BoardRecord} record */
-const statusTags = ({ present, disputes, open, problem, item, queued }) => [
-  tag(open ? "open" : "closed", capital(present.status)),
-  disputes.length > 0 && tag("doubted", "Disputed"),
-  present.before_edit && tag("doubted", "Before the last edit"),
-  problem && tag("doubted", { broken: "Broken", deleted: "Deleted by its owner" }[problem.reason] ?? "Details out of reach"),
-  item?.conflict && tag("doubted", "In conflict"),
-  item?.revoked ? tag("doubted", "From a lost device") : present.revoked && tag("doubted", "Status from a lost device"),
-  (queued || present.waiting) && tag("queued", "In your outbox"),
-];
+function statusTags(record) {
+  const { present, disputes, open, problem, fields, item, waiting, outdated } = record;
+  return [
+    tag(open ? "open" : "closed", capital(present.status)),
+    disputes.length > 0 && tag("doubted", "Disputed"),
+    present.before_edit && tag("doubted", "Before the last edit"),
+    outdated && tag("doubted", "You have seen a later status"),
+    problem && !fields && tag("doubted", { broken: "Broken", deleted: "Deleted by its owner" }[problem.reason] ?? "Details out of reach"),
+    item && isUnheardOf(record) && tag("doubted", `No news for ${duration(item.checked_ms)}`),
+    item?.conflict && tag("doubted", "In conflict"),
+    item?.revoked ? tag("doubted", "From a lost device") : present.revoked && tag("doubted", "Status from a lost device"),
+    waiting && tag("queued", "In your outbox"),
+  ];
+}
 
 /** @param {Claim} claim */
 const source = (claim) => [el("b", {}, nameText(claim.by)), `, ${age(claim)}`];
 
 /** @param {BoardRecord} record @param {Place | null} here */
 export function recordRow(record, here) {
-  const { kind, id, fields, place, usng, present } = record;
+  const { kind, id, owner, name, fields, place, usng, present } = record;
   const facts = [peopleText(record), fields?.triage && `triage ${fields.triage}`, fields?.sector && `sector ${fields.sector}`].filter(Boolean).join(" · ");
-  return el("li", {}, el("a", { className: "row", href: itemLink(record) },
+  return el("li", {}, el("a", { className: "row", href: isDeleted(record) ? link("deleted", { owner, name }) : itemLink(record) },
     el("strong", {}, `${capital(kind)} `, nameText(id)), facts && " · ", nameText(facts),
     fields?.note && el("p", { className: "caption" }, nameText(fields.note.slice(0, 200))),
-    el("p", { className: "facts tags" }, ...statusTags(record), el("span", {}, ...source(present))),
+    el("p", { className: "facts tags" }, ...statusTags(record), present.status !== "unknown" && el("span", {}, ...source(present))),
     place && el("p", { className: "facts" }, usng, " ", el("b", {}, way(here, place)))));
 }
 
-/** Heads a record's own view with its status, and lets anybody move it on. @param {View} view @param {{owner: string, name: string}} item */
-export function statusPanel(view, { owner, name }) {
+/**
+ * Heads a record's own view with its status, and lets anybody move it on.
+ * @param {View} view @param {{owner: string, name: string}} item @param {boolean} ofDeleted and not of one that has taken its name
+ */
+export function statusPanel(view, { owner, name }, ofDeleted = false) {
   const [panel, records] = [el("div", { id: "status" }), new Records(view)];
+  let draw = () => {};
+  keepFresh(view.signal, async () => draw()); // ages go on while the device is silent
   keepFresh(view.signal, async () => {
-    const { kinds, records: [record] } = await records.get({ owner, name });
-    const statuses = kinds.find((kind) => kind.name === record?.kind)?.statuses;
-    if (!statuses) return show(panel);
-    const { present, disputes, furthest, saw, place, problem } = record;
-    const seen = firstVersion(record.item ?? record.queued);
-    const move = (/** @type {string} */ say, /** @type {number} */ rank) => linkButton(capital(say),
-      link("follow-up", { owner, name, say, saw, at: place ? placeText(place) : "", ...(seen && { seen: String(seen) }),
-        ...((rank < statuses.indexOf(furthest) || say === "cancelled") && { over: furthest }) }));
-    show(panel,
-      el("p", { className: "tags" }, ...statusTags(record), el("span", {}, "says ", ...source(present))),
-      problem?.reason === "broken" && notice("warning", "Broken", problem.detail),
-      disputes.length > 0 && notice("warning", `${count(disputes.length + 1, "report")} disagree`,
-        ...disputes.map((claim) => el("p", {}, `${capital(claim.status)}, said `, ...source(claim), ".")), "Find out which is right, and say so below."),
-      el("b", {}, "Mark it as"),
-      actions(...statuses.map((say, rank) => (say !== present.status || disputes.length > 0) && move(say, rank))));
+    const board = await records.get({ owner, name });
+    const record = board.records.find((one) => isDeleted(one) || !ofDeleted);
+    const statuses = board.kinds.find((kind) => kind.name === record?.kind)?.statuses;
+    for (const word of record?.heard ?? []) raiseOpened({ incident: view.status().incident_id, ...word }, word.version);
+    draw = () => show(panel, ...(record && statuses ? panelOf(record, statuses, ofDeleted, view.status().place) : [ofDeleted && notice("plain", "It is no longer on the board")]));
+    draw();
   });
   return panel;
+}
+
+/** @param {BoardRecord} record @param {string[]} statuses @param {boolean} isAlone on its screen @param {Place | null} here */
+function panelOf(record, statuses, isAlone, here) {
+  const { owner, name, present, disputes, furthest, saw, place, problem, fields } = record;
+  const seen = isDeleted(record) ? 0 : firstVersion(record.item ?? record.queued);
+  const move = (/** @type {string} */ say, /** @type {number} */ rank) => linkButton(capital(say), link("follow-up", {
+    owner, name, say, saw, at: place ? placeText(place) : "", ...(seen !== undefined && { seen: String(seen) }),
+    ...((rank < statuses.indexOf(furthest) || say === "cancelled") && { over: furthest }),
+  }));
+  return [
+    el("p", { className: "tags" }, ...statusTags(record), present.status !== "unknown" && el("span", {}, "says ", ...source(present))),
+    problem?.reason === "broken" ? notice("warning", "Broken", problem.detail) : problem && fields && notice("warning", "This device is behind", problem.detail),
+    disputes.length > 0 && notice("warning", `${count(disputes.length + 1, "report")} disagree`,
+      ...disputes.map((claim) => el("p", {}, `${capital(claim.status)}, said `, ...source(claim), ".")), "Find out which is right, and say so below."),
+    el("b", {}, "Mark it as"),
+    actions(...statuses.map((say, rank) => (say !== present.status || disputes.length > 0 || present.before_edit) && move(say, rank))),
+    isAlone && place && el("p", { className: "facts" }, record.usng, " ", el("b", {}, way(here, place))),
+    isAlone && el("ul", {}, ...(record.item?.follow_ups ?? []).flatMap((followUp) => (followUp.item ? el("li", { className: "follow-up" }, followUpRow(followUp)) : []))),
+  ];
+}
+
+/** Shows what is left of a deleted record. @param {View} view */
+export function deletedView(view) {
+  const item = { owner: view.parameters.get("owner") ?? "", name: view.parameters.get("name") ?? "" };
+  view.root.append(el("h1", {}, nameText(item.name)), statusPanel(view, item, true), actions(linkButton("What has this name now", itemLink(item))));
 }

@@ -1,14 +1,17 @@
 // @ts-check
-// The banner that stays above every view until others' urgent items have been opened.
+// The banner that stays above every view until others' urgent items have been opened. A record has it only while it is open, and anew when it is opened again.
 
 import { listAll } from "./api.js";
 import { el } from "./dom.js";
 import { raiseOpened } from "./floors.js";
 import { age, itemLink, link, nameText, wayTo } from "./format.js";
+import { kindIn } from "./recordfields.js";
+import { Records, isDeleted, statusWord } from "./records.js";
 import { title } from "./rows.js";
-import { caveat, keyOf, newestFirst } from "./threads.js";
+import { caveat, keyOf, newestFirst, parseFollowUp } from "./threads.js";
 
-/** @import { Status } from "./api.js" */
+/** @import { Item, Status } from "./api.js" */
+/** @import { Board, BoardRecord } from "./records.js" */
 
 /** @param {{owner: string, name: string}} item */
 function isOnScreen(item) {
@@ -16,18 +19,34 @@ function isOnScreen(item) {
   return route === "#/item" && keyOf({ owner: "", name: "", ...Object.fromEntries(new URLSearchParams(query)) }) === keyOf(item);
 }
 
+/** Returns the follow-ups that give an open record its status, if another word had closed it. @param {BoardRecord} record @param {Board} board @returns {Item[]} */
+function reopeners({ kind, item, fields, present }, { kinds }) {
+  const { statuses = [], open = 0 } = kinds.find(({ name }) => name === kind) ?? {};
+  const words = (item?.follow_ups ?? []).filter(({ counts }) => counts);
+  const wasClosed = [fields?.status ?? "", ...words.map(({ label }) => statusWord(label))].some((status) => statuses.indexOf(status) >= open);
+  return words.flatMap(({ label, item: word }) => (word && statusWord(label) === present.status && (wasClosed || present.status === statuses[0]) ? word : []));
+}
+
 /** @param {Status} status */
 export async function urgentBanner({ device, incident_id, place }) {
-  const [newest, ...others] = (await listAll({ urgent: "true" }))
-    .filter((item) => item.owner !== device && !item.revoked && !isOnScreen(item))
-    .filter((item) => raiseOpened({ incident: incident_id, owner: item.owner, name: item.name }) < item.version)
-    .sort(newestFirst);
-  if (!newest) return [];
+  const urgent = (await listAll({ urgent: "true" })).filter((item) => !item.revoked && !isOnScreen(item));
+  const kinds = new Set(urgent.flatMap(({ name }) => kindIn(name) ?? []));
+  const boards = await Promise.all([...kinds].map((kind) => new Records({}).get({ prefix: `records/${kind}/` })));
+  const records = new Map(boards.flatMap((board) => board.records.filter((record) => !isDeleted(record)).map((record) => [keyOf(record), { record, board }])));
+  const isNews = (/** @type {Item} */ { owner, name, version }) => owner !== device && raiseOpened({ incident: incident_id, owner, name }) < version;
+  const [alarm, ...others] = urgent.flatMap((item) => {
+    const { record, board } = records.get(keyOf(item)) ?? {};
+    if (record && !record.open && !record.present.before_edit) return [];
+    const news = (record && board ? reopeners(record, board) : []).concat(item).find(isNews);
+    return news ? [{ item, news }] : [];
+  }).sort((a, b) => newestFirst(a.news, b.news));
+  if (!alarm) return [];
+  const { item: newest, news } = alarm;
   const distance = wayTo(place, newest);
   const doubt = caveat(newest.bearing)?.headline;
   return [
     el("a", { href: itemLink(newest) }, el("strong", {}, "Urgent: ", title(newest)),
-      el("small", {}, doubt && `${doubt} · `, distance && `${distance} · `, nameText(newest.owner), ` · ${age(newest)}`)),
+      el("small", {}, doubt && `${doubt} · `, distance && `${distance} · `, news !== newest && `${parseFollowUp(news.name)?.label} · `, nameText(news.owner), ` · ${age(news)}`)),
     others.length > 0 && el("a", { href: link("items", { scope: "urgent" }) }, el("strong", {}, `+${others.length}`)),
   ];
 }

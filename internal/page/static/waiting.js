@@ -18,6 +18,11 @@ export class Waiting {
     const found = new Set(this.#queued.matching(search));
     return this.#queued.matching("").filter((write) => found.has(write) || (allUrgent && write.urgent));
   }
+
+  /** Returns the last write that waits of each item, by key, as of the last search. */
+  byKey() {
+    return new Map(this.#queued.writes.filter(({ state }) => state === "waiting").map((write) => [keyOf(write), write]));
+  }
 }
 
 /** Puts writes ahead of the items, and in place of those that they will replace. @param {Item[]} items @param {QueuedWrite[]} writes @returns {Entry[]} */

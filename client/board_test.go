@@ -1,0 +1,73 @@
+package client_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/crewtest"
+)
+
+// pairOf starts two devices that hear each other, and gives a client of the first.
+func pairOf(t *testing.T, floors client.Floors) (crew *crewtest.Crew, ada, bo *crewtest.Device, c *client.Client) {
+	t.Parallel()
+	crew = crewtest.New()
+	t.Cleanup(crew.Close)
+	ada, bo = crew.Add("ada", 0), crew.Add("bo", 0)
+	crewtest.AwaitNeighbour(ada, bo)
+	return crew, ada, bo, must(client.New(client.Config{URL: ada.URL, Floors: floors}))
+}
+
+func TestTheBoardHasTheOutboxAndTheFeaturesOnlyTellOfIt(t *testing.T) {
+	_, ada, bo, c := pairOf(t, nil)
+	saved := client.WriteOptions{Wait: time.Minute, Place: &client.Place{Lat: 53.5, Lon: 9.9}}
+	for _, name := range []string{"1", "2", "2/@ada/cleared"} {
+		must(c.Put(t.Context(), "records/hazard/"+name, []byte("{}"), saved))
+	}
+	bo.Stop()
+	queued := client.WriteOptions{Queue: true, Wait: client.NoWait}
+	must(c.Put(t.Context(), "records/hazard/1/@ada/cleared", nil, queued))
+	must(c.Delete(t.Context(), "records/hazard/2/@ada/cleared", queued))
+	for name, want := range map[string][2]string{"1": {"cleared", "active"}, "2": {"active", "cleared"}} {
+		if r := must(c.Record(t.Context(), "ada", "records/hazard/"+name, 0)); r.Present.Status != want[0] || !r.Waiting {
+			t.Errorf("the board has %+v", r)
+		}
+		answer := must(http.Get(ada.URL + "/v1/features?owner=ada&name=records/hazard/" + name))
+		layer := string(must(io.ReadAll(answer.Body)))
+		if answer.Body.Close(); !strings.Contains(layer, `"cairn_status":"`+want[1]+`"`) || !strings.Contains(layer, `"cairn_waiting":true`) {
+			t.Errorf("the layer is %s", layer)
+		}
+	}
+}
+
+func TestWatchAndListGiveNothingBelowAFloor(t *testing.T) {
+	floors := new(client.MemoryFloors)
+	_, ada, _, c := pairOf(t, floors)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	var cursor string
+	for page := range c.List(ctx, client.Query{}) {
+		cursor = page.Cursor
+	}
+	writer := must(client.New(client.Config{URL: ada.URL}))
+	old := must(writer.Put(ctx, "note", []byte("two"), client.WriteOptions{Wait: time.Minute}))
+	must(writer.Put(ctx, "other", nil, client.WriteOptions{Wait: time.Minute}))
+	must(floors.Raise(client.ItemID{Incident: must(c.Status(ctx)).IncidentID, Owner: "ada", Name: "note"}, old.Version+1)) // as if read elsewhere
+
+	var first client.Event
+	for first = range c.Watch(ctx, client.Filter{}, cursor) {
+		break
+	}
+	if first.Item == nil || first.Name != "other" {
+		t.Errorf("the watch begins with %+v", first.Item)
+	}
+	for page, err := range c.List(ctx, client.Query{}) {
+		if err != nil || len(page.Items) != 1 || !page.Behind || len(page.Outdated) != 1 {
+			t.Errorf("the list is %+v: %v", page, err)
+		}
+	}
+}
