@@ -16,6 +16,8 @@ type (
 	Board        = schema.Board
 	Record       = schema.Record
 	RecordFields = schema.RecordFields
+	Claim        = schema.Claim
+	Heard        = schema.Heard
 )
 
 // Board gives the records of a selection with their present status. It waits up to wait, or 5 s if that is 0, for those that are not on the device.

@@ -40,11 +40,12 @@ type restored struct {
 	Outcome string `json:"outcome"`
 	Vouched bool   `json:"vouched,omitempty"` // a revoked key had signed it, and its new version is not flagged
 
-	exported    uint64 // its version in the index
-	indexAt     int
-	hasFile     bool // of any version
-	deletion    bool
-	needsBackup bool // it was given back as its owner signed it, now or earlier
+	exported     uint64 // its version in the index
+	indexAt      int
+	hasFile      bool // of any version
+	deletion     bool
+	first, about uint64 // the version that it repeats, or its own; the one that it follows up
+	needsBackup  bool   // it was given back as its owner signed it, now or earlier
 }
 
 func init() {
@@ -94,6 +95,7 @@ func (o *restoreOptions) run(s *session, args []string) error {
 	for _, it := range folder.items {
 		it.Owner = status.Device
 	}
+	folder.takeOverFollowUps(o.Owner, status.Device)
 	failure := (&restorer{restoreOptions: o, session: s, folder: folder, device: status}).restore()
 	failure = cmp.Or(failure, reportRestored(s, folder))
 	if s.asJSON {

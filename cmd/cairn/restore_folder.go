@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"slices"
 	"strings"
 
@@ -79,7 +80,8 @@ func (u *unpacked) choose(e archive.Entry, at int) {
 	hasFile := !errors.Is(err, fs.ErrNotExist) // reading it reports any other failure
 	it.hasFile = it.hasFile || hasFile
 	if it.indexAt == 0 || e.Version > it.exported || e.Version == it.exported && hasFile {
-		it.exported, it.indexAt = e.Version, at
+		about, _ := item.About(e.Type)
+		it.exported, it.indexAt, it.first, it.about = e.Version, at, firstOf(e).Version, uint64(about)
 	}
 }
 
@@ -92,6 +94,19 @@ func (u *unpacked) leaveOutBelow(changed map[string]uint64) {
 		}
 	}
 	u.items = slices.DeleteFunc(u.items, isBelow)
+}
+
+// takeOverFollowUps names the new owner in follow-ups from before their item's last edit.
+// Others are tied to it by the version that it repeats, but nothing would tell these from follow-ups to another's item of that name.
+func (u *unpacked) takeOverFollowUps(from, to string) {
+	for _, it := range u.items {
+		owner, name, _ := item.Followed(it.Name)
+		if record := u.byName[name]; record != nil && item.Look(owner) == item.Look(from) && it.about != 0 && it.about < record.first {
+			if renamed := name + "/@" + to + "/" + path.Base(it.Name); item.CheckName(renamed) == nil && u.byName[renamed] == nil {
+				it.Name = renamed
+			}
+		}
+	}
 }
 
 func (u *unpacked) otherOwners() []string { return slices.Sorted(maps.Keys(u.others)) }
@@ -114,8 +129,11 @@ func (u *unpacked) each(ctx context.Context, use func(*restored, archive.Entry, 
 			return fmt.Errorf("the file of %s: %w", e.Name, err)
 		} else if !e.Describes(body) {
 			it.Outcome = badFile
-		} else if err := use(it, e, body); err != nil {
-			return err
+		} else {
+			e.Name = it.Name
+			if err := use(it, e, body); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"path"
 	"slices"
@@ -55,7 +56,7 @@ func (t threads) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
 	queued := t.Server.queuedJSON(entry)
 	record := t.queuedEntry(queued)
 	last := t.standing(queued.Owner, queued.Name)
-	record.After, record.BeganAt = last.After, last.BeganAt
+	record.After, record.Kinship, record.BeganAt = last.After, last.Kinship, last.BeganAt
 	queued.Thread = t.of(record)
 	return queued
 }
@@ -91,6 +92,10 @@ func (t threads) followUps(record followup.Entry) (thread []schema.FollowUp) {
 	}
 	for _, l := range t.device.FollowUps(record.Name) {
 		if saved := listedEntry(l); !saved.Gone {
+			if owner, name, _ := item.Followed(l.Name); record.SameAs.Version != 0 {
+				named := t.device.Entry(owner, name)
+				saved.NamedFirst = cmp.Or(item.SameAsOf(named.Type).Version, named.Version)
+			}
 			saved.Gone = len(t.waitingFor(l.Owner, l.Name)) > 0
 			candidates, shown = append(candidates, saved), append(shown, schema.FollowUp{Item: new(itemJSON(l))})
 		}
@@ -121,8 +126,12 @@ func (t threads) standing(owner, name string) followup.Entry {
 		}
 		gone = entry.Write.Delete
 	}
+	kinship := item.NoKin
+	if record.Kinship == item.AllKin && after == record.After {
+		kinship = item.AllKin
+	}
 	record = t.queuedEntry(t.Server.queuedJSON(waiting[len(waiting)-1]))
-	record.After, record.BeganAt = after, began
+	record.After, record.Kinship, record.BeganAt = after, kinship, began
 	return record
 }
 
@@ -143,8 +152,12 @@ func (t threads) waitingFor(owner, name string) []outbox.Entry {
 }
 
 func listedEntry(l core.Listed) followup.Entry {
+	kinship := item.KinshipOf(l.Type)
+	if l.Displaced != 0 {
+		kinship = item.NoKin
+	}
 	return followup.Entry{
-		Owner: l.Owner, Name: l.Name, Type: item.MediaType(l.Type), Version: l.Version, SameAs: item.SameAsOf(l.Type),
+		Kinship: kinship, Owner: l.Owner, Name: l.Name, Type: item.MediaType(l.Type), Version: l.Version, SameAs: item.SameAsOf(l.Type),
 		After: max(item.RecordAfter(l.Type, l.Version), l.Displaced), // what its owner never saw, it has not edited
 		Age:   l.Age, AgeAtLeast: l.AgeAtLeast, Gone: l.Deleted || l.Version == 0,
 	}

@@ -55,7 +55,9 @@ func TestARecordHasOneStatusOnTheBoardAndInTheFeatures(t *testing.T) {
 	}
 	for path, want := range map[string]string{
 		"features": `"cairn_status":"evacuated"`, "board?format=csv": "victim,7,ada,B,evacuated,bo,",
-		"board?min=2,bo/records/victim/7/@ada/evacuated": `"present":{"status":"found"`, // it has been withdrawn since
+		"board?min=2,bo/records/victim/7/@ada/evacuated": `"present":{"status":"unknown"`, // it has been withdrawn since, or said again
+		"features?min=1,cy/records/victim/7/@ada/found":  `"cairn_outdated":true`,
+		"board?min=1,cy/records/victim/7/@ada/photo":     `"present":{"status":"evacuated"`,
 	} {
 		if got := r.want(200, "GET /v1/"+path, "").Body.String(); !strings.Contains(got, want) {
 			t.Errorf("%s is not in %s", want, got)

@@ -25,6 +25,9 @@ type Entry struct {
 	Gone        bool // it is deleted, refused or unknown
 	OfWaiting   bool // it is a follow-up to a write that still waits
 
+	Kinship    item.Kinship // which versions up to After are of this record even so
+	NamedFirst item.Version // of a follow-up: the first version of what now stands under the owner and name that it follows
+
 	OutboxID uint64 // while it waits there. Later writes have higher ones
 	BeganAt  uint64 // of a record that waits: the OutboxID of its first write that does, since any deletion
 }
@@ -72,7 +75,8 @@ func follows(followUp, record Entry) bool {
 	owner, name, ok := item.Followed(followUp.Name)
 	about, _ := item.About(followUp.Type)
 	return ok && item.Look(name) == item.Look(record.Name) &&
-		(item.Look(owner) == item.Look(record.Owner) || about != 0 && about == record.SameAs.Version)
+		(item.Look(owner) == item.Look(record.Owner) || about != 0 && about == record.SameAs.Version ||
+			about != 0 && about < record.SameAs.Version && followUp.NamedFirst == record.SameAs.Version)
 }
 
 // Judge says which version a follow-up speaks of. If it does not name one, the ages tell, as far as they are known.
@@ -94,5 +98,8 @@ func Judge(followUp, record Entry) schema.Bearing {
 		return schema.Bearing{Subject: schema.SubjectNewer}
 	}
 	// Another record may lie between a version and the one that it repeats.
+	if record.Kinship != item.NoKin {
+		record.After = 0
+	}
 	return schema.Bearing{Subject: schema.SubjectEarlier, Counts: about > record.After && (record.first() == 0 || about < record.first())}
 }

@@ -32,6 +32,36 @@ func MarkRecord(storedType string, after Version) string {
 	return strings.TrimSuffix(storedType, rest) + recordMarkStart + strconv.FormatUint(uint64(max(had, after)), 36) + ")" + given
 }
 
+// Kinship says which of the versions up to RecordAfter are of a version's own record after all, since a restore has brought that back.
+// It is written as so many zeros before the number in the mark, which earlier releases read past.
+type Kinship int
+
+// The kinships.
+const (
+	NoKin         Kinship = iota
+	KinOfRestored         // those up to the one that it repeats
+	AllKin                // the restore has undone the deletion, and nothing else came between
+)
+
+// KinshipOf returns what a stored type says.
+func KinshipOf(storedType string) Kinship {
+	_, rest := cutSameMark(strings.TrimPrefix(storedType, urgentMark))
+	if after, _ := cutRecordMark(rest); after == 0 {
+		return NoKin
+	}
+	number := rest[len(recordMarkStart):]
+	return min(Kinship(len(number)-len(strings.TrimLeft(number, "0"))), AllKin)
+}
+
+// MarkKinship is for a type that MarkRecord has just given.
+func MarkKinship(storedType string, kinship Kinship) string {
+	_, rest := cutSameMark(strings.TrimPrefix(storedType, urgentMark))
+	if after, _ := cutRecordMark(rest); after == 0 {
+		return storedType
+	}
+	return strings.TrimSuffix(storedType, rest) + recordMarkStart + strings.Repeat("0", int(kinship)) + strings.TrimLeft(rest[len(recordMarkStart):], "0")
+}
+
 func namesVersion(t string) bool { return strings.Contains(t, "about=") && aboutInType.MatchString(t) }
 
 func cutRecordMark(t string) (after Version, rest string) {

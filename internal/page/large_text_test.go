@@ -31,3 +31,17 @@ func TestLargeTextStaysOnTheScreen(t *testing.T) {
 		b.screenshot(way)
 	}
 }
+
+func TestTheTabsStayOnTheScreenWhateverTheirFont(t *testing.T) {
+	b := newCrew(t)("ada", 0).open("device")
+	b.see("Incident")
+	if !b.holds(`document.querySelector("nav").offsetHeight < 80`) {
+		t.Error("the tabs take two rows")
+	}
+	// A browser's least font size overrules the page's.
+	b.await(`(document.querySelectorAll("nav a").forEach((tab) => (tab.style.fontSize = "24px")), true)`)
+	if b.holds(`[...document.querySelectorAll("nav a")].some((tab) => tab.getBoundingClientRect().right > innerWidth + 1 || tab.scrollWidth > tab.clientWidth + 1)`) {
+		t.Error("a tab runs off")
+	}
+	b.look("large-tabs")
+}

@@ -126,7 +126,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 	c.SetHallmark(wr.Identity.Hallmark(w.key, c.Version))
 	c.Name, c.Type, c.Place, c.Deleted, c.Size = w.Name, wr.typeToSign(w), w.Place, w.Delete, w.LargeBytes
 	if w.again == nil && !w.Delete {
-		wr.markRecord(&c, i, w.Restores)
+		wr.markRecord(&c, i, w.Restores, t.tip.Commit)
 	}
 	for _, p := range slices.Backward(t.passed[max(len(t.passed)+1-item.MaxPassed, 0):]) { // the saved parent's links the chain of witnesses
 		c.Pass(p.mark())

@@ -4,7 +4,7 @@ A model testing the board from outside found it. Reading the board raised no flo
 
 The board now lists the follow-ups with a status as `heard`, deletions included, and the Go client and the page raise their floors. The Go client also notes a hash of each one's name under its record, since floors cannot be listed. Where the device lacks any, the record is marked as outdated. If its status would leave nothing to do it is `unknown`, and `board` exits 3. `ls`, `get` and the page call no follow-up the latest then.
 
-`board_floors.txtar`, and in Chromium `TestTheBoardAndTheMapGoBackToNothingOlderOnAnOlderDisk`, show it.
+`board_floors.txtar`, and in Chromium `TestTheBoardAndTheMapGoBackToNothingOlderOnAnOlderDisk`, show it. `TestARecordHasOneStatusOnTheBoardAndInTheFeatures` demanded the fall back, and now demands `unknown`.
 
 The first form made every such status unknown. That hid "found" from a user who had merely written "evacuated" elsewhere, so an open status now stays, marked.
 

@@ -9,4 +9,4 @@ Every row's `doubts` now says so. `board.txtar` tests it.
 | One row of warning | It would be counted as a record, or filtered away. |
 | Exit 3 | A device that has started alone is always behind, and `ls` exits 0 then. The page's file would still be silent. |
 
-A file with no records still cannot say it.
+A file with no records has one row of warning, since nothing can be miscounted there (`TestAnEmptyBoardThatIsBehindSaysSoInItsFile`).
