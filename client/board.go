@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/board"
 )
 
 // Victims, hazards and worksites are items named records/KIND/ID, whose bodies are RecordFields as JSON.
@@ -38,12 +37,16 @@ func (c *Client) Record(ctx context.Context, owner, name string, wait time.Durat
 	return b.Records[0], nil
 }
 
+// mostFloorBytes leaves room in a request for all else.
+const mostFloorBytes = 8 << 10
+
 // board sends only the floors that an answer has gone below, since it cannot know beforehand which records that has.
+// The device then waits for later versions. Records whose floors do not fit are withheld here.
 func (c *Client) board(ctx context.Context, query url.Values, wait time.Duration) (Board, error) {
 	wait = effectiveWait(wait)
 	query.Set("wait", wait.String())
 	query.Set("min", "0")
-	sent := map[string]bool{}
+	sent, room := map[string]bool{}, mostFloorBytes
 	for {
 		var b Board
 		a, err := c.exchange(ctx, request{method: http.MethodGet, path: "/v1/board", query: query}, wait)
@@ -54,7 +57,8 @@ func (c *Client) board(ctx context.Context, query url.Values, wait time.Duration
 			return Board{}, err
 		}
 		incident, before := a.header.Get(schema.HeaderIncident), len(sent)
-		for _, r := range b.Records {
+		changed := false
+		for i, r := range b.Records {
 			if r.Item == nil {
 				continue
 			}
@@ -66,32 +70,37 @@ func (c *Client) board(ctx context.Context, query url.Values, wait time.Duration
 			if err != nil {
 				return Board{}, err
 			}
-			if text := fmt.Sprintf("%d,%s/%s", floor, r.Owner, r.Name); floor > r.Item.Version && !sent[text] {
-				sent[text] = true
+			text := fmt.Sprintf("%d,%s/%s", floor, r.Owner, r.Name)
+			switch size := len("&min=" + url.QueryEscape(text)); {
+			case floor <= r.Item.Version || sent[text]:
+			case size > room:
+				b.Records[i].Withhold()
+				changed = true
+			default:
+				sent[text], room = true, room-size
 				query.Add("min", text)
 			}
 		}
 		if len(sent) == before {
-			return c.withoutOlderStatuses(incident, b)
+			return c.withoutOlderStatuses(incident, b, changed)
 		}
 	}
 }
 
-func (c *Client) withoutOlderStatuses(incident string, b Board) (Board, error) {
-	outdated := false
+func (c *Client) withoutOlderStatuses(incident string, b Board, outdated bool) (Board, error) {
 	for i, r := range b.Records {
 		lacks, err := c.lacksSeenStatus(incident, r)
 		if err != nil {
 			return Board{}, err
 		} else if lacks {
-			board.Outdate(&b.Records[i])
+			b.Records[i].Outdate()
 			outdated = true
 		}
 	}
 	if !outdated {
 		return b, nil
 	}
-	sums := board.Sum(b.Records)
+	sums := schema.BoardOf(b.Records)
 	sums.Unplaced, sums.Behind = b.Unplaced, true
 	return sums, nil
 }

@@ -1,25 +1,28 @@
 package client
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
-	"path"
+	"regexp"
 	"slices"
 
+	"golang.org/x/text/unicode/norm"
+
 	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/board"
-	"example.com/cairn/internal/item"
 )
 
 // Floors cannot be listed, and a device cannot name a follow-up that it has never heard of. So each record has a row of notes
 // among the floors, which hold, in place of a version, a hash of the name of each follow-up with a status that has been seen.
 
 func statusNote(record ItemID, n int) ItemID {
-	return ItemID{record.Incident, item.Look(record.Owner), fmt.Sprintf("%s\nfollow-up %d", item.Look(record.Name), n)}
+	return ItemID{record.Incident, norm.NFC.String(record.Owner), fmt.Sprintf("%s\nfollow-up %d", norm.NFC.String(record.Name), n)}
 }
 
 // hashOfName could be a version, as any Floors must hold it.
 func hashOfName(owner, name string) uint64 {
-	return uint64(item.KeyOf(item.Look(owner), item.Look(name)))%uint64(item.MaxVersion) + 1
+	sum := sha256.Sum256([]byte(norm.NFC.String(owner + "/" + name)))
+	return binary.BigEndian.Uint64(sum[:])>>12 + 1
 }
 
 func (c *Client) statusNotes(record ItemID) (hashes []uint64, _ error) {
@@ -32,16 +35,22 @@ func (c *Client) statusNotes(record ItemID) (hashes []uint64, _ error) {
 	}
 }
 
+var followUpName = regexp.MustCompile(`(?s)^(.+)/@([^/]+)/([^/]+)$`) // NAME/@OWNER/LABEL
+
 // noteStatus is for an item that is about to get a floor. It does nothing unless that is a follow-up with a status.
 func (c *Client) noteStatus(id ItemID) error {
-	owner, name, _ := item.Followed(id.Name)
-	if kind, _, isRecord := board.KindOf(name); !isRecord || !board.GivesStatus(kind, path.Base(id.Name)) {
+	kind, _, isOfRecord := schema.KindUnder(id.Name)
+	if !isOfRecord {
+		return nil
+	}
+	parts := followUpName.FindStringSubmatch(id.Name)
+	if parts == nil || !kind.HasStatus(parts[3]) {
 		return nil
 	}
 	if floor, err := c.config.Floors.Raise(id, 0); err != nil || floor != 0 {
 		return err
 	}
-	record := ItemID{id.Incident, owner, name}
+	record := ItemID{id.Incident, parts[2], parts[1]}
 	hashes, err := c.statusNotes(record)
 	if err == nil {
 		_, err = c.config.Floors.Raise(statusNote(record, len(hashes)), hashOfName(id.Owner, id.Name))

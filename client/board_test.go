@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -69,5 +70,44 @@ func TestWatchAndListGiveNothingBelowAFloor(t *testing.T) {
 		if err != nil || len(page.Items) != 1 || !page.Behind || len(page.Outdated) != 1 {
 			t.Errorf("the list is %+v: %v", page, err)
 		}
+	}
+}
+
+func TestABoardThatIsFarBelowTheFloorsStillHasTheRest(t *testing.T) {
+	floors := new(client.MemoryFloors)
+	_, ada, _, c := pairOf(t, floors)
+	must(c.Put(t.Context(), "records/victim/current", []byte(`{"status": "found"}`), client.WriteOptions{Wait: time.Minute}))
+	writer, incident := must(client.New(client.Config{URL: ada.URL})), must(c.Status(t.Context())).IncidentID
+	const behind = 30
+	for i := range behind {
+		name := fmt.Sprint("records/victim/", strings.Repeat("ö", 110), i)
+		old := must(writer.Put(t.Context(), name, []byte(`{"status": "evacuated"}`), client.WriteOptions{Wait: time.Minute}))
+		must(floors.Raise(client.ItemID{Incident: incident, Owner: "ada", Name: name}, old.Version+1))
+	}
+	b, err := c.Board(t.Context(), client.Selection{}, client.NoWait)
+	if err != nil || b.Missing != behind || len(b.Counts) != 2 || b.Counts[0].Status != "unknown" || b.Counts[1].Status != "found" {
+		t.Errorf("%d are missing, and the counts are %+v: %v", b.Missing, b.Counts, err)
+	}
+}
+
+func TestAStatusThatNamesNoVersionIsAboutTheOneThatItsDeviceLists(t *testing.T) {
+	crew, _, _, c := pairOf(t, nil)
+	cy, saved := crew.Add("cy", 0), client.WriteOptions{Wait: time.Minute}
+	other := must(client.New(client.Config{URL: cy.URL}))
+	const name = "records/victim/7"
+	must(c.Put(t.Context(), name, []byte("{}"), saved))
+	for must(other.Entry(t.Context(), "ada", name)).Version == 0 {
+		time.Sleep(50 * time.Millisecond)
+	}
+	cy.MoveTo(1)
+	must(c.Delete(t.Context(), name, saved))
+	must(c.Put(t.Context(), name, []byte("{}"), saved))
+	must(other.Put(t.Context(), name+"/@ada/evacuated", nil, client.WriteOptions{Queue: true, Wait: client.NoWait}))
+	cy.MoveTo(0)
+	for must(c.Entry(t.Context(), "cy", name+"/@ada/evacuated")).Version == 0 {
+		time.Sleep(50 * time.Millisecond)
+	}
+	if r := must(c.Record(t.Context(), "ada", name, 0)); r.Present.Status != "reported" {
+		t.Errorf("the new victim is %+v", r.Present)
 	}
 }

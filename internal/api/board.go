@@ -36,7 +36,7 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 			records = append(records, record)
 		}
 	}
-	sums := board.Sum(append(records, g.deletedRecords(t, others)...))
+	sums := schema.BoardOf(append(records, g.deletedRecords(t, others)...))
 	if sums.Unplaced, sums.Behind = g.Unplaced, g.Behind; !asCSV {
 		return writeJSON(w, http.StatusOK, sums)
 	}
@@ -52,7 +52,7 @@ func (g *gathering) listRecords() (others []core.Listed) {
 	if g.request.query.Has("name") {
 		wider.Prefix = g.selected.Prefix
 	}
-	g.Page = g.listAll(wider, board.NameHint, func(l core.Listed) bool {
+	g.Page = g.listAll(wider, schema.RecordHint, func(l core.Listed) bool {
 		_, _, isRecord := board.KindOf(l.Name)
 		if !isRecord {
 			others = append(others, l)
@@ -134,6 +134,6 @@ func (g *gathering) judge(record *schema.Record, first schema.Claim, thread []sc
 	}
 	board.Judge(record, kind, first, thread)
 	if record.Heard = g.heardOf(kind, *record, thread); g.lacksSeenStatus(kind, *record) {
-		board.Outdate(record)
+		record.Outdate()
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/board"
 	"example.com/cairn/internal/item"
 )
 
@@ -24,7 +23,7 @@ func (g *gathering) heardOf(kind schema.Kind, record schema.Record, thread []sch
 	for _, l := range g.device.FollowUps(record.Name) {
 		owner, _, _ := item.Followed(l.Name)
 		inThread := func(f schema.FollowUp) bool { return f.Item != nil && f.Item.Owner == l.Owner && f.Item.Name == l.Name } // as after another's restore
-		if board.GivesStatus(kind, path.Base(l.Name)) && (item.Look(owner) == item.Look(record.Owner) || slices.ContainsFunc(thread, inThread)) {
+		if kind.HasStatus(path.Base(l.Name)) && (item.Look(owner) == item.Look(record.Owner) || slices.ContainsFunc(thread, inThread)) {
 			heard = append(heard, schema.Heard{Owner: l.Owner, Name: l.Name, Version: uint64(l.Version)})
 		}
 	}
@@ -34,7 +33,7 @@ func (g *gathering) heardOf(kind schema.Kind, record schema.Record, thread []sch
 // lacksSeenStatus reports whether the client has seen a follow-up that gives a record's status, or its deletion, and the catalog has not.
 func (g *gathering) lacksSeenStatus(kind schema.Kind, record schema.Record) bool {
 	return slices.ContainsFunc(g.followUpFloors[recordKey(record.Owner, record.Name)], func(floor followUpFloor) bool {
-		return board.GivesStatus(kind, path.Base(floor.name)) && !slices.ContainsFunc(record.Heard, func(h schema.Heard) bool {
+		return kind.HasStatus(path.Base(floor.name)) && !slices.ContainsFunc(record.Heard, func(h schema.Heard) bool {
 			return recordKey(h.Owner, h.Name) == recordKey(floor.owner, floor.name) && h.Version >= uint64(floor.version)
 		})
 	})

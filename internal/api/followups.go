@@ -140,7 +140,7 @@ func (t threads) changes(l core.Listed) bool {
 	kind, _, isRecord := board.KindOf(l.Name)
 	return len(t.waitingFor(l.Owner, l.Name)) > 0 || isRecord && slices.ContainsFunc(t.following[item.Look(l.Name)], func(entry outbox.Entry) bool {
 		owner, _, _ := item.Followed(entry.Write.Name)
-		return !entry.Refused() && item.Look(owner) == item.Look(l.Owner) && board.GivesStatus(kind, path.Base(entry.Write.Name))
+		return !entry.Refused() && item.Look(owner) == item.Look(l.Owner) && kind.HasStatus(path.Base(entry.Write.Name))
 	})
 }
 

@@ -131,7 +131,11 @@ func (s *Server) parseRest(r request, write *core.WriteRequest) error {
 	if err := s.choosePlace(r.Header, write); err != nil {
 		return err
 	}
-	return cmp.Or(parseUrgency(r.Header, write), s.parseOrigin(r, write))
+	if err := cmp.Or(parseUrgency(r.Header, write), s.parseOrigin(r, write)); err != nil {
+		return err
+	}
+	s.nameRecord(write)
+	return nil
 }
 
 func parseContent(r request, write *core.WriteRequest) error {

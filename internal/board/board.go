@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -22,33 +21,18 @@ const (
 	maxPeople = 100_000
 )
 
-// Kinds are all that there are. A worksite's triage is INSARAG's.
-var Kinds = []schema.Kind{
-	{Name: "victim", Statuses: []string{"reported", "found", "extricated", "evacuated", cancelled}, Open: 3, Triages: []string{"immediate", "delayed", "minor", "dead"}},
-	{Name: "hazard", Statuses: []string{"active", "contained", "cleared"}, Open: 2, Triages: []string{}},
-	{Name: "worksite", Statuses: []string{"open", "working", "complete"}, Open: 2, Triages: []string{"A", "B", "C", "D"}},
-}
+// Kinds are all that there are.
+var Kinds = schema.Kinds
 
 // ErrTooLarge can be told from the catalog, so such a body is not fetched.
 var ErrTooLarge = fmt.Errorf("it has over %d bytes", MaxBytes)
 
-// NameHint is in every record's name, in some case.
-const NameHint = "record"
-
-// recordName forgives capitals and plurals, since a victim whose name is typed so must still be counted.
-var recordName = regexp.MustCompile(`(?is)^` + NameHint + `s?/([a-z]+?)s?/(.+)$`)
-
 // KindOf reports whether an item of this name is a record.
 func KindOf(name string) (kind schema.Kind, id string, isRecord bool) {
-	parts := recordName.FindStringSubmatch(name)
-	if _, _, follows := item.Followed(name); parts != nil && !follows {
-		for _, kind := range Kinds {
-			if strings.EqualFold(parts[1], kind.Name) {
-				return kind, parts[2], true
-			}
-		}
+	if _, _, follows := item.Followed(name); follows {
+		return schema.Kind{}, "", false
 	}
-	return schema.Kind{}, "", false
+	return schema.KindUnder(name)
 }
 
 // HasPrefix reports whether a record's name starts so, as it is or as the manual spells it.
@@ -69,7 +53,7 @@ func Parse(kind schema.Kind, body []byte) (*schema.RecordFields, error) {
 	} else if err != nil || fields == nil {
 		return nil, errors.New("it is not a JSON object")
 	}
-	fields.Sector, fields.Status = item.Look(strings.ToUpper(strings.TrimSpace(fields.Sector))), cmp.Or(statusWord(fields.Status), kind.Statuses[0])
+	fields.Sector, fields.Status = item.Look(strings.ToUpper(strings.TrimSpace(fields.Sector))), cmp.Or(schema.StatusWord(fields.Status), kind.Statuses[0])
 	if err := CheckStatus(kind, fields.Status); err != nil {
 		return nil, err
 	}
@@ -85,43 +69,4 @@ func CheckStatus(kind schema.Kind, status string) error {
 		return fmt.Errorf("a %s's status is one of %s, not %.40q", kind.Name, strings.Join(kind.Statuses, ", "), status)
 	}
 	return nil
-}
-
-// Sum counts records that have their status.
-func Sum(records []schema.Record) schema.Board {
-	board := schema.Board{Kinds: Kinds, Counts: []schema.Count{}, Records: append([]schema.Record{}, records...)}
-	kindRank := func(name string) int {
-		return slices.IndexFunc(Kinds, func(k schema.Kind) bool { return k.Name == name })
-	}
-	slices.SortStableFunc(board.Records, func(a, b schema.Record) int {
-		return cmp.Or(kindRank(a.Kind)-kindRank(b.Kind), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Owner, b.Owner))
-	})
-	at := map[schema.Count]int{}
-	for _, r := range board.Records {
-		fields := cmp.Or(r.Fields, &schema.RecordFields{})
-		cell := schema.Count{Kind: r.Kind, Sector: fields.Sector, Status: r.Present.Status}
-		if _, begun := at[cell]; !begun {
-			at[cell], board.Counts = len(board.Counts), append(board.Counts, cell)
-		}
-		count := &board.Counts[at[cell]]
-		if count.Records++; fields.People != nil {
-			count.People += *fields.People
-		} else if r.Kind == "victim" {
-			count.People++
-		}
-		if r.Present.BeforeEdit {
-			count.BeforeEdit++
-		}
-		if r.Problem != nil && r.Problem.Reason == schema.ReasonBroken {
-			board.Broken++
-		} else if r.Problem != nil && (r.Problem.Reason != schema.ReasonDeleted || r.Present.Status == schema.StatusUnknown) {
-			board.Missing++
-		}
-		board.Disputed += min(len(r.Disputes), 1)
-	}
-	slices.SortFunc(board.Counts, func(a, b schema.Count) int {
-		statuses := Kinds[kindRank(a.Kind)].Statuses
-		return cmp.Or(kindRank(a.Kind)-kindRank(b.Kind), cmp.Compare(a.Sector, b.Sector), slices.Index(statuses, a.Status)-slices.Index(statuses, b.Status))
-	})
-	return board
 }

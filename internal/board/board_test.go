@@ -112,7 +112,7 @@ func FuzzAnyBodyGivesARowThatHoldsNoFormula(f *testing.F) {
 			r.Problem = &schema.Problem{Reason: schema.ReasonBroken, Detail: err.Error()}
 		}
 		var text strings.Builder
-		if err := WriteCSV(&text, Sum([]schema.Record{r})); err != nil {
+		if err := WriteCSV(&text, schema.BoardOf([]schema.Record{r})); err != nil {
 			t.Fatal(err)
 		}
 		rows, err := csv.NewReader(strings.NewReader(text.String())).ReadAll()

@@ -182,7 +182,7 @@ func ms(applies bool, n int64) int64 {
 
 func TestNoWordIsLostThatNobodyOverruledWhateverTheAges(t *testing.T) {
 	devices := []string{"ada", "bo", "cy"}
-	rank := func(status string) int { return slices.Index(victim.Statuses, statusWord(status)) }
+	rank := func(status string) int { return slices.Index(victim.Statuses, schema.StatusWord(status)) }
 	rapid.Check(t, func(t *rapid.T) {
 		k, device, status := newTalk(devices...), rapid.SampledFrom(devices), rapid.SampledFrom(victim.Statuses)
 		for range rapid.IntRange(1, mostNames).Draw(t, "steps") {
@@ -205,13 +205,13 @@ func TestNoWordIsLostThatNobodyOverruledWhateverTheAges(t *testing.T) {
 		for _, s := range k.said {
 			answered := slices.ContainsFunc(k.said, func(l *spoken) bool { return slices.Contains(l.saw, s) })
 			overtaken := slices.ContainsFunc(k.said, func(l *spoken) bool {
-				return l.at > s.at && l.label != s.label && rank(l.label) >= rank(s.label) && statusWord(l.label) != cancelled
+				return l.at > s.at && l.label != s.label && rank(l.label) >= rank(s.label) && schema.StatusWord(l.label) != cancelled
 			})
 			takenBack := slices.ContainsFunc(k.said, func(l *spoken) bool { return slices.Contains(l.saw, s) && rank(l.over) >= rank(s.label) })
 			switch present := rank(r.Present.Status); {
 			case rank(s.label) < present && !answered && !overtaken, r.Present.Status == cancelled && rank(s.label) > 0 && rank(s.label) < present && !takenBack:
 				t.Fatalf("%s's %s is hidden by %s", s.by, s.label, r.Present.Status)
-			case rank(s.label) > present && !takenBack && !slices.ContainsFunc(r.Disputes, func(c schema.Claim) bool { return c.By == s.by && c.Status == statusWord(s.label) }):
+			case rank(s.label) > present && !takenBack && !slices.ContainsFunc(r.Disputes, func(c schema.Claim) bool { return c.By == s.by && c.Status == schema.StatusWord(s.label) }):
 				t.Fatalf("%s's %s is no dispute of %s", s.by, s.label, r.Present.Status)
 			}
 		}

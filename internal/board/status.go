@@ -1,7 +1,6 @@
 package board
 
 import (
-	"fmt"
 	"slices"
 
 	"example.com/cairn/internal/api/schema"
@@ -9,9 +8,6 @@ import (
 
 // cancelled ends a record, but is no step onward: it takes back all that was said.
 const cancelled = "cancelled"
-
-// onlyOlder is the reason of a read that is refused for its floor.
-const onlyOlder = "only-older"
 
 // Judge gives a record its status. own is the record's own word, and thread its follow-ups, the newest first.
 //
@@ -27,7 +23,7 @@ func Judge(r *schema.Record, kind schema.Kind, own schema.Claim, thread []schema
 		r.Present = w.Claim
 	}
 	r.Waiting = own.Waiting || slices.ContainsFunc(thread, func(f schema.FollowUp) bool {
-		return f.Queued != nil && f.Queued.State == schema.StateWaiting && (f.Counts || f.Queued.Delete) && GivesStatus(kind, f.Label)
+		return f.Queued != nil && f.Queued.State == schema.StateWaiting && (f.Counts || f.Queued.Delete) && kind.HasStatus(f.Label)
 	})
 	standing := make([]bool, len(o.words))
 	for i := range standing {
@@ -48,18 +44,6 @@ func Judge(r *schema.Record, kind schema.Kind, own schema.Claim, thread []schema
 		r.Disputes = append(r.Disputes, own)
 	}
 	r.Furthest = slices.MaxFunc(append([]schema.Claim{r.Present}, r.Disputes...), func(a, b schema.Claim) int { return rank(a) - rank(b) }).Status
-}
-
-// Outdate marks a judged record whose reader has seen a follow-up that the device lacks. A status that leaves nothing to do
-// may be the very one that was corrected, so it gives way to none.
-func Outdate(r *schema.Record) {
-	if r.Outdated = true; r.Open {
-		return
-	}
-	if r.Problem == nil {
-		r.Problem = &schema.Problem{Reason: onlyOlder, Detail: fmt.Sprintf("Its status is not known. Here %s said %s.", r.Present.By, r.Present.Status)}
-	}
-	r.Present, r.Disputes, r.Open = schema.Claim{Status: schema.StatusUnknown, By: r.Owner, AgeAtLeast: true}, []schema.Claim{}, true
 }
 
 // Outlasts reports whether a judged record stays on the board though its owner has deleted it.

@@ -5,20 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
 )
-
-// repeatMark is what the page adds to a label that its device has used before.
-var repeatMark = regexp.MustCompile(` \(\d+\)$`)
-
-func statusWord(label string) string {
-	return strings.ToLower(strings.TrimSpace(repeatMark.ReplaceAllString(label, "")))
-}
 
 // word is a follow-up that gives a status.
 type word struct {
@@ -56,13 +48,8 @@ func isReplaced(f schema.FollowUp, thread []schema.FollowUp) bool {
 	})
 }
 
-// GivesStatus reports whether a follow-up with this label does.
-func GivesStatus(kind schema.Kind, label string) bool {
-	return slices.Contains(kind.Statuses, statusWord(label))
-}
-
 func wordOf(kind schema.Kind, f schema.FollowUp) (w word, stands bool) {
-	w.follow, w.Status, w.BeforeEdit = f, statusWord(f.Label), f.Subject != schema.SubjectCurrent
+	w.follow, w.Status, w.BeforeEdit = f, schema.StatusWord(f.Label), f.Subject != schema.SubjectCurrent
 	var contentType string
 	if it := f.Item; it != nil {
 		w.By, w.AgeMs, w.AgeAtLeast, w.AgeGuessed, contentType, stands = it.Owner, it.AgeMs, it.AgeAtLeast, it.AgeGuessed, it.Type, !it.Deleted

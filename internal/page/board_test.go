@@ -2,10 +2,12 @@ package page_test
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -250,15 +252,8 @@ func TestMarkersHideNoVictimAndKeepNoOldPlace(t *testing.T) {
 func TestAClearedHazardOfALongSilentOwnerIsMarked(t *testing.T) {
 	ada, bo := newPair(t)
 	ada.save("records/hazard/gas", `{"status": "cleared"}`, at(0, 0))
-	checked := regexp.MustCompile(`"checked_ms":\s*\d+`)
 	b := openBrowser(t, bo.behindProxy(func(w http.ResponseWriter, r *http.Request, device http.Handler) {
-		answer := httptest.NewRecorder()
-		r.Header.Del("Accept-Encoding")
-		device.ServeHTTP(answer, r)
-		maps.Copy(w.Header(), answer.Header())
-		w.Header().Del("Content-Length")
-		w.WriteHeader(answer.Code)
-		w.Write(checked.ReplaceAll(answer.Body.Bytes(), []byte(`"checked_ms":7200000`)))
+		rewrite(w, r, device, `"checked_ms":\s*\d+`, `"checked_ms":7200000`)
 	})+"/#/"+atStart)
 	b.see("cleared?")
 	b.tap("Board")
@@ -276,4 +271,41 @@ func TestARecordsFormComesOnceTheDeviceIsBack(t *testing.T) {
 	ada.Start()
 	b.see("Triage")
 	b.seeNo("No form")
+}
+
+func TestABoardThatIsFarBehindIsStillShown(t *testing.T) {
+	ada, _ := newPair(t)
+	ada.save("records/victim/current", `{"status": "found"}`, client.WriteOptions{})
+	for i := range 30 {
+		ada.save(fmt.Sprint("records/victim/", strings.Repeat("ö", 110), i), `{"status": "evacuated"}`, client.WriteOptions{})
+	}
+	b := ada.open("board")
+	b.see("Evacuated\t30")
+	// As if a later version of each had been read before the device's disk was put back.
+	b.await(`Object.keys(localStorage).filter((key) => key.startsWith("floor/") && key.includes("ö")).map((key) => (localStorage[key] = Number(localStorage[key]) + 1))`)
+	b.see("Unknown\t30", "Found\t1", "Evacuated\t0")
+}
+
+func TestTAKEventsThatDisagreeAreMarkedOnTheMap(t *testing.T) {
+	ada, bo := newPair(t)
+	ada.save("tak/ring", `<event type="u-d-c-c"><point lat="53.54" lon="9.98"/><detail><shape><ellipse major="100" minor="100"/></shape></detail></event>`, client.WriteOptions{Type: "application/cot+xml"})
+	b := openBrowser(t, bo.behindProxy(func(w http.ResponseWriter, r *http.Request, device http.Handler) {
+		rewrite(w, r, device, `"cairn_item"`, `"cairn_disputed":true,"cairn_item"`)
+	})+"/#/"+atStart)
+	b.await(`document.querySelector(".zone.old")?.innerText === "Disputed"`)
+}
+
+// rewrite replaces a pattern in the device's answer.
+func rewrite(w http.ResponseWriter, r *http.Request, device http.Handler, pattern, with string) {
+	answer := httptest.NewRecorder()
+	r.Header.Del("Accept-Encoding")
+	device.ServeHTTP(answer, r)
+	maps.Copy(w.Header(), answer.Header())
+	w.Header().Del("Content-Length")
+	w.WriteHeader(answer.Code)
+	if body := answer.Body.Bytes(); strings.HasPrefix(r.URL.Path, "/v1/") {
+		w.Write(regexp.MustCompile(pattern).ReplaceAll(body, []byte(with)))
+	} else {
+		w.Write(body)
+	}
 }

@@ -97,6 +97,9 @@ func (l *layer) finding() Finding {
 	}
 	all := withoutCuts(l.positions)
 	positions := withoutWorld(all)
+	if isSlitMask(positions) {
+		return Finding{Remark: "it seems to be a mask around the world, whose subject cannot be told from its outline"}
+	}
 	isAstray := astrayAmong(positions)
 	var covered []position
 	for i, p := range positions {

@@ -1,6 +1,7 @@
 package whereabouts
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/cairn/internal/item"
@@ -65,6 +66,24 @@ func withoutWorld(positions []position) []position {
 		return positions
 	}
 	return rest
+}
+
+// isSlitMask reports whether a layer is only outlines round the world, one of which reaches in to something.
+func isSlitMask(positions []position) bool {
+	const marginDegrees = 1
+	reachesIn := false
+	for shape := range shapesOf(positions) {
+		south, north := latitudesOf(shape)
+		if north-south < worldDegrees || !isOutline(shape) {
+			return false
+		}
+		byLon := func(a, b position) int { return cmp.Compare(a.lon, b.lon) }
+		west, east := slices.MinFunc(shape, byLon).lon, slices.MaxFunc(shape, byLon).lon
+		reachesIn = reachesIn || slices.ContainsFunc(shape, func(p position) bool {
+			return min(p.lat-south, north-p.lat, p.lon-west, east-p.lon) > marginDegrees
+		})
+	}
+	return reachesIn
 }
 
 // subjectOf returns the box of what vast outlines surround, if that is a speck within them. They stay in the extent, as they may be true zones.

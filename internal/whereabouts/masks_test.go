@@ -59,3 +59,10 @@ func TestAMaskOfOneRingIsPlacedAtItsHole(t *testing.T) {
 		}
 	}
 }
+
+func TestAMaskWhoseSlitHasTwoSidesGivesNoPlace(t *testing.T) {
+	const ring = "[[[-180,-85], [9.97,53.53], [9.97,53.55], [9.99,53.55], [9.99,53.53], [-179.99,-85], [180,-85], [180,85], [-180,85], [-180,-85]]]"
+	if got := Of([]byte(geometry("Polygon", ring))); got.Place.Known || !strings.Contains(got.Remark, "mask around the world") {
+		t.Errorf("%+v", got)
+	}
+}

@@ -54,7 +54,7 @@ export function boardView(view) {
       listed.length === 0 && all.length > 0 && notice("plain", `This sector has no ${kind.name}`),
       el("ul", {}, ...listed.slice(0, mostRows).map((record) => recordRow(record, status().place))),
       listed.length > mostRows && el("p", {}, `These are the first ${mostRows} of ${listed.length}. Choose a sector, or export them all.`),
-      actions(el("a", { className: "button", href: `/v1/board?${new URLSearchParams(records.parameters({ format: "csv" }))}`, download: "board.csv" }, "Export all as CSV")));
+      records.isWhole && actions(el("a", { className: "button", href: `/v1/board?${new URLSearchParams(records.parameters({ format: "csv" }))}`, download: "board.csv" }, "Export all as CSV")));
   }
 
   keepFresh(signal, async () => void (board && draw())); // ages go on while the device is silent

@@ -18,8 +18,8 @@ import { noteVanished } from "./vanished.js";
 /** @import { Projection } from "./markers.js" */
 /** @import { Drawing, Feature, Shape } from "./shapes.js" */
 
-/** One version, as far as it can be drawn. @typedef {{version: number, writtenAt: number, drawing?: Drawing, basemap?: Basemap, broken?: string}} Got */
-/** @typedef {{item: Item, got?: Got, busy?: "held" | "radio", triedAt: number, reason?: string, waiting?: QueuedWrite}} Layer */
+/** One version, as far as it can be drawn. @typedef {{version: number, writtenAt: number, drawing?: Drawing, basemap?: Basemap, broken?: string, disputed?: boolean, rivals?: string}} Got */
+/** rivals names the listed TAK events of its name, on which it depends whether it is disputed. @typedef {{item: Item, got?: Got, busy?: "held" | "radio", triedAt: number, reason?: string, waiting?: QueuedWrite, rivals?: string}} Layer */
 
 /** More would cost the radio too much to fetch unasked, or the browser to draw. */
 const [mostUnaskedBytes, mostLayers] = [2_000_000, 200];
@@ -52,9 +52,10 @@ export class Layers {
   async load(area, middle, waiting) {
     const { items, unplaced } = await list(area, "/v1/layers");
     await noteVanished(this.#layers.map(({ item }) => item).filter((item) => metresTo(middle, item) < Number(area.within)), items);
+    const events = Map.groupBy(items.filter(({ type }) => type.startsWith("application/cot+xml")), ({ name }) => name);
     const [before, known] = [this.#drawn(), new Map(this.#layers.map((layer) => [keyOf(layer.item), layer]))];
     this.#layers = items.filter((item) => item.place).sort((a, b) => metresTo(middle, a) - metresTo(middle, b))
-      .map((item) => Object.assign(known.get(keyOf(item)) ?? { triedAt: -Infinity }, { item, waiting: waiting.get(keyOf(item)) }));
+      .map((item) => Object.assign(known.get(keyOf(item)) ?? { triedAt: -Infinity }, { item, waiting: waiting.get(keyOf(item)), rivals: events.get(item.name)?.map(({ version }) => version).join() }));
     for (const layer of this.#layers) {
       if (layer.got && layer.got.version < this.#floor(layer)) layer.got = undefined; // another tab has seen a later one
       layer.got?.basemap?.fetch();
@@ -79,7 +80,7 @@ export class Layers {
     for (const layer of this.#layers.slice(0, mostLayers).sort((a, b) => a.triedAt - b.triedAt || 0)) {
       const { item, got, busy, triedAt } = layer;
       const way = item.held || (!got && item.held_version !== undefined) ? "held" : "radio";
-      const isDue = (got?.version ?? 0) < item.version && performance.now() > triedAt + refreshMs && (way === "held" || item.bytes <= mostUnaskedBytes);
+      const isDue = ((got?.version ?? 0) < item.version || (got !== undefined && got.rivals !== layer.rivals)) && performance.now() > triedAt + refreshMs && (way === "held" || item.bytes <= mostUnaskedBytes);
       if (!isDue || busy || this.view.signal.aborted || this.#layers.filter((other) => other.busy === way).length >= mostAtOnce[way]) continue;
       layer.busy = way;
       this.#fetch(layer).catch(expected).finally(() => {
@@ -91,7 +92,7 @@ export class Layers {
 
   /** An outdated version is better than none, as long as it looks so. @param {Layer} layer */
   async #fetch(layer) {
-    const { owner, name, place } = layer.item;
+    const { item: { owner, name, place }, rivals } = layer;
     const query = { owner, name, wait: `${waitSeconds}s`, min: `${this.#floor(layer)},${owner}/${name}`, ...(!layer.got && { older: "ok" }) };
     /** @type {{features: Feature[], cairn_missing: number, cairn_problems: {reason: string, detail: string}[]}} */
     const { features, cairn_missing, cairn_problems } = (await send("/v1/features", query, { signal: this.view.signal })).json();
@@ -100,7 +101,7 @@ export class Layers {
     if (cairn_missing > 0 || !first || !place || first.cairn_version < this.#floor(layer, first.cairn_version)) return;
     const version = first.cairn_version;
     layer.got = {
-      version, writtenAt: Date.now() - first.cairn_age_ms, broken: cairn_problems.at(0)?.detail,
+      version, writtenAt: Date.now() - first.cairn_age_ms, broken: cairn_problems.at(0)?.detail, disputed: first.cairn_disputed, rivals,
       drawing: "cairn_type" in first ? undefined : drawingOf(features, place), // otherwise it only stands for its item
       basemap: first.cairn_basemap && new Basemap({ owner, name, version }, first.cairn_basemap, this.view.signal, this.changed),
     };
@@ -205,6 +206,7 @@ function doubtOf({ item, got, triedAt, reason, waiting }, rank = 0) {
   }
   if (got.broken) return { kind: "unknown", words: got.drawing ? "Partly broken" : "Broken" };
   if (got.version < item.version) return { kind: "old", words: "Outdated" };
+  if (got.disputed) return { kind: "old", words: "Disputed" };
   if (item.conflict || item.revoked) return { kind: "old", words: item.conflict ? "In conflict" : "From a lost device" };
   if (item.checked_ms > oldMs) return { kind: "old", words: `No news for ${duration(item.checked_ms)}` };
   return undefined;

@@ -36,11 +36,25 @@ export const statusWord = (label) => label.replace(/ \(\d+\)$/, "").trim().toLow
 export const recordButtons = (at) => el("div", { className: "actions toggles" },
   ...["victim", "hazard", "worksite"].map((kind) => linkButton(`New ${kind}`, link("record", { kind, ...(at && { at }) }))));
 
+/** Leaves room in a request for all else. */
+const mostFloorBytes = 8192;
+
+/** Counts a record as one that cannot be read. The counts are summed where they are shown. @param {Board} board @param {BoardRecord} record */
+function withhold({ counts }, record) {
+  const { kind, fields, present } = record;
+  const [sector, people] = [fields?.sector ?? "", fields?.people ?? 1];
+  counts.push({ kind, sector, status: present.status, records: -1, people: -people }, { kind, sector: "", status: "unknown", records: 1, people: 1 });
+  Object.assign(record, { fields: null, present: { ...present, status: "unknown" }, disputes: [], open: true, outdated: true, problem: { reason: "only-older", detail: "" } });
+}
+
 /** Asks the device for records, never below this browser's floors. Only the first answer does not wait for the radio. */
 export class Records {
   /** Those that an answer has gone below. @type {Map<string, number>} */
   #floors = new Map();
+  #room = mostFloorBytes;
   #seconds = 0;
+  /** False while some floors do not fit in a request, so that the device's own answer would go below them. */
+  isWhole = true;
 
   /** @param {{signal?: AbortSignal}} view */
   constructor(view) {
@@ -59,13 +73,16 @@ export class Records {
     const board = json();
     const incident = headers.get("Cairn-Incident") ?? "";
     const seenFollowUps = followUpFloors(incident);
-    let isBelow = false;
+    let [isBelow, isUnsent] = [false, false];
+    this.isWhole = true;
     /** @param {{owner: string, name: string, version: number}} listed @param {boolean} isRead */
     const check = ({ owner, name, version }, isRead) => {
       const floor = raiseUnlabelled({ incident, owner, name }, isRead ? version : 0);
       if (floor <= Math.max(version, this.#floors.get(`${owner}/${name}`) ?? 0)) return;
+      const bytes = String(new URLSearchParams({ min: `${floor},${owner}/${name}` })).length + 1;
+      if (bytes > this.#room) return void (isUnsent = true);
       this.#floors.set(`${owner}/${name}`, floor);
-      isBelow = true;
+      [this.#room, isBelow] = [this.#room - bytes, true];
     };
     for (const record of board.records) {
       const { item, fields, heard, present, disputes } = record;
@@ -75,6 +92,8 @@ export class Records {
       for (const seen of seenFollowUps.get(keyOf(record)) ?? []) {
         if (statuses.includes(statusWord(seen.original.label)) && !heard.some((word) => keyOf(word) === keyOf(seen))) check({ ...seen, version: 0 }, false);
       }
+      if (isUnsent) withhold(board, record);
+      [this.isWhole, isUnsent] = [this.isWhole && !isUnsent, false];
       for (const claim of [present, ...disputes]) ageing(claim, "age_ms");
     }
     if (isBelow) return this.get(query);
