@@ -33,8 +33,8 @@ func checkLabels(w http.ResponseWriter, r request, write core.WriteRequest, stor
 	if r.Header.Get(schema.HeaderUrgent) != "" && item.IsUrgent(write.Type) != item.IsUrgent(storedType) {
 		others = append(others, "urgency")
 	}
-	// A follow-up stays about the version that its first try named, though its writer may have read a later one since.
-	if item.MediaType(write.Type) != "" && item.WithoutAbout(item.ServedType(write.Type)) != item.WithoutAbout(item.ServedType(storedType)) {
+	// A follow-up stays about the version and the follow-ups that its first try named, though its writer may have read later ones since.
+	if item.MediaType(write.Type) != "" && item.WithoutSeen(item.ServedType(write.Type)) != item.WithoutSeen(item.ServedType(storedType)) {
 		others = append(others, "type")
 	}
 	if given.NoPlace && place.Known || given.Known && (!place.Known || given.Lat != place.Lat || given.Lon != place.Lon) {

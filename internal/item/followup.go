@@ -9,6 +9,7 @@ import (
 var (
 	followUpName = regexp.MustCompile(`(?s)^(.+)/@([^/]+)/[^/]+$`) // NAME/@OWNER/LABEL
 	aboutInType  = regexp.MustCompile(`;\s*about=\d+`)
+	sawInType    = regexp.MustCompile(`;\s*saw=[\w.-]+`)
 	parameter    = regexp.MustCompile(`;\s*([\w-]+)=(?:"((?:[^"\\]|\\.)*)"|([^;\s]*))`)
 )
 
@@ -43,3 +44,8 @@ func Parameter(contentType, name string) (value string, given bool) {
 
 // WithoutAbout returns a follow-up's type without the version that it says it is about.
 func WithoutAbout(contentType string) string { return aboutInType.ReplaceAllString(contentType, "") }
+
+// WithoutSeen also leaves out the other follow-ups that it says its writer had seen.
+func WithoutSeen(contentType string) string {
+	return sawInType.ReplaceAllString(WithoutAbout(contentType), "")
+}

@@ -8,6 +8,8 @@ A follow-up's type now names those that its writer had seen, as `saw=`, and `ove
 
 `TestAWordReplacesOnlyWhatItsWriterHadSeen`, the seeded `TestNoWordIsLostThatNobodyOverruledWhateverTheAges`, `board_unseen.txtar`, and in Chromium `TestACancellationTakesBackOnlyTheFindThatItsWriterHadSeen` show it.
 
+The first form refused a `mark` that was repeated under its key, since the repeat named its own first try and so had another type. A repeat's `saw=` is now ignored, as its `about=` is (`board_repeat.txtar`).
+
 | Option, judged on paper | Against |
 | --- | --- |
 | Any word that was not seen is a dispute | Found by one crew and later evacuated by another is the ordinary course, and the manual promised no dispute. Only such a step onward still goes by age. |
