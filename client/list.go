@@ -32,6 +32,7 @@ type Query struct {
 	InGroupOnly  bool    // items whose bytes are on the device or in the radio's group
 	UrgentOnly   bool
 	NotUrgent    bool
+	WithDeleted  bool // deleted items too
 	NearestFirst bool // instead of by name; needs Near
 	Limit        int  // of items in all; none if 0
 	BelowFloors  bool // the device's entries as they are, even where a later version has been seen
@@ -44,6 +45,9 @@ func (q Query) query() url.Values {
 	setEither(query, "urgent", q.UrgentOnly, q.NotUrgent)
 	if q.InGroupOnly {
 		query.Set("reach", schema.ReachGroup)
+	}
+	if q.WithDeleted {
+		query.Set("deleted", "ok")
 	}
 	if q.NearestFirst {
 		query.Set("order", "near")

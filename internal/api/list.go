@@ -96,11 +96,12 @@ func (s *Server) parseQuery(r request) (query core.Query, cursor string, err err
 		Prefix: selection.Prefix, Owner: selection.Owner, Near: selection.Near, WithinM: selection.WithinM,
 		Contains: r.query.Get("search"), Limit: schema.DefaultPageItems,
 	}
-	var errs [4]error
+	var errs [5]error
 	query.HeldOnly, query.NotHeld, errs[0] = r.either("held")
 	query.UrgentOnly, query.NotUrgent, errs[1] = r.either("urgent")
 	query.InGroupOnly, errs[2] = r.option("reach", schema.ReachGroup)
 	query.NearestFirst, errs[3] = r.option("order", "near")
+	query.WithDeleted, errs[4] = r.option("deleted", "ok")
 	if err := cmp.Or(errs[:]...); err != nil {
 		return query, "", err
 	}

@@ -172,6 +172,7 @@ paths:
         - {name: held, in: query, description: "Only items whose bytes are here, or with no only the others. False lists all.", schema: &either {type: string, enum: ["true", "false", "no"]}}
         - {name: reach, in: query, description: Only items that are here or in the radio's group., schema: {type: string, enum: [group]}}
         - {name: urgent, in: query, description: "Only urgent items, or with no only the others. False lists all.", schema: *either}
+        - {name: deleted, in: query, description: Deleted items too., schema: {type: string, enum: [ok]}}
         - {name: order, in: query, description: The nearest first., schema: {type: string, enum: [near]}}
         - &near {name: near, in: query, description: "LAT,LON, or me for this device's fix.", schema: {type: string}}
         - &within {name: within, in: query, description: "Metres from near, to an item's place or the edge of its extent.", schema: {type: number, default: 250}}

@@ -107,7 +107,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 	other := func(params string, handle handler) endpoint { return takes(params, others.limit(handle)) }
 	s.routes = map[string]methods{
 		"/v1/items/": {"GET": read, "PUT": write, "DELETE": write},
-		"/v1/items":  {"GET": other(selectionParams+" name search text held urgent reach order limit page", s.list)},
+		"/v1/items":  {"GET": other(selectionParams+" name search text held urgent deleted reach order limit page", s.list)},
 		"/v1/watch":  {"GET": takes("prefix owner since", newSlots(maxWatches).limit(s.watch))},
 		"/v1/crew":   {"GET": other("", s.crew), "PUT": other("member", s.nameCrew), "DELETE": other("", s.endCrew)},
 		"/v1/ready":  {"GET": other(selectionParams, s.ready)},

@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/cairn/client"
@@ -35,11 +36,8 @@ func (s *Server) follow(ctx context.Context) error {
 	s.report(ctx, err)
 	// The outbox comes first: a write that has left it by now is in the catalog.
 	failed := s.followOutbox(ctx)
-	s.sharing.Lock()
-	unlisted := maps.Clone(s.versions)
-	s.sharing.Unlock()
 	filter, cursor := client.Filter{Prefix: cot.Prefix}, ""
-	for page, err := range s.device.List(ctx, client.Query{Filter: filter}) {
+	for page, err := range s.device.List(ctx, client.Query{Filter: filter, WithDeleted: true}) {
 		if err != nil {
 			return err
 		}
@@ -47,14 +45,6 @@ func (s *Server) follow(ctx context.Context) error {
 			cursor = page.Cursor
 		}
 		for _, listed := range page.Items {
-			delete(unlisted, itemID{listed.Owner, listed.Name})
-			failed = errors.Join(failed, s.hear(ctx, listed))
-		}
-	}
-	for id := range unlisted { // deleted while nothing watched
-		if listed, err := s.device.Entry(ctx, id.owner, id.name); err != nil {
-			return err
-		} else if listed.Name == id.name {
 			failed = errors.Join(failed, s.hear(ctx, listed))
 		}
 	}
@@ -150,9 +140,14 @@ func (s *Server) withBody(ctx context.Context, r record, got client.Version, isL
 // takeAway leaves a deletion in an item's place, for the clients that have it.
 func (s *Server) takeAway(ctx context.Context, id itemID, wasSaved bool) error {
 	r := s.shared.item(id)
-	if r.entry == nil {
-		s.shared.remove(id)
-		return nil
+	if r.entry == nil { // a client may have it from before a start, or from another device
+		uid, err := url.PathUnescape(strings.TrimPrefix(schema.EventForAll(id.name), cot.Prefix))
+		if err != nil || uid == "" {
+			s.shared.remove(id)
+			return nil
+		}
+		r.entry = newEntry(cot.New(uid, "a-u-G", time.Now()), id.owner, 0)
+		r.word.Owner, r.word.Name = id.owner, id.name
 	}
 	rest := deletionOf(r.entry)
 	rest.word = r.word.Removed(wasSaved)

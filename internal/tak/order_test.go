@@ -10,6 +10,7 @@ import (
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/cot"
+	"example.com/cairn/internal/knownbug"
 )
 
 // Bug 1100.
@@ -234,13 +235,31 @@ func TestARemovedItemLeavesTheClientsAndBringsBackNoOlderWord(t *testing.T) {
 	}
 	eventually(t, "the map has only the van", func() bool { return strings.Count(s[1].features(), `"Point"`) == 1 })
 	s[1].restart()
-	s[1].connect().see("house", "t-x-d-d")
+	back := s[1].connect()
+	back.see("house", "t-x-d-d")
+	back.see("way", "t-x-d-d")
 
 	s[0].MoveTo(1)
 	must(s[0].api.Delete(t.Context(), "tak/van", client.WriteOptions{Queue: true, Wait: client.NoWait}))
 	ada.see("van", "t-x-d-d")
 	s[0].restart()
 	s[0].connect().see("van", "t-x-d-d")
+}
+
+func TestAnEditThatIsRemovedWithoutItsServerBringsBackNoOlderWord(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	ada := s[0].connect()
+	s[1].connect().send(marker("house", "all clear", time.Now()))
+	ada.see("house", "all clear")
+	ada.send(marker("house", "gas", time.Now()))
+	ada.settle()
+	merge(0, s...)
+	s[0].stop()
+	must(s[0].api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
+	eventually(t, "bo has the news", func() bool { return must(s[1].api.Entry(t.Context(), "ada", "tak/house")).Deleted })
+	if strings.Contains(s[1].features(), "all clear") {
+		knownbug.Expect(t, 1238, "^the older word is back$").Error("the older word is back")
+	}
 }
 
 // Bug 1113.
