@@ -45,3 +45,13 @@ func TestADeviceThatIsOverALoweredBudgetTakesDeletions(t *testing.T) {
 	}
 	owner.save("note", "text")
 }
+
+// Bug 1236.
+func TestADeviceThatIsJustWithinItsBudgetTakesDeletions(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	owner.save("photo", noise.String(100_000))
+	backup.limit = backup.Store.UsedBytes() + 100
+	backup.restart()
+	owner.expect(writing.Saved, writing.Request{Name: "photo", Delete: true})
+}

@@ -174,13 +174,12 @@ func (in *intake) reservedBeside(v *reservation) (bytes int64) {
 	return bytes
 }
 
-// makeRoom lets a version fit the budget, if evictions can. A device that is over a lowered one still takes the deletion of a backup.
+// makeRoom lets a version fit the budget, if evictions can. The deletion of a backup is taken even if not, since it frees room.
 func (in *intake) makeRoom(v *reservation, bytes int) bool {
 	if v.motive == forSafety || v.motive == forDisplaced || v.terms&termNeeded != 0 { // it is at more risk than a third whose partners have just left
 		in.shelf.dropThirds(int64(bytes)-in.Host.SpareRoom(), confirmedInNeedFor)
 	}
-	return in.shelf.makeRoom(bytes) ||
-		in.Store.UsedBytes() > in.budget && v.motive == ForWrite && bytes <= item.MaxHeadBytes && in.HeldOf(v.key).Role == store.Pinned
+	return in.shelf.makeRoom(bytes) || v.motive == ForWrite && bytes <= item.MaxHeadBytes && in.HeldOf(v.key).Role == store.Pinned
 }
 
 // hasRoom reports whether backups may take so much in all.

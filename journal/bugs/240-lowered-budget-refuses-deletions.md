@@ -8,6 +8,6 @@
 
 **Fix.** A device that is over its budget takes the deletion of an item that it backs up.
 
-**Cost.** One that is within a kilobyte below its budget, with nothing to evict, still refuses it.
+One that is just below its budget is [bug 1236](1236-nearly-full-budget-refuses-deletions.md).
 
 **Test.** `TestADeviceThatIsOverALoweredBudgetTakesDeletions` in `internal/custody`, which failed before.

@@ -256,3 +256,37 @@ func TestABundleUnderTwoNamesHasOnlyWhatBothHave(t *testing.T) {
 		t.Errorf("%v hold %q", list, files(t, load(t, d)))
 	}
 }
+
+// badSector fails the reads that reach one byte of a file. They give what lies before it.
+type badSector struct {
+	disk.FS
+	at int
+}
+
+func (b badSector) ReadPart(name string, at, size int) ([]byte, error) {
+	if at <= b.at && b.at < at+size {
+		data, _ := b.FS.ReadPart(name, at, b.at-at)
+		return data, syscall.EIO
+	}
+	return b.FS.ReadPart(name, at, size)
+}
+
+func (b badSector) Reread(name string) ([]byte, error) { return b.ReadPart(name, 0, 2*maxBytes) }
+
+// Bug 1237.
+func TestABadSectorCostsOnlyItsOwnMember(t *testing.T) {
+	d, names := fake.NewPool().NewDisk(1), []string{"1.b", "2.b", "3.b"}
+	var members []content
+	for _, name := range names {
+		members = append(members, content{name, contentOf(name)})
+	}
+	b, parts := compose(1, rules.Kinds[1], members)
+	ok(t, d.WriteParts(b.name(), parts))
+	f := load(t, d)
+	f.FS = badSector{d, f.Locate("2.b").At + 1}
+	for _, name := range names {
+		if data, err := f.Reread(name); (err == nil && bytes.Equal(data, contentOf(name))) == (name == "2.b") {
+			t.Errorf("%s gives %q, %v", name, data, err)
+		}
+	}
+}

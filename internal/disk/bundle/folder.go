@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"example.com/cairn/internal/disk"
 )
@@ -86,7 +87,9 @@ func (f Folder) Reread(name string) ([]byte, error) {
 		return f.FS.Reread(name)
 	}
 	data, err := f.FS.Reread(at.File)
-	if len(data) < at.At+at.Size {
+	if len(data) < at.At+at.Size && errors.Is(err, syscall.EIO) { // the bad sector may be another member's
+		return f.FS.ReadPart(at.File, at.At, at.Size)
+	} else if len(data) < at.At+at.Size {
 		return nil, err
 	}
 	return slices.Clone(data[at.At:][:at.Size]), nil
