@@ -12,6 +12,9 @@ import (
 // A device whose data is in memory is no disk, so its writes are called saved only once two others have them.
 // Holding finds the second by itself, as for a low battery.
 
+// secondDiskWithin is how long a queued write stays in the outbox for that, if a second neighbour is in reach.
+const secondDiskWithin = 3 * time.Second
+
 // onOneDisk answers a write for which that has not happened in time.
 var onOneDisk = WriteResult{
 	Outcome: writing.Unconfirmed, Reason: writing.InProgress,
@@ -23,9 +26,9 @@ var onOneDisk = WriteResult{
 type memoryWrite struct {
 	id             uint64
 	key            item.Key
-	idempotencyKey string // of a queued one
-	deadline       time.Duration
-	result         WriteResult // once the writer has called it saved
+	idempotencyKey string        // of a queued one
+	deadline       time.Duration // of a queued one, once it has a result
+	result         WriteResult   // once the writer has called it saved
 }
 
 func (n *Node) ownKey(name string) item.Key { return item.KeyOf(n.config.Identity.Device, name) }
@@ -45,7 +48,10 @@ func (n *Node) answerWrites() (wake time.Duration) {
 	wake = wire.Never
 	for _, result := range n.keeper.Writer.Results() {
 		if at := slices.IndexFunc(n.memoryWrites, func(w memoryWrite) bool { return w.id == result.ID }); at >= 0 {
-			n.memoryWrites[at].result, wake = result, n.now
+			w := &n.memoryWrites[at]
+			if w.result, wake = result, n.now; w.idempotencyKey != "" && len(custodyHost{n}.Peers()) > 1 {
+				w.deadline = n.now + secondDiskWithin
+			}
 			n.keeper.LookAgain()
 		} else {
 			n.output.Writes = append(n.output.Writes, result)
@@ -58,6 +64,8 @@ func (n *Node) answerWrites() (wake time.Duration) {
 		case waits && n.now < w.deadline:
 			wake = min(wake, w.deadline)
 			return false
+		case waits && w.idempotencyKey != "": // an outbox in memory would not make it safer, and its room is needed for the next
+			w.result.Reason, w.result.Cause = onOneDisk.Reason, onOneDisk.Cause
 		case waits:
 			w.result = onOneDisk
 			w.result.ID = w.id

@@ -7,7 +7,6 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/order"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/wire"
 	"example.com/cairn/internal/writing"
 )
 
@@ -46,7 +45,7 @@ func (n *Node) Accept(clock Clock, r WriteRequest) (order.Ticket, WriteResult) {
 // Queue has a write that is in the outbox saved when it can be. It ends in one WriteResult with this id.
 func (n *Node) Queue(clock Clock, id uint64, r WriteRequest) {
 	n.writer(clock).Queue(id, r)
-	n.watchInMemory(memoryWrite{id: id, key: n.ownKey(r.Name), idempotencyKey: r.IdempotencyKey, deadline: wire.Never})
+	n.watchInMemory(memoryWrite{id: id, key: n.ownKey(r.Name), idempotencyKey: r.IdempotencyKey})
 }
 
 // Unqueue takes a queued write back, with no result. If that is for good, its repeats do nothing.

@@ -1,6 +1,7 @@
 package fieldtest
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"strings"
@@ -38,6 +39,15 @@ func TestAWriteIsNotCalledSavedInMemoryAlone(t *testing.T) {
 			t.Fatalf("with one disk in reach it gets %d %s", status, answer)
 		}
 		return strings.Contains(answer, "only in memory")
+	})
+	for n := range 3 {
+		if status, answer := ada.call("PUT", fmt.Sprint("/v1/items/me/queued", n, "?queue=ok"), "three people"); status != http.StatusAccepted && status != http.StatusGatewayTimeout {
+			t.Errorf("with one disk in reach a queued write gets %d %s", status, answer)
+		}
+	}
+	ada.eventually("the outbox drains", func() bool {
+		_, answer := ada.call("GET", "/v1/outbox", "")
+		return !strings.Contains(answer, "queued")
 	})
 	f.addDevice("di", "flood")
 	ada.saves("victims", "two people")

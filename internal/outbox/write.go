@@ -61,7 +61,11 @@ func (o *Outbox) write(ctx context.Context, write writing.Request) (_ Entry, lef
 	if q.Refused() && !isRepeat {
 		_ = o.remove(q) // or it is listed as refused
 	}
-	return q.Entry, q.Done() || !slices.Contains(o.queue, q), nil
+	entry := q.Entry
+	if entry.Result.Outcome == writing.Saved && entry.Result.Cause != "" { // it needs the outbox no more, but is on too few disks
+		entry.Result.Outcome = writing.Unconfirmed
+	}
+	return entry, q.Done() || !slices.Contains(o.queue, q), nil
 }
 
 func (o *Outbox) add(write writing.Request) (*queued, error) {
