@@ -11,10 +11,10 @@ import (
 	"example.com/cairn/internal/disk"
 )
 
-// createDurably is disk.Create, and blames the command line for a file that cannot even be begun.
+// createDurably is disk.CreateAtOnce, and blames the command line for a file that cannot even be begun.
 func createDurably(path string, fill func(io.Writer) error) error {
 	begun := false
-	err := disk.Create(path, func(file io.Writer) error { begun = true; return fill(file) })
+	err := disk.CreateAtOnce(path, func(file io.Writer) error { begun = true; return fill(file) })
 	if !begun {
 		return badInput(err)
 	}

@@ -40,7 +40,7 @@ func readCarried(paths []string) (*archive.Carried, error) {
 			return nil, fmt.Errorf("--since takes an earlier export, or a folder of them: %w", err)
 		}
 		if err := errors.Join(carried.Add(file), file.Close()); err != nil {
-			return nil, fmt.Errorf("--since %s: %w", path, err)
+			return nil, fmt.Errorf("--since %s: %w; move it away, and the next export has what it had", path, err)
 		}
 	}
 	return carried, nil

@@ -10,7 +10,7 @@
 //	4 bytes  CRC-32 of the above, which no signature covers
 //	         the content: a version's signed commit and its body, or Gaps as JSON; then its CRC-32
 //
-// A large version has its list for a body, and a record for each chunk follows it.
+// A large version has its list for a body, and a record for each chunk follows it. One under a revoked key follows its exporter's acceptance.
 // A file of format 1 has only records of kind 0, whose content has no CRC.
 package archive
 
@@ -173,11 +173,11 @@ type Contents struct {
 
 // Read reads a file of any incident to its end. It checks no signature.
 func Read(r io.Reader) (Contents, error) {
-	return readVersions(bufio.NewReader(r), "", func(int, recordHead, []byte, bool) error { return nil })
+	return readVersions(bufio.NewReader(r), "", func(int, versionHead, []byte, bool) error { return nil })
 }
 
 // versionTaker is told which of the joined files the version is in, from 1, and whether it is as it was written, as far as that shows without a key.
-type versionTaker func(file int, head recordHead, sealed []byte, intact bool) error
+type versionTaker func(file int, head versionHead, sealed []byte, intact bool) error
 
 // readVersions gives take each version. With no incidentID, the file may be any incident's.
 func readVersions(file *bufio.Reader, incidentID string, take versionTaker) (c Contents, err error) {
@@ -199,6 +199,7 @@ func (c *Contents) readFile(file *bufio.Reader, incidentID string, take versionT
 	if err != nil {
 		return err
 	}
+	var acceptance []byte // of the next version
 	for c.Files++; ; {
 		head, content, err := readRecord(file)
 		if err != nil || len(content) == 0 {
@@ -214,9 +215,11 @@ func (c *Contents) readFile(file *bufio.Reader, incidentID string, take versionT
 				return errDamaged
 			}
 			c.Gaps = append(c.Gaps, gaps)
-		} else if err := take(c.Files, head, content, intact); err != nil {
+		} else if word, found := cutAcceptance(content); found && intact {
+			acceptance = word
+		} else if err := take(c.Files, versionHead{head, acceptance}, content, intact); err != nil {
 			return err
-		} else if !isChunk(content) {
+		} else if acceptance = nil; !isChunk(content) {
 			c.Versions++
 		}
 	}

@@ -67,10 +67,13 @@ func (t taken) whyLacking() error {
 func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (result schema.Imported, err error) {
 	result.Reasons = []string{}
 	var all []taken
-	_, err = readVersions(file, d.Identity().IncidentID, func(_ int, head recordHead, sealed []byte, intact bool) error {
+	_, err = readVersions(file, d.Identity().IncidentID, func(_ int, head versionHead, sealed []byte, intact bool) error {
 		age, flags := head.ageOnImport(d.Wall()), flags
 		if age.AtLeast {
 			flags = append(slices.Clip(flags), core.AgeAtLeast)
+		}
+		if head.acceptance != nil && d.IsAccepted(sealed, head.acceptance) {
+			flags = append(slices.Clip(flags), core.Accepted)
 		}
 		fresh, err := false, errRecordDamaged
 		if intact {

@@ -17,6 +17,7 @@ var ErrOtherIncident = errors.New("the earlier exports are from another incident
 type Carried struct {
 	incidentID string
 	highest    map[item.Key]item.Version
+	accepted   map[item.Key]item.Version // the highest that has its exporter's acceptance
 }
 
 // incidentOf returns the incident that an export claims to be from, and leaves the file unread.
@@ -30,25 +31,35 @@ func incidentOf(file *bufio.Reader) string {
 func (c *Carried) Add(export io.Reader) error {
 	file := bufio.NewReader(export)
 	if c.highest == nil {
-		c.incidentID, c.highest = incidentOf(file), map[item.Key]item.Version{}
+		c.incidentID, c.highest, c.accepted = incidentOf(file), map[item.Key]item.Version{}, map[item.Key]item.Version{}
 	}
 	var last *item.Sealed
 	var lacking []item.Chunk // of last
-	_, err := readVersions(file, c.incidentID, func(_ int, _ recordHead, sealed []byte, intact bool) error {
+	accepted := false
+	_, err := readVersions(file, c.incidentID, func(_ int, head versionHead, sealed []byte, intact bool) error {
 		switch s, err := item.Parse(sealed); {
 		case !intact || err != nil:
 			return nil
 		case !s.IsChunk():
-			last, lacking = s, s.List().Chunks
+			last, lacking, accepted = s, s.List().Chunks, head.acceptance != nil
 		case len(lacking) > 0 && item.ChunkOf(s.Body()) == lacking[0]:
 			lacking = lacking[1:]
 		}
 		if last != nil && len(lacking) == 0 {
 			c.highest[last.Key()] = max(c.highest[last.Key()], last.Version)
+			if accepted {
+				c.accepted[last.Key()] = max(c.accepted[last.Key()], last.Version)
+			}
 		}
 		return nil
 	})
 	return err
+}
+
+// has is false for a version that was carried before its key was revoked, since the far site may have heard of that first.
+func (c *Carried) has(commit *item.Commit, head versionHead) bool {
+	key := commit.Key()
+	return commit.Version < c.highest[key] || commit.Version == c.highest[key] && (head.acceptance == nil || commit.Version == c.accepted[key])
 }
 
 // Omit copies one export without the versions that are carried, or outdated by one that is. It notes in the copy how many those are.
@@ -60,20 +71,20 @@ func (c *Carried) Omit(w io.Writer, export io.Reader) error {
 	if err := writeFirstLine(w, c.incidentID); err != nil {
 		return err
 	}
-	contents, err := readVersions(file, c.incidentID, func(_ int, head recordHead, sealed []byte, intact bool) error {
+	contents, err := readVersions(file, c.incidentID, func(_ int, head versionHead, sealed []byte, intact bool) error {
 		commit, _, err := item.ParseHead(sealed)
 		if !intact || err != nil {
 			return errDamaged
 		}
 		if !commit.IsChunk() { // chunks go with their list
-			if omits = commit.Version <= c.highest[commit.Key()]; omits {
+			if omits = c.has(commit, head); omits {
 				omitted++
 			}
 		}
 		if omits {
 			return nil
 		}
-		return writeRecord(w, head, sealed)
+		return writeVersion(w, head, sealed)
 	})
 	if err != nil {
 		return err

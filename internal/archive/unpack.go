@@ -50,7 +50,7 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 		large = nil
 		return unwritten(err)
 	}
-	contents, err := readVersions(bufio.NewReader(export), incidentID, func(file int, head recordHead, sealed []byte, intact bool) error {
+	contents, err := readVersions(bufio.NewReader(export), incidentID, func(file int, head versionHead, sealed []byte, intact bool) error {
 		if isChunk(sealed) && large == nil {
 			return nil // its list was refused
 		} else if isChunk(sealed) {
@@ -70,7 +70,7 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 			result.Reasons = addReason(result.Reasons, len(index)+result.Refused, sealed, err)
 			return nil
 		}
-		entry := entryOf(&s.Commit, s.Head(), head)
+		entry := entryOf(&s.Commit, s.Head(), head.recordHead)
 		if incident != nil {
 			entry.Revoked = new(incident.Revocation.Flags(&s.Commit))
 		}

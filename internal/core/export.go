@@ -38,6 +38,7 @@ type ImportFlag byte
 const (
 	AgeAtLeast ImportFlag = iota // its age is only a lower bound
 	Vouched                      // a person trusts the file, as the source of this device's own items
+	Accepted                     // a sound device had taken it, see IsAccepted
 )
 
 // Import takes a version that Export gave, here or on another device. It
@@ -54,7 +55,7 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration, flags ...Im
 	if err := n.config.Identity.Verify(s); err != nil {
 		return false, err
 	}
-	if err := n.checkImport(s); err != nil && !(slices.Contains(flags, Vouched) && n.lacksOwn(s)) {
+	if err := n.checkImport(s); err != nil && !slices.Contains(flags, Accepted) && !(slices.Contains(flags, Vouched) && n.lacksOwn(s)) {
 		return false, err
 	}
 	s = s.Packed()

@@ -11,10 +11,11 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/revoke"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 // ErrRevoked means that a version is not taken, because nothing shows that it was signed before its device was lost.
-var ErrRevoked = errors.New(`its device is revoked; "cairn unpack" and "cairn restore" save such items anew`)
+var ErrRevoked = errors.New(`its device is revoked; export it again from a sound device that knows that, or save it anew with "cairn unpack" and "cairn restore"`)
 
 // ErrRivalRevocation means that a revocation would undo one that the device has.
 var ErrRivalRevocation = revoke.ErrRival
@@ -100,7 +101,7 @@ func (n *Node) RevocationFlushed(t store.Ticket) (done bool, err error) { return
 // RevocationRisks has a sentence for each way in which a revocation cuts this device off.
 func (n *Node) RevocationRisks(clock Clock) []string { return n.revocations.Risks(n.at(clock)) }
 
-// checkImport refuses a revoked device's version that would be new here. Unlike a neighbour, a file cannot vouch for it.
+// checkImport refuses a revoked device's version that would be new here. Unlike a neighbour, a file by itself cannot vouch for it.
 func (n *Node) checkImport(s *item.Sealed) error {
 	if !n.revocations.List().Revokes(s.Owner, s.PublicKey) {
 		return nil
@@ -112,6 +113,29 @@ func (n *Node) checkImport(s *item.Sealed) error {
 	}
 	return ErrRevoked
 }
+
+// Acceptance returns this device's signed word that it has taken a version under a revoked key, for an export. It is nil for any other.
+func (n *Node) Acceptance(s *item.Sealed) []byte {
+	if !n.revocations.List().Revokes(s.Owner, s.PublicKey) {
+		return nil
+	}
+	var w wire.Writer
+	n.config.Identity.Attest(&w, acceptanceOf(&s.Commit))
+	return w
+}
+
+// IsAccepted reports whether such a word is for this version, and from a device that is not revoked. It then counts as a neighbour's would.
+func (n *Node) IsAccepted(sealed, acceptance []byte) bool {
+	c, _, err := item.ParseHead(sealed)
+	if err != nil {
+		return false
+	}
+	r := wire.NewReader(acceptance)
+	device, key, ok := n.config.Identity.ReadAttester(&r, acceptanceOf(c))
+	return ok && !n.revocations.List().Revokes(device, key)
+}
+
+func acceptanceOf(c *item.Commit) []byte { return c.Append([]byte("accepted\n")) }
 
 func (n *Node) flagReads() {
 	for at := range n.output.Reads {

@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -23,6 +25,37 @@ func Create(path string, fill func(io.Writer) error) error {
 		return err
 	}
 	if err = errors.Join(fill(file), file.Sync(), file.Close(), SyncName(path)); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// CreateAtOnce is Create for a file that is long in the making. It has another name until it is whole, so no kill leaves a cut one under this.
+func CreateAtOnce(path string, fill func(io.Writer) error) error {
+	isFree := func() error {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or[error](err, &fs.PathError{Op: "open", Path: path, Err: syscall.EEXIST})
+		}
+		return nil
+	}
+	if err := isFree(); err != nil {
+		return err
+	}
+	draft := filepath.Join(filepath.Dir(path), "unfinished-"+rand.Text()[:8]+".part")
+	if err := Create(draft, fill); err != nil {
+		if named, ok := errors.AsType[*fs.PathError](err); ok && named.Path == draft {
+			named.Path = path
+		}
+		return err
+	}
+	err := isFree() // a stick's file system has no links, and not every one can rename without replacing
+	if err == nil {
+		err = os.Rename(draft, path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(draft))
+	}
+	if err := SyncName(path); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil

@@ -13,8 +13,13 @@ func (id *Identity) Attest(w *wire.Writer, statement []byte) { id.appendProof(w,
 
 // ReadAttested takes what Attest appended, and returns the device's name if the proof holds.
 func (id *Identity) ReadAttested(r *wire.Reader, statement []byte) (device string, ok bool) {
-	device, _, ok = id.readProof(r, id.stated(statement))
+	device, _, ok = id.ReadAttester(r, statement)
 	return device, ok
+}
+
+// ReadAttester is ReadAttested with the key, for a word that has not come by radio and so may be a revoked device's.
+func (id *Identity) ReadAttester(r *wire.Reader, statement []byte) (device string, key [32]byte, ok bool) {
+	return id.readProof(r, id.stated(statement))
 }
 
 func (id *Identity) stated(statement []byte) []byte {

@@ -32,6 +32,16 @@ func (d *Device) Import(sealed []byte, age time.Duration, flags ...core.ImportFl
 	return fresh, err
 }
 
+// Acceptance returns this device's word that it has taken a version under a revoked key, or nil for any other.
+func (d *Device) Acceptance(s *item.Sealed) []byte {
+	return look(d, func(core.Clock) []byte { return d.core.Acceptance(s) })
+}
+
+// IsAccepted reports whether that is a sound device's word on this version.
+func (d *Device) IsAccepted(sealed, acceptance []byte) bool {
+	return look(d, func(core.Clock) bool { return d.core.IsAccepted(sealed, acceptance) })
+}
+
 // Damage describes what has been found wrong with the folder since it was opened.
 func (d *Device) Damage() []string {
 	return look(d, func(core.Clock) []string { return d.core.Damage() })

@@ -1,0 +1,30 @@
+package archive
+
+import (
+	"bytes"
+	"io"
+)
+
+// A device takes a revoked key's version from a neighbour, since that had accepted it. A file is no neighbour, so its exporter
+// signs for each such version in a record ahead of it. That is framed as a version, so that an earlier release refuses it and reads on.
+
+const acceptanceStart = "cairn accepted\n"
+
+// versionHead is what a file says of a version.
+type versionHead struct {
+	recordHead
+	acceptance []byte // see core.Node.Acceptance, or nil
+}
+
+func cutAcceptance(content []byte) (acceptance []byte, found bool) {
+	return bytes.CutPrefix(content, []byte(acceptanceStart))
+}
+
+func writeVersion(w io.Writer, head versionHead, sealed []byte) error {
+	if head.acceptance != nil {
+		if err := writeRecord(w, recordHead{}, append([]byte(acceptanceStart), head.acceptance...)); err != nil {
+			return err
+		}
+	}
+	return writeRecord(w, head.recordHead, sealed)
+}
