@@ -269,7 +269,7 @@ func firstOf(e archive.Entry) *client.SameAs {
 func (r *restorer) optionsFor(e archive.Entry, listed client.Item, same bool) client.WriteOptions {
 	options := client.WriteOptions{
 		Place: e.Place, NoPlace: e.Place == nil, Extent: e.Extent, NoExtent: e.Extent == nil,
-		Type: e.Type, Urgent: e.Urgent, IfAbsent: listed.Version == 0, Wait: r.wait.option(),
+		Type: e.Type, Urgent: e.Urgent, Preview: e.Preview, IfAbsent: listed.Version == 0, Wait: r.wait.option(),
 	}
 	if listed.Name == e.Name { // a condition would have it write over a look-alike
 		options.IfVersion = listed.Version
