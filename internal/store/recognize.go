@@ -19,7 +19,7 @@ func Recognize(folder fs.FS) error {
 	entries, err := fs.ReadDir(folder, ".")
 	if errors.Is(err, fs.ErrNotExist) {
 		return ErrUnused
-	} else if err != nil || slices.ContainsFunc(entries, func(e fs.DirEntry) bool { _, ok := parseBodyName(e.Name()); return ok }) {
+	} else if err != nil || slices.ContainsFunc(entries, holdsBodies) {
 		return err
 	}
 	verdict := ErrUnused
@@ -33,6 +33,11 @@ func Recognize(folder fs.FS) error {
 		}
 	}
 	return verdict
+}
+
+func holdsBodies(file fs.DirEntry) bool {
+	_, isBody := parseBodyName(file.Name())
+	return isBody || bundleRules.IsBundle(file.Name())
 }
 
 func isOurs(formatOrLog []byte) bool {

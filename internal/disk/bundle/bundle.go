@@ -63,6 +63,12 @@ func (b *bundle) name() string {
 	return fmt.Sprintf("%d-%08x_%x%s%s", b.number, b.checksum, b.dead, b.kind.Suffix, suffix)
 }
 
+// IsBundle reports whether a file has the name of one.
+func (r Rules) IsBundle(name string) bool {
+	_, ok := parseName(name, r.Kinds)
+	return ok
+}
+
 func parseName(name string, kinds []*Kind) (*bundle, bool) {
 	for _, kind := range kinds {
 		if stem, ok := strings.CutSuffix(name, kind.Suffix+suffix); ok {
