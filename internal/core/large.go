@@ -95,13 +95,15 @@ func (n *Node) listInHand(i store.Index) *item.Sealed {
 }
 
 // renews reports whether a list must wait for its chunks before it is stored, since it would replace a whole older version.
+// It does not wait if the budget has room for only one of the two.
 func (n *Node) renews(i store.Index, s *item.Sealed) bool {
 	old, holds := n.store.Held(i)
 	if !s.IsLarge() || !holds || n.store.Entry(i).OwnerID == n.self || n.chunks.Lacks(old) {
 		return false
 	}
 	parts := chunks.Parts(s)
-	if n.chunks.Count(parts).Lacking == 0 {
+	t, room := n.chunks.Count(parts), n.roomForChunks()
+	if needsOldRoom := t.ToCome() > room && t.ToCome() <= room+n.chunks.Bytes(old); t.Lacking == 0 || needsOldRoom {
 		return false
 	}
 	f := n.fetchOf(i, s.Version, parts, true)
@@ -170,17 +172,21 @@ func (n *Node) shedChunks() bool {
 
 func (n *Node) roomForChunks() int { return int(max(n.view.BudgetBytes-n.cache.FixedBytes(), 0)) }
 
-// makeWayForReads lets the chunks of reads that have ended be evicted, once a waiting one needs their room.
+// makeWayForReads lets the chunks of reads that have ended be evicted, once a waiting read or a kept item needs their room.
 // Otherwise a body that is read in ranges would fill the budget.
 func (n *Node) makeWayForReads() {
 	awaited, needed := map[*fetch]bool{}, 0
 	for _, w := range n.reads.list {
 		if f := w.fetch; !w.done && f != nil && !awaited[f] {
-			awaited[f], needed = true, needed+n.chunks.Count(f.parts).Lacking
+			t := n.chunks.Count(f.parts)
+			awaited[f], needed = true, needed+max(t.Lacking, t.ToCome())
 		}
 	}
-	if needed > 0 && needed > n.roomForChunks() {
-		n.endFetches(func(f *fetch) bool { return !f.ahead && f.lent == 0 && !awaited[f] })
+	keepLacksRoom := slices.ContainsFunc(n.fetching.list, func(f *fetch) bool { return f.ahead && f.unfit })
+	if readLacksRoom := needed > 0 && needed > n.roomForChunks(); readLacksRoom || keepLacksRoom {
+		n.endFetches(func(f *fetch) bool {
+			return !f.ahead && f.lent == 0 && !awaited[f] && (readLacksRoom || n.isOutdated(f))
+		})
 		n.settleChunks()
 	}
 }
@@ -192,6 +198,7 @@ func (n *Node) stepFetches() {
 		return
 	}
 	fs.due = false
+	n.settleChunks() // so that the room is that of the claims and lists as they are now
 	n.makeWayForReads()
 	clear(fs.worth)
 	clear(fs.filling)

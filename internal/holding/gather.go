@@ -132,11 +132,18 @@ func (in *intake) refuseGatherings(key item.Key) {
 }
 
 // roomFor returns the room that a reservation needs beyond the chunks that are here, as an edit's mostly are.
+// The version before stays until the last has come, and a write that is signed without that room would hold up its item.
 func (in *intake) roomFor(v *reservation) int {
 	if !v.isLarge() {
 		return v.size
 	}
-	return max(v.size-in.Chunks.BytesOf(v.key), item.MaxSealedBytes)
+	room := max(v.size-in.Chunks.BytesOf(v.key), v.fresh, item.MaxSealedBytes)
+	for _, other := range in.reservations {
+		if v.fresh > 0 && other.key != v.key && other.stage < storing {
+			room += other.fresh
+		}
+	}
+	return room
 }
 
 // fitsDisk reports whether a large version would fit if every copy gave way. Otherwise it would fill the disk in vain.

@@ -52,6 +52,7 @@ type reservation struct {
 	token, ticket uint64
 	key           item.Key
 	size          int
+	fresh         int // see Placement
 	motive        motive
 	insists       bool // its sender knows that this device may be switched off, and has found no other
 	terms         byte
@@ -77,12 +78,15 @@ func (in *intake) reservationOf(m *Heard) *reservation {
 
 func (in *intake) hearAsk(m *Heard) {
 	id, size, motive := readVersionID(&m.Reader), int(m.Uint(2*item.MaxLargeBytes)), motive(m.Uint(uint64(forDisplaced)))
-	terms, v := m.Byte(), in.reservationOf(m)
+	terms, v, fresh := m.Byte(), in.reservationOf(m), 0
+	if m.More() {
+		fresh = int(m.Uint(2 * item.MaxLargeBytes))
+	}
 	if !m.OK() || v == nil && (in.openFor(m.From) >= maxOpenPerSender || m.To == Anyone && !in.drawn()) {
 		return
 	}
 	if v == nil {
-		v = &reservation{from: m.From, token: m.Token, ticket: in.NewToken(), key: id.Key, size: size, motive: motive}
+		v = &reservation{from: m.From, token: m.Token, ticket: in.NewToken(), key: id.Key, size: size, fresh: fresh, motive: motive}
 		v.insists, v.terms = terms&termInsists != 0, terms
 		if motive == forThird && in.Now < in.strainedUntil && terms&termAtRisk == 0 || terms&termIfHeard != 0 && !in.hasMostOf(v, id) {
 			in.refuse(v, refuseNotNow)

@@ -14,7 +14,7 @@ import (
 type Op byte
 
 const (
-	OpAsk         Op = iota + 1 // key, version (0 if not yet signed), size, motive, terms: is there room?
+	OpAsk         Op = iota + 1 // key, version (0 if not yet signed), size, motive, terms, perhaps fresh bytes: is there room?
 	opAccept                    // ticket, highest version known, wall clock: room is reserved
 	opRefuse                    // refusal
 	OpOffer                     // ticket, version, timing, and a third's fellows or a parcel's key and commit: come and get it

@@ -80,6 +80,7 @@ type Placement struct {
 	Key       item.Key
 	Size      int
 	Sends     int // bytes that a write is likely to take of the air, since it may go as a delta
+	Fresh     int // bytes of an unsigned large write's chunks that the version before does not have
 	Motive    motive
 	StandsFor item.Version                // a saved version whose claim to room an unsigned write has
 	Awaited   bool                        // a client waits for it
@@ -294,7 +295,9 @@ func (pl *Placer) request(p *Placement) []byte {
 		if p.need.Abroad {
 			terms |= termAbroad
 		}
-		w.Byte(terms)
+		if w.Byte(terms); p.Fresh > 0 && p.Staged == nil {
+			w.Uint(uint64(p.Fresh))
+		}
 		return w
 	}
 	if !slices.Contains(p.Offered, p.peer) {

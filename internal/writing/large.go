@@ -44,6 +44,16 @@ func (w *write) parts() []chunks.Part {
 	return w.claim.Parts
 }
 
+// freshBytes returns what those of a write's chunks take that the held version does not share.
+func (wr *Writer) freshBytes(w *write) int {
+	fresh := slices.Clone(w.parts())
+	if held := wr.HeldOf(w.key); held.Version != 0 && len(fresh) > 0 {
+		shared := wr.Chunks.PartsOfBody(held)
+		fresh = slices.DeleteFunc(fresh, func(p chunks.Part) bool { return slices.Contains(shared, p) })
+	}
+	return wr.Chunks.Count(fresh).Stored
+}
+
 // hasSeen reports whether this disk has a version's body, or had it when it signed it. A write descends from no other,
 // since that lets every holder erase it.
 func (wr *Writer) hasSeen(b store.Body) bool {

@@ -61,7 +61,7 @@ func (wr *Writer) startPlacing(w *write) (started bool) {
 		last, standsFor = wr.shelf.Find(holding.VersionID{Key: w.key, Version: w.again.Version}), w.over
 	}
 	w.placement = &holding.Placement{
-		Key: w.key, Size: whole + wr.Chunks.Count(w.parts()).Stored, Sends: sends, Motive: holding.ForWrite, StandsFor: standsFor,
+		Key: w.key, Size: whole + wr.Chunks.Count(w.parts()).Stored, Fresh: wr.freshBytes(w), Sends: sends, Motive: holding.ForWrite, StandsFor: standsFor,
 		Preferred: []item.DeviceID{last.Partner, wr.HeldOf(w.key).Partner},
 		Stored: func(by item.DeviceID, disk uint32) {
 			w.body.Partner, w.body.PartnerDisk = by, disk

@@ -70,7 +70,9 @@ func (d *device) readAnswered(result *core.ReadResult) {
 	if c == nil {
 		return
 	}
-	c.ReadResult = *result
+	if c.ReadResult = *result; c.Kind == record.Probe && result.Taken != nil { // nobody takes its chunks
+		result.Taken()
+	}
 	if result.Sealed == nil {
 		c.Outcome, _ = record.OutcomeOf(result.Reason) // an unknown reason is no answer: Down
 		return

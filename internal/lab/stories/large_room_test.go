@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,4 +68,41 @@ func TestWhetherALargeKeepFitsGoesByItsPackedSize(t *testing.T) { // bug 1016
 		}
 		s.End()
 	})
+}
+
+// otherPhoto shares no chunk with noise.Bytes.
+func otherPhoto(size int) []byte {
+	body := noise.Bytes(size)
+	slices.Reverse(body)
+	return body
+}
+
+func TestAKeptLargeBodyIsReplacedWhereOnlyOneVersionFits(t *testing.T) { // bug 1233
+	const size = smallBudget * 6 / 10
+	s := besideSmallBudget(t, noise.Bytes(size))
+	if _, err := s.Node(colleague).Keep(s.Clock(colleague), core.Selection{}); err != nil {
+		t.Fatal(err)
+	}
+	s.Within(time.Minute, "it is kept", func() bool { return s.holdsWhole(colleague, largeItem) })
+	s.walk(harbour, colleague)
+	next := otherPhoto(size)
+	s.saveLarge(next)
+	s.Place(colleague, beside(camp, colleague))
+	s.RunFor(time.Minute)
+	s.walk(harbour, colleague)
+	s.expectLarge(next, colleague)
+	s.End()
+}
+
+func TestALargeEditThatItsKeeperHasNoRoomForIsNotSigned(t *testing.T) { // bug 1234
+	t.Parallel()
+	const size = 3_000_000
+	sc, body := crew(2, 1000), noise.Bytes(size)
+	sc.CopyBudgetBytes = 5_000_000
+	s := begin(t, sc)
+	s.saveLarge(body)
+	s.saveLarge(edited(body)) // which needs little room
+	s.Expect(s.putLarge(otherPhoto(size), 30*time.Second), record.NotSaved)
+	s.Save(owner, largeItem)
+	s.End()
 }
