@@ -16,3 +16,12 @@ func TestAWriteIsRepeatedHoweverLongItsFirstTryHasTaken(t *testing.T) {
 		t.Errorf("it ends in %+v, %v", written, err)
 	}
 }
+
+// A device refuses a parameter that it does not know, where it would ignore a header.
+func TestWhatWasSeenGoesInTheQuery(t *testing.T) {
+	device := script(t, nil, version(8))
+	must(device.Put(t.Context(), "map", nil, client.WriteOptions{Seen: &client.Seen{Versions: []uint64{7, 5}, Keys: []string{"a&b"}}}))
+	if got := device.sent(func(r *http.Request) string { return r.URL.RawQuery })[0]; got != "seen=7&seen=5&wait=5s&wrote=a%26b" {
+		t.Error(got)
+	}
+}

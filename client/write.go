@@ -156,7 +156,10 @@ func (o WriteOptions) request(method, path string) request {
 		r.header.Set(schema.HeaderAfter, o.After)
 	}
 	if o.Seen != nil {
-		r.header.Set(schema.HeaderSeen, o.Seen.String())
+		r.query["seen"], r.query["wrote"] = []string{"0"}, o.Seen.Keys // so it is never empty
+		for n, version := range o.Seen.Versions {
+			r.query["seen"] = append(r.query["seen"][:n], strconv.FormatUint(version, 10))
+		}
 	}
 	if o.Queue {
 		r.query.Set("queue", "ok")

@@ -32,10 +32,14 @@ func (userFloors) folder() (client.FolderFloors, error) {
 
 func (u userFloors) Raise(id client.ItemID, version uint64) (uint64, error) {
 	folder, err := u.folder()
-	if err == nil && version != 0 {
-		_, err = shownVersions{}.begin()
-	}
 	if err != nil {
+		return 0, err
+	}
+	floor, err := folder.Raise(id, 0)
+	if err != nil || version <= floor {
+		return floor, err
+	}
+	if err := (shownVersions{}).keep(id, floor); err != nil {
 		return 0, err
 	}
 	return folder.Raise(id, version)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
@@ -22,6 +23,9 @@ func (w *writeFlags) writeOverSeen(s *session, name string, next content, option
 	options.Seen = w.condition(id)
 	for tries := 1; ; tries++ {
 		written, refusal := s.write(s.ctx, name, next, options)
+		if bad, ok := errors.AsType[*client.Error](refusal); ok && strings.Contains(bad.Detail, `no parameter "seen"`) {
+			return written, fmt.Errorf("%w\nThe device runs an earlier release, which cannot guard others' edits. Start it with this one, or give --overwrite", refusal)
+		}
 		if options.Seen == nil || !errors.Is(refusal, client.ErrConditionFailed) {
 			return written, refusal
 		}
@@ -41,6 +45,12 @@ func (w *writeFlags) writeOverSeen(s *session, name string, next content, option
 	}
 }
 
+// fallsWith reports whether a new write would be refused for an unseen edit whenever a queued one is.
+func (w *writeFlags) fallsWith(s *session, q *client.QueuedWrite) bool {
+	id, err := s.itemID(s.ctx, client.Me, q.Name)
+	return !q.OverSeen || err == nil && !w.overwrite && slices.Contains(ownKeys{id}.list(), q.IdempotencyKey)
+}
+
 // condition returns nil for a write that has its own, or whose user has had nothing to do with the item.
 func (w *writeFlags) condition(id client.ItemID) *client.Seen {
 	keys := ownKeys{id}.list()
@@ -50,7 +60,7 @@ func (w *writeFlags) condition(id client.ItemID) *client.Seen {
 	version := shownVersions{}.of(id)
 	if version == 0 && len(keys) > 0 { // what the user's first write went over
 		version = schema.ClientKeys.Over(keys[0])
-	} else if version == 0 { // they have not read the body, but may know the item from the board
+	} else if version == 0 { // an earlier release had only the floor, and the board raises no more
 		if version, _ = (userFloors{}).Raise(id, 0); version == 0 {
 			return nil
 		}
@@ -66,7 +76,7 @@ func (w *writeFlags) condition(id client.ItemID) *client.Seen {
 // a write that theirs repeats, or one that another of their commands has sent meanwhile.
 func widen(seen *client.Seen, id client.ItemID, last change, repeated bool) (widened bool) {
 	sentAt, _ := userFloors{}.Raise(sentOver(id, last.content), 0)
-	ownBeforeKeys := len(ownKeys{id}.list()) == 0 && sentAt != 0 && sentAt == seen.Versions[0] // earlier releases noted a queued write only by its text
+	ownBeforeKeys := len(ownKeys{id}.list()) == 0 && sentAt != 0 && (sentAt == seen.Versions[0] || last.key != "") // earlier releases noted a queued write only by its text
 	if widened = last.known && (repeated || ownBeforeKeys); widened && last.key != "" {
 		seen.Keys = append(seen.Keys, last.key)
 	} else if widened {

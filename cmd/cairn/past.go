@@ -2,10 +2,8 @@ package main
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,52 +24,25 @@ const maxOwnKeys = 32
 type shownVersions struct{}
 
 // of returns 0 if nothing has been shown, or nothing can be kept.
-func (shownVersions) of(id client.ItemID) uint64 {
-	folder, err := stateFolder("shown")
-	if _, missing := os.Stat(folder); err == nil && errors.Is(missing, fs.ErrNotExist) {
-		folder, err = stateFolder("floors") // see begin
-	}
-	if err != nil {
-		return 0
-	}
-	version, _ := client.FolderFloors(folder).Raise(id, 0)
+func (v shownVersions) of(id client.ItemID) uint64 {
+	version, _ := v.raise(id, 0)
 	return version
 }
 
-func (v shownVersions) raise(id client.ItemID, version uint64) error {
-	folder, err := v.begin()
-	if err == nil {
-		_, err = client.FolderFloors(folder).Raise(id, version)
+func (shownVersions) raise(id client.ItemID, version uint64) (uint64, error) {
+	folder, err := stateFolder("shown")
+	if err != nil {
+		return 0, err
+	}
+	return client.FolderFloors(folder).Raise(id, version)
+}
+
+// keep must come before a floor rises. That stands for what was shown while the user has no other past with the item.
+func (v shownVersions) keep(id client.ItemID, floor uint64) (err error) {
+	if isNote := strings.Contains(id.Name, "\n"); floor != 0 && !isNote && v.of(id) == 0 && len(ownKeys{id}.files()) == 0 {
+		_, err = v.raise(id, floor)
 	}
 	return err
-}
-
-// begin makes their folder, and must come before any floor rises. Earlier releases had only the floors for what was shown.
-func (shownVersions) begin() (folder string, err error) {
-	if folder, err = stateFolder("shown"); err != nil || isFolder(folder) {
-		return folder, err
-	}
-	floors, _ := stateFolder("floors")
-	if err := os.MkdirAll(floors, 0o700); err != nil {
-		return "", err
-	}
-	draft, err := os.MkdirTemp(filepath.Dir(folder), "shown-")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(draft)
-	if err = errors.Join(os.CopyFS(draft, os.DirFS(floors)), disk.SyncTree(draft, "")); err == nil {
-		err = os.Rename(draft, folder)
-	}
-	if err != nil && !isFolder(folder) { // or another command was quicker
-		return "", err
-	}
-	return folder, disk.SyncName(folder)
-}
-
-func isFolder(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && info.IsDir()
 }
 
 // ownKeys are those of the user's last writes of one item, but for the refused. Each is a file whose name

@@ -141,7 +141,7 @@ func (o *putOptions) saveFile(s *session, f *folderFile, ahead writesAhead) erro
 	if err := o.guardKept(s, &d, ahead); err != nil {
 		return err
 	}
-	if q := ahead.lastQueued(f.Name, d.options.After); q != nil && o.Queue && d.earlier.Version == 0 && d.repeatsEarlier() {
+	if q := ahead.lastQueued(f.Name, d.options.After); q != nil && o.Queue && d.earlier.Version == 0 && d.repeatsEarlier() && o.fallsWith(s, q) {
 		f.Owner, f.Queued, f.Outcome = q.Owner, q, "queued"
 		return nil
 	}

@@ -84,7 +84,7 @@ func (s *session) noteShown(v client.Version) error {
 		_, err = s.floors.Raise(firstOfVersion(id, v.Version), v.SameAs.Version)
 	}
 	if err == nil {
-		err = shownVersions{}.raise(id, v.Version)
+		_, err = shownVersions{}.raise(id, v.Version)
 	}
 	if s.floors.optional {
 		s.floors.note(err)
@@ -127,7 +127,8 @@ func (s *session) write(ctx context.Context, name string, c content, options cli
 	}
 	switch {
 	case written.Version != 0:
-		s.floors.note(shownVersions{}.raise(id, written.Version))
+		_, unkept := shownVersions{}.raise(id, written.Version)
+		s.floors.note(unkept)
 	case written.Queued != nil || errors.Is(err, client.ErrUnconfirmed):
 		floor, _ := userFloors{}.Raise(id, 0)
 		_, _ = userFloors{}.Raise(sentOver(id, c), floor)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -58,13 +59,6 @@ func parseConditions(header http.Header, write *core.WriteRequest) error {
 	if write.After != "" && (match.sent || none.sent) {
 		return badRequest("%s takes the place of If-Match and If-None-Match.", schema.HeaderAfter)
 	}
-	if values := header.Values(schema.HeaderSeen); values != nil {
-		seen, err := schema.ParseSeen(strings.Join(values, "&"))
-		if err != nil {
-			return badRequest("%v.", err)
-		}
-		write.Seen = &writing.Seen{Versions: each(seen.Versions, func(v uint64) item.Version { return item.Version(v) }), Keys: seen.Keys}
-	}
 	write.IfAbsent, write.IfPresent = none.any, match.any
 	for _, version := range match.strong {
 		if write.IfMatch == 0 {
@@ -78,4 +72,20 @@ func parseConditions(header http.Header, write *core.WriteRequest) error {
 			`If-Match names no version: a weak tag (W/) never matches, and neither does 0. If-None-Match: * asks for a new item.`)
 	}
 	return nil
+}
+
+// parseSeen takes a condition that is in the query, since a release that does not know it would ignore a header.
+func parseSeen(query url.Values) (*writing.Seen, error) {
+	if !query.Has("seen") && !query.Has("wrote") {
+		return nil, nil
+	}
+	seen := &writing.Seen{Keys: query["wrote"]}
+	for _, text := range query["seen"] {
+		version, err := parseVersion("seen", text)
+		if err != nil {
+			return nil, err
+		}
+		seen.Versions = append(seen.Versions, version)
+	}
+	return seen, nil
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // repeatable are the only query parameters that may come more than once.
-var repeatable = []string{"min", "to", "member"}
+var repeatable = []string{"min", "to", "member", "seen", "wrote"}
 
 // endpoint is one method of one route.
 type endpoint struct {

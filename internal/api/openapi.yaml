@@ -100,12 +100,13 @@ paths:
           description: In place of If-Match, the key of the write that this one was made over, which may still wait. It falls if that one does, or if another comes between.
           schema: {type: string, maxLength: 255}
         - &seen
-          name: Cairn-Seen
-          in: header
+          name: seen
+          in: query
           description: >-
-            What the write's user has been shown or has written, as version=N&key=KEY with any number of each. The write goes only over
-            no version, one up to the highest of those, one that only repeats one of them, or the write with one of those keys.
-          schema: {type: string}
+            A version that the write's user has been shown; may be repeated. With this or wrote, the write goes only over no version,
+            one up to the highest of those, one that only repeats one of them, or a write that wrote names.
+          schema: {type: integer, format: int64, minimum: 0}
+        - &wrote {name: wrote, in: query, description: "The key of an earlier write by the same user; may be repeated.", schema: {type: string}}
         - &match {name: If-Match, in: header, description: "The versions of which one must be current, or * for any. A weak tag never matches.", schema: {type: string}}
         - {name: If-None-Match, in: header, description: The item must not exist., schema: {type: string, enum: ["*"]}}
         - name: Cairn-Place
@@ -158,7 +159,7 @@ paths:
     delete:
       summary: Save a deletion, which is a version
       description: With Cairn-Same-As and Cairn-Age-Ms it brings back an export's deletion, even of a name that the owner does not know.
-      parameters: [*queue, *key, *repeat, *guessed, *over, *after, *seen, *match, *w_same, *w_age, *w_restores, *w_at_least]
+      parameters: [*queue, *key, *repeat, *guessed, *over, *after, *seen, *wrote, *match, *w_same, *w_age, *w_restores, *w_at_least]
       responses: *written
   /v1/items:
     get:
@@ -880,7 +881,8 @@ components:
         follow_ups: *follow_ups
         bearing: *bearing
         may_be_saved: {type: boolean, description: "It may have left this device, so others may read it even if it is removed."}
-        conditional: {type: boolean, description: "It may yet be refused, for a condition other than Cairn-Seen or as a repeat."}
+        conditional: {type: boolean, description: "It may yet be refused, for a condition other than seen or as a repeat."}
+        over_seen: {type: boolean, description: "It has seen or wrote, so an edit that turns up can get it refused."}
         dropped_may_be_saved: {type: boolean, description: The same of a waiting write that this deletion undoes.}
         follows_queued: {type: boolean, description: "It is a follow-up to a write that waited, and falls with that."}
         state: {type: string, enum: [waiting, refused, discarded]}

@@ -63,7 +63,7 @@ func (s *Server) standingJSON(entry outbox.Entry, stands writing.Waiting) schema
 		Place: placeJSON(write.Place), Extent: extentJSON(write.Place), SameAs: sameAsJSON(write.Type), Delete: write.Delete, IdempotencyKey: write.IdempotencyKey,
 		AgeMs: waited.Milliseconds(), AgeAtLeast: trust == history.SetBack, AgeGuessed: trust == history.WallClock,
 		MayBeSaved: stands.MayBeSaved, DroppedMayBeSaved: stands.UndoesSent, FollowsQueued: stands.FollowsQueued,
-		Conditional: stands.MayBeRefused, State: schema.StateWaiting, Detail: "On this device only, until a neighbour takes the second copy.",
+		Conditional: stands.MayBeRefused, OverSeen: write.Seen != nil, State: schema.StateWaiting, Detail: "On this device only, until a neighbour takes the second copy.",
 	}
 	switch {
 	case entry.Damaged:

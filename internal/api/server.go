@@ -103,7 +103,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 	s.standstill.ranAt = radio.Uptime()
 	s.page = page.Handler(noSuchPath)
 	writes, gatherings, others := newSlots(maxWrites), newSlots(maxGatherings), newSlots(maxOthers)
-	read, write := takes("wait min older preview", s.read), takes("wait queue", writes.limitNoting(s.write, s.noteWithoutSlot))
+	read, write := takes("wait min older preview", s.read), takes("wait queue seen wrote", writes.limitNoting(s.write, s.noteWithoutSlot))
 	other := func(params string, handle handler) endpoint { return takes(params, others.limit(handle)) }
 	s.routes = map[string]methods{
 		"/v1/items/": {"GET": read, "PUT": write, "DELETE": write},

@@ -113,6 +113,9 @@ func (s *Server) parseHead(w http.ResponseWriter, r request) (write core.WriteRe
 	if err := parseConditions(r.Header, &write); err != nil {
 		return write, err
 	}
+	if write.Seen, err = parseSeen(r.query); err != nil {
+		return write, err
+	}
 	write.EvenIfUnknown = write.Delete && restores(r.Header)
 	// A plain PUT never overwrites a look-alike, nor does a deletion from an export. Any other write is about the item that a read finds.
 	if queued, waits := s.outbox.Spelling(name); (write.Delete || write.IsConditional()) && !write.EvenIfUnknown && !(waits && queued == name) {

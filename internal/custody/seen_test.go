@@ -50,3 +50,16 @@ func TestAQueuedWriteIsRefusedForAnEditThatTurnsUpLater(t *testing.T) {
 	c.run(10 * time.Second)
 	owner.expect(writing.ConditionFailed, try())
 }
+
+func TestAWriteWaitsForTheCommitThatCanShowTheTipToBeItsUsers(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	read := owner.save("note", "not searched")
+	owner.expect(writing.Saved, firstTry("empty", "a"))
+	owner.wipeApart(0)
+	owner.hearNews(backup)
+	owner.expect(writing.NotSaved, overSeen(firstTry("2 trapped", "b"), read, "a"))
+	backup.island = 0
+	c.run(10 * time.Second)
+	owner.expect(writing.Saved, overSeen(firstTry("2 trapped", "c"), read, "a"))
+}

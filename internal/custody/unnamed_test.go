@@ -118,3 +118,15 @@ func TestAnOldBaseMakesNoConflictOnAWriteThatWaitedOutAPause(t *testing.T) {
 	c.run(time.Minute)
 	c.expectAnyRole("2 trapped")
 }
+
+func TestAFirstTryThatWasHeldUpPastTwoCorrectionsErasesNeither(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, held := c.devices[0], firstTry("empty", "held up")
+	held.SentOver, held.IfPresent = owner.save("note", "not searched"), true
+	owner.save("note", "1 trapped")
+	c.run(5 * time.Second)
+	owner.save("note", "2 trapped")
+	owner.expect(writing.Saved, held)
+	c.run(time.Minute)
+	c.expectConflict("2 trapped", true)
+}

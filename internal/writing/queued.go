@@ -40,13 +40,17 @@ func (wr *Writer) Accept(r Request) (order.Ticket, Result) {
 // isBoundToFail judges a write's condition ahead of its turn, as if those before it had had theirs.
 func (wr *Writer) isBoundToFail(w *write) bool {
 	over := wr.tip(w.key)
-	for _, before := range wr.ahead(w) {
+	ahead := wr.ahead(w)
+	if len(ahead) > 0 && w.ticket.IsNewIn(wr.run) && wr.missesQueued(w, ahead[len(ahead)-1]) {
+		return true
+	}
+	for _, before := range ahead {
 		if wr.judge(before, over).goes() {
 			over = before.asTip()
 		}
 	}
 	t := wr.judge(w, over)
-	return t.verdict != order.IsTip && t.verdict != order.AwaitTip && wr.failsAsNew(t)
+	return t.verdict != order.IsTip && t.verdict != order.AwaitTip && !wr.mayBeOwn(w, over) && wr.failsAsNew(t)
 }
 
 func (wr *Writer) accept(r Request) (*write, Result) {
@@ -78,8 +82,8 @@ func (wr *Writer) Queue(id uint64, r Request) {
 	}
 	w.id, w.held, wr.changed = id, false, true
 	// A deletion that cannot be refused need not have succeeded first.
-	// Accept has held it against what its user has seen of the waiting writes.
-	if w.Delete && w.IfMatch == 0 && w.After == "" && !w.IfAbsent && w.ticket.IsNewIn(wr.run) && !w.late && !wr.isPassed(w) && wr.isOverSeen(w, wr.tip(w.key)) {
+	seesAll := wr.isOverSeen(w, wr.tip(w.key)) && !slices.ContainsFunc(wr.ahead(w), func(p *write) bool { return wr.missesQueued(w, p) })
+	if w.Delete && w.IfMatch == 0 && w.After == "" && !w.IfAbsent && w.ticket.IsNewIn(wr.run) && !w.late && !wr.isPassed(w) && seesAll {
 		wr.drop(slices.DeleteFunc(wr.ahead(w), func(p *write) bool {
 			return !p.queued || p.sealed != nil || !p.mayBePassed() || !p.ticket.Before(w.ticket)
 		}), w)

@@ -13,6 +13,16 @@ type Seen struct {
 	Keys     []string       `json:"keys"` // of writes whose versions the user has not been told
 }
 
+// mayBeOwn reports whether only the tip's commit, which is not at hand, could show that a write's user has made it.
+func (wr *Writer) mayBeOwn(w *write, t tip) bool {
+	return w.sealed == nil && t.Commit == nil && t.receipt == nil && !wr.isOverSeen(w, t) && len(w.Seen.Keys) > 0
+}
+
+// missesQueued reports whether a write's user has not made a queued one. That may yet go ahead, or be needed back once it is refused.
+func (wr *Writer) missesQueued(w, other *write) bool {
+	return other.queued && !wr.isOverSeen(w, other.asTip())
+}
+
 // isOverSeen reports whether a write has no such condition, or meets it over a tip.
 func (wr *Writer) isOverSeen(w *write, t tip) bool {
 	waits := t.Version == 0 && t.receipt != nil && t.receipt.ending != emptied

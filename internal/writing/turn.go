@@ -182,7 +182,7 @@ func (w *write) awaitTipFrom(now time.Duration) {
 // mayLearn reports whether a write lacks a proof that the neighbours may yet bring: the tip's commit, a better age of it, or the write's base.
 func (wr *Writer) mayLearn(t turn) bool {
 	lacksNews := t.tip.Guess != 0 && t.since != order.Unknown || t.tip.Version < t.ticket.Base
-	return t.verdict == order.AwaitTip || t.verdict == order.Unordered && lacksNews && wr.Now < wr.aloneAt+newsWithin
+	return wr.mayBeOwn(t.write, t.tip) || t.verdict == order.AwaitTip || t.verdict == order.Unordered && lacksNews && wr.Now < wr.aloneAt+newsWithin
 }
 
 // awaitsTip holds an unsigned write back for a while, to fetch the version that it will replace.
@@ -190,7 +190,7 @@ func (wr *Writer) mayLearn(t turn) bool {
 func (wr *Writer) awaitsTip(t turn) (waits bool) {
 	w, lacks := t.write, wr.LacksHighest(t.key)
 	last := wr.queues[w.key][len(wr.queues[w.key])-1]
-	holdsUpNew := w.heldUpAt != 0 && last.ticket.IsNewIn(wr.run)
+	holdsUpNew := w.heldUpAt != 0 && last.ticket.IsNewIn(wr.run) && !wr.mayBeOwn(last, t.tip)
 	switch {
 	case wr.mayLearn(t) && len(w.waiters) > 0 && !holdsUpNew:
 		for _, waiting := range w.waiters {
@@ -269,8 +269,9 @@ func (wr *Writer) mayBeResent(w *write, over tip) bool {
 // mayBeUnnamed reports whether the commits here may leave a write out. They have room for only so many that were saved
 // or refused, and a deletion names nothing that its signer had not heard of.
 func (wr *Writer) mayBeUnnamed(w *write, over tip) bool {
-	undoesDeletion := w.ticket.Kind == order.Undated && w.IfAbsent && over.Deleted && over.Ticket == nil
-	return !wr.shelf.NamesAllWrites(w.key) || over.Ticket == nil && len(over.Commit.Overtaken()) == item.MaxOvertaken || undoesDeletion
+	undoesDeletion := w.ticket.Kind == order.Undated && w.IfAbsent && over.Deleted
+	byLostDisk := over.Ticket == nil && over.At < wr.firstBegan+ageError // an earlier release kept no receipt for long
+	return !wr.shelf.NamesAllWrites(w.key) || byLostDisk && (undoesDeletion || len(over.Commit.Overtaken()) == item.MaxOvertaken)
 }
 
 // forgotLately returns the last write that went over a version which this disk had not signed, while what that replaced may be repeated.

@@ -6,7 +6,9 @@
 
 **Cause.** The floor stood for what was seen, and rises as soon as an answer comes. `cairn board` and `get --preview` raise it too.
 
-**Fix.** What was shown is kept in a folder of its own, and rises only once the whole body has been delivered, or a write is saved. That folder begins as a copy of the floors, so the guard holds across the upgrade.
+**Fix.** What was shown is kept in a folder of its own, and rises only once the whole body has been delivered, or a write is saved. Until a user has that, their floor stands for it, and is copied there before it rises. So the guard holds across the upgrade.
+
+**A first attempt** copied all floors at once, which was slow for 2,000 and failed on a nearly full card.
 
 **Cost.** One more small file and sync for each version that `get` delivers.
 

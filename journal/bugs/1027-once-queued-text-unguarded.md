@@ -6,6 +6,6 @@
 
 **Cause.** A user's own queued write was known by its text, and a note of any age counted.
 
-**Fix.** It is known by its key ([1024](1024-two-puts-at-once.md)). A note of the last release counts only until the user's next read or write of the item.
+**Fix.** It is known by its key ([1024](1024-two-puts-at-once.md)). A note of the last release counts only until the user's next write of the item, and for a saved version only until their next read.
 
 **Test.** `seen.txtar` in `cmd/cairn`.

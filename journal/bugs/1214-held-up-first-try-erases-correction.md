@@ -6,7 +6,7 @@
 
 **Cause.** Arrival counted as sending, even where the try's base showed that it had not known of the correction.
 
-**Fix, in part.** A first try with no condition is saved as a conflict if its base lacks a write that `tip` had been giving for over 2 s. The Go client sends no base on a first try if its look at the tip has failed. The simulator's clients now look up the tip, as the real ones do.
+**Fix, in part.** A first try with no condition but `If-Match: *` is saved as a conflict if its base lacks a write that `tip` had been giving for over 2 s. The Go client sends no base on a first try if its look at the tip has failed. The simulator's clients now look up the tip, as the real ones do.
 
 **A first attempt** made a needless conflict in a run of 24 real nodes: a client's look at a paused device timed out, and it sent its floor. A try that the owner reads late now counts as timely.
 

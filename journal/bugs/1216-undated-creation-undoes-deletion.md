@@ -6,7 +6,7 @@
 
 **Cause.** Such a repeat has the same bytes as a real creation, and was taken for one unless a commit named it.
 
-**Fix.** Over a deletion that this disk has not signed, it is saved as a conflict with that deletion.
+**Fix.** Over a deletion from before this disk's starts, which it has not signed, it is saved as a conflict with that deletion.
 
 **Cost.** A real creation of that kind is flagged too, until the item's next write, and waits 2 s for witnesses.
 

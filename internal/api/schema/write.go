@@ -35,6 +35,7 @@ type QueuedWrite struct {
 	AgeAtLeast     bool    `json:"age_at_least"`
 	AgeGuessed     bool    `json:"age_guessed,omitempty"`
 	MayBeSaved     bool    `json:"may_be_saved"` // it may have left the device, so others may read it even if it is discarded
+	OverSeen       bool    `json:"over_seen"`    // it may be refused for an edit that its user has not seen
 	Conditional    bool    `json:"conditional"`  // it may yet be refused, for its condition or as a repeat
 	State          string  `json:"state"`
 	Reason         string  `json:"reason"` // how its last try ended, if there was one
