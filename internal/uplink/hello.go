@@ -79,7 +79,7 @@ func (u *Uplinks) hearRevocation(l *link, r *wire.Reader) bool {
 func (u *Uplinks) sayHello(l *link) {
 	g := &l.greeting
 	if l.Dialled {
-		if b := first(u.resting, func(b *backlog) bool { return b.peer == l.Peer }); b != nil {
+		if b := first(u.resting, func(b *backlog) bool { return b.peer == l.Peer && b.dialled && !u.isOffered(b) }); b != nil {
 			g.resume = b.token
 		}
 		g.new = max(u.Rand.Uint64(), 1)
@@ -93,6 +93,11 @@ func (u *Uplinks) sayHello(l *link) {
 	w.Fixed(g.new, 8)
 	u.writeRevocation(l, &w)
 	l.post(kindHello, w)
+}
+
+// isOffered reports whether a hello that has yet to be answered has a backlog's token. Two connections that offered one would end each other.
+func (u *Uplinks) isOffered(b *backlog) bool {
+	return slices.ContainsFunc(u.open, func(l *link) bool { return l.backlog == nil && l.greeting.resume == b.token })
 }
 
 func (u *Uplinks) hearHello(l *link, r *wire.Reader) {
@@ -113,8 +118,8 @@ func (u *Uplinks) hearHello(l *link, r *wire.Reader) {
 		u.end(l, End{Reason: "another connection to the same device has gone on from this one's"})
 		return
 	case b == nil:
-		b, resume = &backlog{peer: l.Peer, token: fresh}, 0
-		u.resting = slices.DeleteFunc(u.resting, func(old *backlog) bool { return old.peer == l.Peer })
+		b, resume = &backlog{peer: l.Peer, session: g.session, dialled: l.Dialled, token: fresh}, 0
+		u.resting = slices.DeleteFunc(u.resting, func(old *backlog) bool { return b.replaces(old) && (old.token == g.resume || !u.isOffered(old)) })
 	default:
 		u.Count("links_resumed", 1)
 	}
@@ -126,7 +131,7 @@ func (u *Uplinks) hearHello(l *link, r *wire.Reader) {
 
 // takeBacklog finds the one with a token. Its connection may not be known to have ended.
 func (u *Uplinks) takeBacklog(l *link, token uint64) *backlog {
-	has := func(b *backlog) bool { return b != nil && b.token == token && b.peer == l.Peer }
+	has := func(b *backlog) bool { return b != nil && b.token == token && b.peer == l.Peer && b.dialled == l.Dialled }
 	if old := first(u.open, func(other *link) bool { return has(other.backlog) }); old != nil && !l.Dialled {
 		u.end(old, End{Reason: "the far end has dialled again"})
 	}

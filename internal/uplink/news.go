@@ -53,6 +53,8 @@ type place struct {
 // backlog is what one far end has yet to be told. It outlasts a connection, though not a restart of either end.
 type backlog struct {
 	peer     identity.Peer
+	session  uint32 // the far end's run
+	dialled  bool   // by this device. Two that dial each other have two links, and neither can take the other's place
 	token    uint64
 	compared bool          // once it is, the far end has all of the catalog but this
 	downAt   time.Duration // when its link was last heard, if that is down
@@ -61,6 +63,11 @@ type backlog struct {
 	places []place // by item
 	queues [lanes][]pending
 	counts [lanes]int // an entry of a queue counts only while its item's place is that lane
+}
+
+// replaces reports whether an earlier backlog is of no more use.
+func (b *backlog) replaces(old *backlog) bool {
+	return old.peer == b.peer && (old.dialled == b.dialled || old.session != b.session)
 }
 
 func (b *backlog) placeOf(i store.Index) place {

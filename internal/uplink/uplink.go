@@ -199,7 +199,7 @@ func (u *Uplinks) drop(l *link) {
 			b.putBack(p.told)
 		}
 		b.downAt = l.heardAt
-		u.resting = slices.DeleteFunc(u.resting, func(old *backlog) bool { return old.peer == l.Peer })
+		u.resting = slices.DeleteFunc(u.resting, b.replaces)
 		u.resting = append(u.resting[max(len(u.resting)+1-MaxLinks, 0):], b)
 	}
 	u.Stir()

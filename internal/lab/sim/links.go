@@ -22,6 +22,8 @@ type Path struct {
 	Limit int
 	// Cut stops it, and the checker is not told.
 	Cut bool
+	// Queued is how long other traffic holds up what comes from A, and from B.
+	Queued [2]time.Duration
 	// Carried counts the bytes from A, and from B.
 	Carried [2]int
 
@@ -93,6 +95,17 @@ func (s *Sim) deliver(p *Path, c *connection, side int, works bool) {
 	}
 }
 
+// Reset ends the paths' connections as a router does: both ends are told at once, and what was on its way is lost.
+func (s *Sim) Reset(paths ...*Path) {
+	for _, p := range paths {
+		for _, c := range p.connections {
+			for side := range c.ends {
+				c.ends[side].incoming = []arrival{{at: s.Now()}}
+			}
+		}
+	}
+}
+
 // endsOf calls f for each open end of a connection on a device.
 func (s *Sim) endsOf(d *device, f func(p *Path, c *connection, side int)) {
 	for _, p := range s.Paths {
@@ -117,7 +130,7 @@ func (s *Sim) post(d *device) {
 			p.Carried[side] += bytes
 			p.freeAt[side] = max(p.freeAt[side], s.Now()) + time.Duration(bytes)*8*time.Second/time.Duration(p.BitsPerS)
 			other := &c.ends[1-side]
-			other.incoming, c.ends[side].open = append(other.incoming, arrival{p.freeAt[side] + p.RoundTrip/2, packet.Bytes}), packet.End == nil
+			other.incoming, c.ends[side].open = append(other.incoming, arrival{p.freeAt[side] + p.RoundTrip/2 + p.Queued[side], packet.Bytes}), packet.End == nil
 		})
 	}
 	clear(d.output.Packets)
