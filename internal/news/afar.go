@@ -13,56 +13,9 @@ import (
 // have been waiting. Here that counts as a gap does: after doubtAfter it raises the alarm. Alarms and their ends cross the link too,
 // and so do quotes: they say whose news an alarm is about.
 
-// farSlack is how old a far end's last word may be without being a sign of anything.
-const farSlack = 8 * time.Second
-
-// FarEnd is what is known of the catalog at the far end of a working link.
-type FarEnd struct {
-	peer    item.DeviceID
-	metAt   time.Duration
-	levelAt time.Duration // this catalog has every edit that it had then
-	// When it first said that it was settled, since this device's start, and last that it had told all of this device's own items.
-	settledAt, ownAt time.Duration
-	// Its oldest state that is still worth looking for. The same news may come by a quicker way, and the link would not know.
-	theirs   state
-	theirsAt time.Duration
-}
-
-// Behind returns how long a far end may have had an edit that has not arrived, or 0 if its last word is that it has none.
-func (f *FarEnd) Behind(now time.Duration) time.Duration {
-	if behind := now - max(f.levelAt, f.metAt); behind > farSlack {
-		return behind
-	}
-	return 0
-}
-
-// Meet begins to count a far end, which may have been in reach since a time.
-func (n *News) Meet(peer item.DeviceID, since time.Duration) *FarEnd {
-	f := &FarEnd{peer: peer, metAt: since, levelAt: wire.LongAgo, settledAt: wire.LongAgo, ownAt: wire.LongAgo, theirsAt: wire.LongAgo}
-	n.farEnds = append(n.farEnds, f)
-	return f
-}
-
-// Part ends Meet.
-func (n *News) Part(now time.Duration, f *FarEnd) {
-	n.awaitRedial(now, f)
-	n.farEnds = slices.DeleteFunc(n.farEnds, func(other *FarEnd) bool { return other == f })
-}
-
-// metAfar returns since when a link has led to a device, if one does.
-func (n *News) metAfar(now time.Duration, peer item.DeviceID) (at time.Duration, linked bool) {
-	at = now
-	for _, f := range n.farEnds {
-		if f.peer == peer {
-			at, linked = min(at, f.metAt), true
-		}
-	}
-	return at, linked
-}
-
 // farQuotes returns the states of the far ends whose news has long been waited for.
 func (n *News) farQuotes(now time.Duration) (quotes []quote) {
-	for _, f := range n.farEnds {
+	for _, f := range n.farEndsOfLate(now) {
 		if behind := f.Behind(now); behind > quoteAfter && f.theirsAt > f.levelAt {
 			quotes = append(quotes, quote{peer: f.peer, theirs: f.theirs, owners: allOwners, since: now - behind, heardAt: now})
 		}
@@ -71,7 +24,7 @@ func (n *News) farQuotes(now time.Duration) (quotes []quote) {
 }
 
 func (n *News) weighFarEnds(now time.Duration, v *verdict) {
-	for _, f := range n.farEnds {
+	for _, f := range n.farEndsOfLate(now) {
 		if f.theirsAt > f.levelAt && n.includes(&f.theirs) {
 			f.levelAt = f.theirsAt
 			n.takeAcquittals(&f.theirs)

@@ -59,6 +59,10 @@ func (n *News) Resume(now time.Duration) {
 	for _, g := range n.gaps.list {
 		g.excuse(now) // it was in no island meanwhile
 	}
+	n.parted = nil
+	for _, f := range n.farEnds {
+		f.metAt = now
+	}
 }
 
 // Level reports whether the catalog has been brought level with those of the neighbours and far ends since the start.

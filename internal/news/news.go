@@ -82,6 +82,7 @@ type News struct {
 	bases     map[int]*basis // by their words
 	gaps      gaps
 	farEnds   []*FarEnd
+	parted    []*FarEnd // whose last connection has lately ended
 	lifelines map[item.DeviceID]*lifeline
 	alarm     alarm
 	lateness  lateness

@@ -56,17 +56,19 @@ type row struct {
 	index   store.Index
 }
 
-// comparison is one end's part.
+// comparison is one end's part. It outlasts a connection, which may be shorter than it: each hello says how many messages have come.
 type comparison struct {
 	rows     []row // by key, and one more for the whole sum; nil unless it is under way
 	unsent   []errand
 	answered bool // this turn has something for the far end to act on
 	asked    bool // and so had the far end's
 	heard    int  // messages, which the size of both catalogs bounds
+	// The messages of all comparisons so far.
+	sent, received uint64
 }
 
 func (u *Uplinks) beginComparison(l *link) {
-	c := &l.compare
+	c := &l.backlog.compare
 	c.rows = make([]row, 0, u.Store.Len()+1)
 	for i := range store.Index(u.Store.Len()) {
 		if e := u.Store.Entry(i); e.Version != 0 && !u.Store.IsChunk(i) {
@@ -123,14 +125,33 @@ func (c *comparison) describe(s span) {
 func (c *comparison) fill(d *draft) {
 	for ; len(c.unsent) > 0 && d.room() > 0; c.unsent = c.unsent[1:] {
 		d.add(c.unsent[0].kind, c.unsent[0].payload)
+		d.said, c.sent = append(d.said, c.unsent[0]), c.sent+1
 	}
 	if len(c.unsent) == 0 {
 		c.unsent = nil
 	}
 }
 
+// putBack takes the messages of a packet that may not have arrived.
+func (c *comparison) putBack(said []errand) {
+	c.unsent, c.sent = slices.Insert(c.unsent, 0, said...), c.sent-uint64(len(said))
+}
+
+// resume drops those that did arrive, by the far end's count, and reports whether that can be true.
+func (c *comparison) resume(arrived uint64) bool {
+	if arrived < c.sent || arrived-c.sent > uint64(len(c.unsent)) {
+		return false
+	}
+	c.unsent, c.sent = c.unsent[arrived-c.sent:], arrived
+	return true
+}
+
 func (u *Uplinks) hearComparison(l *link, k kind, r *wire.Reader) {
-	c := &l.compare
+	c := &l.backlog.compare
+	if c.received++; k == kindAgain {
+		u.compareAgain(l)
+		return
+	}
 	if c.heard++; c.rows == nil || c.heard > 2*store.MaxEntries {
 		r.Fail()
 		return
@@ -149,7 +170,7 @@ func (u *Uplinks) hearComparison(l *link, k kind, r *wire.Reader) {
 }
 
 func (u *Uplinks) hearSums(l *link, s span, r *wire.Reader) {
-	c := &l.compare
+	c := &l.backlog.compare
 	if s.depth == deepest {
 		r.Fail()
 		return
@@ -175,7 +196,7 @@ func (u *Uplinks) hearSums(l *link, s span, r *wire.Reader) {
 
 // takeTurn answers the far end's turn. One that leaves nothing to answer is the last.
 func (u *Uplinks) takeTurn(l *link) {
-	c := &l.compare
+	c := &l.backlog.compare
 	done := !c.asked || !c.answered
 	if c.asked {
 		c.endTurn()
@@ -203,14 +224,14 @@ func (u *Uplinks) hearList(l *link, s span, r *wire.Reader) {
 	if !r.OK() {
 		return
 	}
-	rows, _ := l.compare.in(s)
+	rows, _ := l.backlog.compare.in(s)
 	for _, mine := range rows {
 		if version := theirs[mine.key]; version < u.Store.Entry(mine.index).Version {
 			u.owe(l, mine.index, version != 0)
 		}
 	}
 	if len(lacked) > 0 {
-		l.compare.post(kindLacked, lacked)
+		l.backlog.compare.post(kindLacked, lacked)
 	}
 }
 

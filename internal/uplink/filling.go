@@ -37,7 +37,7 @@ func (u *Uplinks) reviewFilling(l *link, owed time.Duration) {
 	}
 	f.underWay = much && owed == longestOwed || f.underWay && (much || b.size() > fewToCome)
 	if f.underWay && much && f.repeated >= repeatedNotices && u.now >= f.againAt {
-		l.compare.unsent = append(l.compare.unsent, errand{kind: kindAgain})
+		b.compare.unsent = append(b.compare.unsent, errand{kind: kindAgain})
 		u.compareAgain(l)
 	}
 }
@@ -51,6 +51,6 @@ func (u *Uplinks) compareAgain(l *link) {
 	for p := b.head(dueNews); p != nil; p = b.head(dueNews) {
 		b.move(p.index, place{})
 	}
-	b.compared, b.filling, l.compare.heard = false, filling{underWay: true, againAt: u.now + againEvery}, 0
+	b.compared, b.filling, b.compare.heard = false, filling{underWay: true, againAt: u.now + againEvery}, 0
 	u.beginComparison(l)
 }

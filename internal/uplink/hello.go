@@ -11,8 +11,8 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// The dialler says hello, and the other end answers. A hello has the format, the rate, the sender's run and disk, the token of
-// the connection to go on from, and the list of revoked devices. So each end has the other's list before it hears anything else.
+// The dialler says hello, and the other end answers. A hello has the format, the rate, the sender's run and disk, the token of the connection
+// to go on from, how far its comparison had come, and the list of revoked devices. So each end has the other's list before it hears anything else.
 
 const tooSlow = "a round trip takes over 2.5 s, which is too long to tell ages by"
 
@@ -77,9 +77,9 @@ func (u *Uplinks) hearRevocation(l *link, r *wire.Reader) bool {
 }
 
 func (u *Uplinks) sayHello(l *link) {
-	g := &l.greeting
+	g, b := &l.greeting, l.backlog
 	if l.Dialled {
-		if b := first(u.resting, func(b *backlog) bool { return b.peer == l.Peer && b.dialled && !u.isOffered(b) }); b != nil {
+		if b = first(u.resting, func(b *backlog) bool { return b.peer == l.Peer && b.dialled && !u.isOffered(b) }); b != nil {
 			g.resume = b.token
 		}
 		g.new = max(u.Rand.Uint64(), 1)
@@ -90,7 +90,9 @@ func (u *Uplinks) sayHello(l *link) {
 	w.Fixed(uint64(u.Session), 4)
 	u.Presence.AppendDisk(&w)
 	w.Fixed(g.resume, 8)
-	w.Fixed(g.new, 8)
+	if w.Fixed(g.new, 8); g.resume != 0 {
+		w.Uint(b.compare.received)
+	}
 	u.writeRevocation(l, &w)
 	l.post(kindHello, w)
 }
@@ -109,6 +111,10 @@ func (u *Uplinks) hearHello(l *link, r *wire.Reader) {
 	l.limit(int(r.Uint(math.MaxInt32)))
 	g.session, g.disk = uint32(r.Fixed(4)), presence.ReadDisk(r)
 	resume, fresh := r.Fixed(8), r.Fixed(8)
+	var arrived uint64
+	if resume != 0 {
+		arrived = r.Uint(math.MaxUint64)
+	}
 	if !r.OK() || !u.hearRevocation(l, r) {
 		return
 	}
@@ -120,6 +126,9 @@ func (u *Uplinks) hearHello(l *link, r *wire.Reader) {
 	case b == nil:
 		b, resume = &backlog{peer: l.Peer, session: g.session, dialled: l.Dialled, token: fresh}, 0
 		u.resting = slices.DeleteFunc(u.resting, func(old *backlog) bool { return b.replaces(old) && (old.token == g.resume || !u.isOffered(old)) })
+	case !b.compare.resume(arrived):
+		r.Fail()
+		return
 	default:
 		u.Count("links_resumed", 1)
 	}
@@ -144,7 +153,7 @@ func (u *Uplinks) takeBacklog(l *link, token uint64) *backlog {
 func (u *Uplinks) begin(l *link) bool {
 	if l.far == nil && l.backlog != nil && l.timed() {
 		l.far, l.standing = u.News.Meet(l.id, l.openedAt-RedialWithin), standing{toldAt: wire.LongAgo}
-		if !l.backlog.compared {
+		if b := l.backlog; !b.compared && b.compare.rows == nil {
 			u.beginComparison(l)
 		}
 		u.Host.Linked(l.id)

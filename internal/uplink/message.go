@@ -44,7 +44,7 @@ const (
 type draft struct {
 	wire.Writer
 	limit int
-	told  []pending
+	cargo
 }
 
 func (d *draft) add(k kind, payload []byte) {
@@ -75,7 +75,7 @@ func (u *Uplinks) send(l *link) time.Duration {
 		if u.fill(l, &d); len(d.Writer) == 0 && u.now < l.ackAt {
 			return min(l.ackAt, l.standing.dueAt(l))
 		}
-		packet := l.seal(u.now, d.Writer, d.told)
+		packet := l.seal(u.now, d.Writer, d.cargo)
 		u.Count("link_sent_bytes", costOf(len(packet)))
 		u.packets = append(u.packets, Packet{To: l.ID, Bytes: packet})
 	}
@@ -101,7 +101,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 		return
 	}
 	u.tellNews(l, d, urgentNews)
-	l.compare.fill(d)
+	l.backlog.compare.fill(d)
 	u.tellNews(l, d, ownNews)
 	u.tellNews(l, d, dueNews)
 	u.tellWants(l, d, Awaited)
@@ -180,10 +180,8 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
 		u.hearNotices(l, sentAt, r)
 	case kindName:
 		u.hearNames(l, r)
-	case kindSums, kindList, kindLacked, kindTurnEnd:
+	case kindSums, kindList, kindLacked, kindTurnEnd, kindAgain:
 		u.hearComparison(l, k, r)
-	case kindAgain:
-		u.compareAgain(l)
 	case kindWords:
 		u.Presence.ReadAfar(sentAt, l.id, r, l.told, u.noteRun)
 	case kindOverlaps:

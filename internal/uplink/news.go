@@ -58,6 +58,7 @@ type backlog struct {
 	token    uint64
 	compared bool          // once it is, the far end has all of the catalog but this
 	downAt   time.Duration // when its link was last heard, if that is down
+	compare  comparison
 	filling  filling
 
 	places []place // by item

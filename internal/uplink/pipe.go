@@ -64,7 +64,13 @@ type pipe struct {
 type flight struct {
 	sentAt time.Duration
 	bytes  int
-	told   []pending
+	cargo
+}
+
+// cargo is what must be sent again, on the next connection, if a packet is not acknowledged.
+type cargo struct {
+	told []pending
+	said []errand // of the comparison
 }
 
 // farClock is the best measure of the far end's clock: the one with the quickest round trip, allowing for drift since.
@@ -123,7 +129,7 @@ func (p *pipe) packetBytes() int {
 }
 
 // seal makes a packet of messages, and counts it as sent.
-func (p *pipe) seal(now time.Duration, messages []byte, told []pending) []byte {
+func (p *pipe) seal(now time.Duration, messages []byte, c cargo) []byte {
 	w := make(wire.Writer, 0, len(messages)+12)
 	w.Age(now-p.began, time.Millisecond)
 	if w.Uint(uint64(p.unacked)); p.unacked > 0 {
@@ -137,7 +143,7 @@ func (p *pipe) seal(now time.Duration, messages []byte, told []pending) []byte {
 	if len(messages) == 0 {
 		cost = 0 // it is acknowledged only in passing, and must not fill the window meanwhile
 	}
-	p.flying, p.inFlight = append(p.flying, flight{now, cost, told}), p.inFlight+cost
+	p.flying, p.inFlight = append(p.flying, flight{now, cost, c}), p.inFlight+cost
 	return w
 }
 

@@ -124,7 +124,6 @@ type link struct {
 
 	far      *news.FarEnd // nil until both have said hello and a round trip has been timed
 	backlog  *backlog     // nil until the far end has said hello
-	compare  comparison
 	standing standing
 	told     presence.Told
 	wordsAt  time.Duration
@@ -186,17 +185,21 @@ func (u *Uplinks) end(l *link, why End) {
 
 func (u *Uplinks) refuse(l *link, reason string) {
 	u.Count("links_refused", 1)
+	if l.backlog != nil && !l.backlog.compared {
+		l.backlog = nil // its comparison may be what made no sense
+	}
 	u.end(l, End{reason, true})
 }
 
 // drop keeps what the far end has yet to be told, so that the next connection can go on from there.
 func (u *Uplinks) drop(l *link) {
 	if u.open = without(u.open, l); l.far != nil {
-		u.News.Part(u.now, l.far)
+		u.News.Part(u.now, l.heardAt, l.far)
 	}
-	if b := l.backlog; b != nil && b.compared {
+	if b := l.backlog; b != nil && (b.compared || b.compare.rows != nil) {
 		for _, p := range slices.Backward(l.flying) {
 			b.putBack(p.told)
+			b.compare.putBack(p.said)
 		}
 		b.downAt = l.heardAt
 		u.resting = slices.DeleteFunc(u.resting, b.replaces)

@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/longtest"
 )
 
 // Paths that are not plain: two between the same devices, one that is reset, and one with other traffic.
@@ -33,4 +36,79 @@ func TestTwoConnectionsBetweenTwoDevicesReturnAfterAnOutage(t *testing.T) { // b
 			s.End()
 		})
 	}
+}
+
+// looksInVainFor reports whether a device still lacks the news of an edit, a moment from now. It may give the old version for only a minute.
+func (s story) looksInVainFor(edit *sim.Call, device int, joinedAt time.Duration) bool {
+	s.T.Helper()
+	s.RunFor(time.Second / 4)
+	read := s.Read(device, device, int(edit.Item))
+	read.ReadRequest.Wait = 0
+	if since := s.Now() - joinedAt; since > 6*time.Minute {
+		s.T.Fatal("the news never came")
+	} else if s.Await(read).Served() && read.Version < edit.Version && since > time.Minute {
+		s.T.Fatalf("the old version was served after %v", since)
+	}
+	return s.listedAt(device, int(edit.Item)) < edit.Version
+}
+
+func TestLinkThatIsResetAgainAndAgainBringsItsNewsOrRaisesDoubt(t *testing.T) { // bug 1045
+	t.Parallel()
+	longtest.Slow(t)
+	for name, c := range map[string]struct {
+		sc      *scenario.Scenario
+		restart bool
+	}{
+		"a long backlog":    {sitesWithLongNames(manyNames), false},
+		"a long comparison": {twoSites(simtest.Together, notes(2500, 20)...), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const held = 30
+			unheld := len(c.sc.Items) - held
+			for n := range unheld {
+				c.sc.Items[n].Exists = c.restart // or the news has their long names
+			}
+			c.sc.Links[0].BitsPerS = core.MinLinkBitsPerSecond
+			s := onDemand(t, c.sc)
+			for n := range held {
+				s.Expect(s.ReadPatiently(eastReader, unheld+n), record.OK)
+			}
+			s.Play(westVan, scenario.Unlink)
+			s.editMany(0, unheld)
+			var edits []*sim.Call
+			for n := range held {
+				edits = append(edits, s.Save(owner, unheld+n))
+			}
+			if s.RunFor(20 * time.Second); c.restart {
+				s.Play(westVan, scenario.Kill, scenario.Start)
+				s.RunFor(20 * time.Second)
+			}
+			s.Play(westVan, scenario.Relink)
+			linkedAt, resetAt := s.Now(), s.Now()
+			for _, edit := range edits {
+				for s.looksInVainFor(edit, eastReader, linkedAt) {
+					if s.Now() > resetAt+20*time.Second {
+						s.Reset(s.Paths...)
+						resetAt = s.Now()
+					}
+				}
+			}
+			s.Within(3*time.Minute, "the doubt has ended", func() bool { return !s.Status(eastReader).Behind })
+			s.End()
+		})
+	}
+}
+
+func TestDoubtEndsWhenALinkThatIsBehindStaysDown(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	s, last := backlogged(t, func(*scenario.Scenario) {})
+	s.RunFor(55 * time.Second)
+	s.Reset(s.Paths...)
+	s.RunFor(time.Second)
+	s.Play(westVan, scenario.Unlink)
+	s.Within(45*time.Second, "the doubt has ended", func() bool { return !s.Status(eastReader).Behind })
+	s.Get(eastReader, int(last.Item))
+	s.Close()
 }

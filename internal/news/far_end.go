@@ -1,0 +1,99 @@
+package news
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+// How long a far end's news has been lacking belongs to that device, and not to a connection: the next one goes on from there.
+
+const (
+	// farSlack is how old a far end's last word may be without being a sign of anything.
+	farSlack = 8 * time.Second
+	// returnsWithin is how soon a link works again if only its connection has broken, even over the slowest path.
+	returnsWithin = 15 * time.Second
+)
+
+// FarEnd is what is known of the catalog at the far end of a working link.
+type FarEnd struct {
+	peer    item.DeviceID
+	metAt   time.Duration
+	levelAt time.Duration // this catalog has every edit that it had then
+	// When it first said that it was settled, since this device's start, and last that it had told all of this device's own items.
+	settledAt, ownAt time.Duration
+	// Its oldest state that is still worth looking for. The same news may come by a quicker way, and the link would not know.
+	theirs   state
+	theirsAt time.Duration
+	// When its connection was last heard, and when it ended. Both are wire.Never while it is open.
+	lastHeard, partedAt time.Duration
+}
+
+// Behind returns how long a far end may have had an edit that has not arrived, or 0 if its last word is that it has none.
+func (f *FarEnd) Behind(now time.Duration) time.Duration {
+	if behind := min(now, f.lastHeard) - f.lackedFrom(); behind > farSlack {
+		return behind
+	}
+	return 0
+}
+
+func (f *FarEnd) lackedFrom() time.Duration { return max(f.levelAt, f.metAt) }
+
+// succeed goes on from a connection that has ended. Only a time in which the path cannot have worked is excused.
+func (f *FarEnd) succeed(old *FarEnd) {
+	metAt := old.metAt
+	if outage := f.metAt - old.lastHeard; outage > 0 {
+		metAt = old.lackedFrom() + outage
+	}
+	f.metAt, f.levelAt = min(f.metAt, metAt), max(f.levelAt, old.levelAt)
+}
+
+// Meet begins to count a far end, which may have been in reach since a time.
+func (n *News) Meet(peer item.DeviceID, since time.Duration) *FarEnd {
+	f := &FarEnd{
+		peer: peer, metAt: since, levelAt: wire.LongAgo, settledAt: wire.LongAgo, ownAt: wire.LongAgo, theirsAt: wire.LongAgo,
+		lastHeard: wire.Never, partedAt: wire.Never,
+	}
+	n.farEnds = append(n.farEnds, f)
+	n.parted = slices.DeleteFunc(n.parted, n.handOn)
+	return f
+}
+
+// Part ends Meet. A doubt that the far end has raised lasts until it has had the time to return.
+func (n *News) Part(now, lastHeard time.Duration, f *FarEnd) {
+	n.awaitRedial(now, f)
+	n.farEnds = slices.DeleteFunc(n.farEnds, func(other *FarEnd) bool { return other == f })
+	if f.lastHeard, f.partedAt = lastHeard, now; !n.handOn(f) {
+		n.parted = append(n.parted, f)
+	}
+}
+
+// handOn has the open connections to a device go on from one that has ended, and reports whether there is one.
+func (n *News) handOn(old *FarEnd) (taken bool) {
+	for _, f := range n.farEnds {
+		if f.peer == old.peer {
+			f.succeed(old)
+			taken = true
+		}
+	}
+	return taken
+}
+
+// farEndsOfLate returns the far ends that are linked, and those that may be about to be again.
+func (n *News) farEndsOfLate(now time.Duration) []*FarEnd {
+	n.parted = slices.DeleteFunc(n.parted, func(f *FarEnd) bool { return now > f.partedAt+returnsWithin })
+	return slices.DeleteFunc(slices.Concat(n.farEnds, n.parted), func(f *FarEnd) bool { return now-returnsWithin > f.lastHeard })
+}
+
+// metAfar returns since when a link has led to a device, if one does.
+func (n *News) metAfar(now time.Duration, peer item.DeviceID) (at time.Duration, linked bool) {
+	at = now
+	for _, f := range n.farEnds {
+		if f.peer == peer {
+			at, linked = min(at, f.metAt), true
+		}
+	}
+	return at, linked
+}
