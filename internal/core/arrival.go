@@ -114,14 +114,14 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 }
 
 // learned follows up a rise in the catalog.
-func (n *Node) learned(now time.Duration, i store.Index) {
+func (n *Node) learned(now, since time.Duration, i store.Index) {
 	e := n.store.Entry(i)
 	n.noteNewItems()
 	n.noteVersion(i)
 	delete(n.doubted, i) // that was of the version before
 	n.overheardUntil.Delete(int(i))
 	n.output.News = true
-	n.uplinks.Learned(now, i, n.urgent(i))
+	n.uplinks.Learned(now, since, i, n.urgent(i))
 	n.exchange.Learned(now, i)
 	n.inventory.Superseded(i)
 	n.keeper.Learned(now, i)

@@ -16,8 +16,8 @@ import (
 // farQuotes returns the states of the far ends whose news has long been waited for.
 func (n *News) farQuotes(now time.Duration) (quotes []quote) {
 	for _, f := range n.farEndsOfLate(now) {
-		if behind := f.Behind(now); behind > quoteAfter && f.theirsAt > f.levelAt {
-			quotes = append(quotes, quote{peer: f.peer, theirs: f.theirs, owners: allOwners, since: now - behind, heardAt: now})
+		if behind := f.Behind(now); behind > quoteAfter && (f.theirsAt > f.levelAt || f.late.version > 0) {
+			quotes = append(quotes, quote{peer: f.peer, theirs: f.theirs, owners: allOwners, since: now - behind, heardAt: now, witness: f.late})
 		}
 	}
 	return quotes
@@ -28,6 +28,9 @@ func (n *News) weighFarEnds(now time.Duration, v *verdict) {
 		if f.theirsAt > f.levelAt && n.includes(&f.theirs) {
 			f.levelAt = f.theirsAt
 			n.takeAcquittals(&f.theirs)
+		}
+		if !n.lacks(f.late.witness) {
+			f.late = lateVersion{}
 		}
 		if behind := f.Behind(now); behind > 0 {
 			n.raise(now, v.add(now, now-behind, nil), renewalLasts)
@@ -127,12 +130,15 @@ type Notices struct {
 }
 
 // AppendAfar adds an item's notice. It always has the type and place, so that whoever lists the item can take it.
-func (n *News) AppendAfar(now time.Duration, to *Notices, i store.Index, withName bool) {
+func (n *News) AppendAfar(now time.Duration, to *Notices, i store.Index, withName bool, waited time.Duration) {
 	f := labelled
 	if withName {
 		f = described
 	}
-	n.writeNotice(&to.Writer, &to.last, now, i, f)
+	if now <= n.Store.Entry(i).SavedAt+freshFor {
+		waited = 0
+	}
+	n.writeWaited(&to.Writer, &to.last, now, i, f, max(n.lateness.waited(now, i), min(waited.Round(time.Second), maxClaim)))
 }
 
 // Heard is what a far end's notice has come to.
@@ -156,8 +162,9 @@ func (n *News) HearAfar(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, he
 		case v.Version > mine && !n.canList(&v, i, mine):
 			heard(v.key, i, Unnamed)
 		case v.Version > mine:
-			if i, ok := n.merge(now, i, v); ok && n.order.version(i) == v.Version {
-				n.passOnAfar(now, sentAt, f, i, &v)
+			since := f.enteredAt(now, sentAt, &v)
+			if i, ok := n.merge(now, since, i, v); ok && n.order.version(i) == v.Version {
+				n.passOnAfar(now, since, i, &v)
 				heard(v.key, i, Fresh)
 			}
 		case v.Version < mine:
@@ -173,14 +180,22 @@ func (n *News) HearAfar(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, he
 	}
 }
 
+// enteredAt returns since when a far end's news has been in this island.
+func (f *FarEnd) enteredAt(now, sentAt time.Duration, v *notice) time.Duration {
+	if !v.old(now) {
+		return now
+	}
+	since := sentAt - v.waited
+	if behind := f.Behind(now); v.waited == 0 {
+		since = min(since, now-behind)
+	}
+	return max(since, f.metAt, v.SavedAt)
+}
+
 // passOnAfar tells a version as if it had been saved here, but for the time that it has been on its way.
-func (n *News) passOnAfar(now, sentAt time.Duration, f *FarEnd, i store.Index, v *notice) {
+func (n *News) passOnAfar(now, since time.Duration, i store.Index, v *notice) {
 	if v.old(now) {
-		since := sentAt - v.waited
-		if behind := f.Behind(now); behind > 0 {
-			since = min(since, now-behind)
-		}
-		n.arrived(now, 0, i, max(since, f.metAt, v.SavedAt), true)
+		n.arrived(now, 0, i, since, true)
 	}
 	if n.NoRadio {
 		return

@@ -102,7 +102,7 @@ func (a *air) start(listings []store.Listing) *device {
 		Store: catalog, Identity: id, Links: link.New(id.DeviceID, a.rand), Air: a, Rand: a.rand,
 		Out:           &wire.Outbox{Emit: func(packed []byte, _ wire.Kind) { d.queue = append(d.queue, slices.Clone(packed)) }},
 		BitsPerSecond: 2_000_000, Proven: func(item.DeviceID) bool { return true },
-		Learned: func(time.Duration, store.Index) { d.learned++ },
+		Learned: func(_, _ time.Duration, _ store.Index) { d.learned++ },
 		Items:   &d.items,
 	}, a.now)
 	a.devices = append(a.devices, d)

@@ -59,7 +59,7 @@ func newCrowd(t testing.TB, seed uint64, l load) *crowd {
 		places = append(places, mobility.Point{X: length * float64(device/4*4) / float64(l.devices), Y: width * c.rand.Float64()})
 		d := c.start(catalogOf(crowdItems))
 		d.BitsPerSecond = radio.BitsPerS
-		d.Learned = func(now time.Duration, i store.Index) { c.learned(d, now, i) }
+		d.Learned = func(now, _ time.Duration, i store.Index) { c.learned(d, now, i) }
 	}
 	c.channel.Move(places)
 	return c
@@ -92,7 +92,7 @@ func (c *crowd) fork() {
 		l := c.write(n)
 		l.SavedAt -= time.Minute
 		for _, d := range c.air.devices[n%2*c.load.devices/2:][:c.load.devices/2] {
-			_, _, _ = d.learn(c.now, l, store.Measured, 0)
+			_, _, _ = d.learn(c.now, c.now, l, store.Measured, 0)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
@@ -27,6 +28,7 @@ type FarEnd struct {
 	// Its oldest state that is still worth looking for. The same news may come by a quicker way, and the link would not know.
 	theirs   state
 	theirsAt time.Duration
+	late     lateVersion // the oldest news that it has, by its last word, if that is lacking
 	// When its connection was last heard, and when it ended. Both are wire.Never while it is open.
 	lastHeard, partedAt time.Duration
 }
@@ -39,7 +41,29 @@ func (f *FarEnd) Behind(now time.Duration) time.Duration {
 	return 0
 }
 
-func (f *FarEnd) lackedFrom() time.Duration { return max(f.levelAt, f.metAt) }
+// lackedFrom may be before the far end had the news itself, which may have been late already.
+func (f *FarEnd) lackedFrom() time.Duration {
+	if f.late.version > 0 {
+		return max(min(f.levelAt, f.late.from), f.metAt)
+	}
+	return max(f.levelAt, f.metAt)
+}
+
+// AppendWitness names to a far end the oldest news that it is owed.
+func (n *News) AppendWitness(w *wire.Writer, i store.Index, waited time.Duration) {
+	e := n.Store.Entry(i)
+	witness{e.Key, e.Version, min(waited, maxClaim)}.write(w)
+}
+
+// HearWitness takes that, or the word that none is named.
+func (n *News) HearWitness(sentAt time.Duration, f *FarEnd, r *wire.Reader, named bool) {
+	if f.late = (lateVersion{}); !named {
+		return
+	}
+	if x := readWitness(r); r.OK() && n.lacks(x) {
+		f.late = lateVersion{x, sentAt - x.waited}
+	}
+}
 
 // succeed goes on from a connection that has ended. Only a time in which the path cannot have worked is excused.
 func (f *FarEnd) succeed(old *FarEnd) {

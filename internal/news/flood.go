@@ -203,9 +203,10 @@ func (n *News) hearNewer(now time.Duration, h *hearing, i store.Index, v notice)
 		audience = h.lagging
 	}
 	worthwhile := !n.negligible(audience, b2i(h.full))
-	i, ok := n.merge(now, i, v)
-	if ok {
-		n.noteArrival(now, h.from, i, &v, backlog)
+	since := n.enteredAt(now, h.from, &v)
+	i, ok := n.merge(now, since, i, v)
+	if ok && v.old(now) {
+		n.arrived(now, h.from, i, since, backlog)
 	}
 	if ok && (worthwhile || h.tellings > 1) && (n.start.level || !h.full) { // a starting device asks for much that its neighbours have long had
 		q := n.flood.add(i, h.due, backlog)

@@ -71,10 +71,10 @@ func (n *News) metAt(now time.Duration, peer item.DeviceID) time.Duration {
 	return at
 }
 
-// noteArrival follows a version that a neighbour's notice has brought.
-func (n *News) noteArrival(now time.Duration, from item.DeviceID, i store.Index, v *notice, backlog bool) {
+// enteredAt returns since when a neighbour's news has been in this island.
+func (n *News) enteredAt(now time.Duration, from item.DeviceID, v *notice) time.Duration {
 	if !v.old(now) {
-		return
+		return now
 	}
 	since := now
 	if g := n.gaps.byPeer[from]; v.waited > 0 {
@@ -82,7 +82,7 @@ func (n *News) noteArrival(now time.Duration, from item.DeviceID, i store.Index,
 	} else if g != nil && g.credible {
 		since = g.from
 	}
-	n.arrived(now, from, i, max(since, v.SavedAt), backlog)
+	return max(since, v.SavedAt)
 }
 
 // arrived notes a version that has been in the island since a time. It is from device 0 if it came by a link.

@@ -49,8 +49,8 @@ type Config struct {
 	Connecting func(now, since time.Duration) bool
 	// Proven reports whether a neighbour is known not to be a recording.
 	Proven func(item.DeviceID) bool
-	// Learned is called after the catalog's version of an item has risen.
-	Learned func(now time.Duration, i store.Index)
+	// Learned is called after the catalog's version of an item has risen, to one that has been in the island since a time.
+	Learned func(now, since time.Duration, i store.Index)
 	// Telling is called for each notice that this device is about to send first, or in answer, unless it is part of a backlog.
 	Telling func(i store.Index)
 }
@@ -145,7 +145,7 @@ func (n *News) Announce(now time.Duration, l store.Listing) error {
 
 // AnnounceGuessed is Announce for a version whose age is known to rest on wall clocks so far.
 func (n *News) AnnounceGuessed(now time.Duration, l store.Listing, guess store.Guess) error {
-	i, fresh, err := n.learn(now, l, guess, 0)
+	i, fresh, err := n.learn(now, now, l, guess, 0)
 	if fresh {
 		q := n.flood.add(i, now, false)
 		q.forced, q.tellings = true, max(firstTellings, n.tellings)
@@ -155,7 +155,7 @@ func (n *News) AnnounceGuessed(now time.Duration, l store.Listing, guess store.G
 }
 
 // learn merges a full listing into the catalog.
-func (n *News) learn(now time.Duration, l store.Listing, guess store.Guess, with labelHistory) (i store.Index, fresh bool, err error) {
+func (n *News) learn(now, since time.Duration, l store.Listing, guess store.Guess, with labelHistory) (i store.Index, fresh bool, err error) {
 	i, old := n.find(item.KeyOf(l.Owner, l.Name))
 	if l.Version <= old {
 		return i, false, nil
@@ -168,11 +168,11 @@ func (n *News) learn(now time.Duration, l store.Listing, guess store.Guess, with
 	if i, err = n.Store.Learn(l); err != nil || n.Store.IsChunk(i) { // which is no news
 		return i, false, err
 	}
-	n.rose(now, i, old, guess, with)
+	n.rose(now, since, i, old, guess, with)
 	return i, true, nil
 }
 
-func (n *News) rose(now time.Duration, i store.Index, old item.Version, guess store.Guess, with labelHistory) {
+func (n *News) rose(now, since time.Duration, i store.Index, old item.Version, guess store.Guess, with labelHistory) {
 	n.Store.SetGuess(i, guess)
 	n.noteLabels(i, with)
 	delete(n.lateness.arrivals, i)
@@ -190,7 +190,7 @@ func (n *News) rose(now time.Duration, i store.Index, old item.Version, guess st
 	}
 	n.order.raise(i, old)
 	n.insist(now, i)
-	n.Learned(now, i)
+	n.Learned(now, since, i)
 }
 
 // Count is the number of changes learned since the start.

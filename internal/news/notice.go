@@ -43,6 +43,11 @@ func (f form) hasName() bool { return f == described || f == signed }
 
 // writeNotice appends the notice of an item after the last one, and makes it the last.
 func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i store.Index, f form) {
+	n.writeWaited(w, last, now, i, f, n.lateness.waited(now, i))
+}
+
+// writeWaited is writeNotice for a version that has been in the island for so many whole seconds.
+func (n *News) writeWaited(w *wire.Writer, last *notice, now time.Duration, i store.Index, f form, waited time.Duration) {
 	e, proof := n.Store.Entry(i), n.Store.Proof(i)
 	if e.Packed > 0 { // a signed notice has no size, so this costs the others nothing
 		w.Uint(uint64(e.Packed)<<formBits | uint64(signed))
@@ -50,7 +55,7 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 	if proof != nil {
 		w.Uint(uint64(signed))
 		w.Bytes(proof)
-		writeAge(w, last, now-e.SavedAt, n.Store.Guess(i), n.lateness.waited(now, i))
+		writeAge(w, last, now-e.SavedAt, n.Store.Guess(i), waited)
 		return
 	}
 	if w.Uint(uint64(e.Size)<<formBits | uint64(f)); f == described {
@@ -68,7 +73,7 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 	w.Int(int64(e.Version - last.Version))
 	last.Version = e.Version
 	w.Fixed(uint64(e.Hallmark), item.HallmarkBytes)
-	writeAge(w, last, now-e.SavedAt, n.Store.Guess(i), n.lateness.waited(now, i))
+	writeAge(w, last, now-e.SavedAt, n.Store.Guess(i), waited)
 }
 
 // writeAge marks with an odd number an age whose guess or wait is not the last notice's.
@@ -166,15 +171,15 @@ func (n *News) Brings(notices []byte) bool {
 	return false
 }
 
-// merge takes a notice of a version above the catalog's.
-func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, bool) {
+// merge takes a notice of a version above the catalog's, which has been in the island since a time.
+func (n *News) merge(now, since time.Duration, i store.Index, v notice) (store.Index, bool) {
 	l, with := v.Listing, labelHistory(0)
 	switch v.form {
 	case bare:
 		old := n.order.version(i)
 		n.Store.Raise(i, l.Version, l.Hallmark, l.Size, l.SavedAt)
 		n.Store.NotePacked(i, l.Packed)
-		n.rose(now, i, old, v.guess, 0)
+		n.rose(now, since, i, old, v.guess, 0)
 		return i, true
 	case labelled:
 		l.Owner, l.Name, with = n.Store.Owner(i), n.Store.Name(i), relabelled
@@ -185,6 +190,6 @@ func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, b
 		l = store.ListingOf(&item.Sealed{Commit: *l.Proof}, l.SavedAt)
 		l.Packed = v.Packed
 	}
-	i, fresh, _ := n.learn(now, l, v.guess, with) // the store checks the text, and reports a refusal
+	i, fresh, _ := n.learn(now, since, l, v.guess, with) // the store checks the text, and reports a refusal
 	return i, fresh
 }

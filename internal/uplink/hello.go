@@ -140,7 +140,9 @@ func (u *Uplinks) hearHello(l *link, r *wire.Reader) {
 
 // takeBacklog finds the one with a token. Its connection may not be known to have ended.
 func (u *Uplinks) takeBacklog(l *link, token uint64) *backlog {
-	has := func(b *backlog) bool { return b != nil && b.token == token && b.peer == l.Peer && b.dialled == l.Dialled }
+	has := func(b *backlog) bool {
+		return b != nil && b.token == token && b.peer == l.Peer && b.dialled == l.Dialled
+	}
 	if old := first(u.open, func(other *link) bool { return has(other.backlog) }); old != nil && !l.Dialled {
 		u.end(old, End{Reason: "the far end has dialled again"})
 	}

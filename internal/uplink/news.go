@@ -17,6 +17,8 @@ const (
 	standingEvery, alarmEvery = 4 * time.Second, time.Second
 	// A far end that has been owed news for heedWithin may be in doubt for just that, and its alarm may echo for echoesFor after.
 	heedWithin, echoesFor = 10 * time.Second, 30 * time.Second
+	// nearDoubt is when news is so late that the far end must not learn of it some seconds later still.
+	nearDoubt = 35 * time.Second
 	// levelWithin is how long a starting device waits for a far end that is starting too.
 	levelWithin = 10 * time.Second
 	// surveyEvery is how often guessed ages are shown to a far end that has fewer.
@@ -41,7 +43,8 @@ const (
 type pending struct {
 	index store.Index
 	place
-	since time.Duration
+	since  time.Duration // when it entered the island, or wire.LongAgo if a comparison has found it
+	number uint64        // in the order of adding
 }
 
 // place is where an item is in a backlog.
@@ -62,8 +65,10 @@ type backlog struct {
 	filling  filling
 
 	places []place // by item
-	queues [lanes][]pending
-	counts [lanes]int // an entry of a queue counts only while its item's place is that lane
+	queues [lanes]queue
+	added  uint64
+	toldTo time.Duration // the since of the last notice that was sent
+	counts [lanes]int    // an entry of a queue counts only while its item's place is that lane
 }
 
 // replaces reports whether an earlier backlog is of no more use.
@@ -94,31 +99,27 @@ func (b *backlog) raise(p pending) bool {
 	return p.lane > was.lane
 }
 
-func (b *backlog) add(now time.Duration, i store.Index, to place) {
-	if !b.compared {
-		now = wire.LongAgo // so that no queue has older news behind younger
+func (b *backlog) add(since time.Duration, i store.Index, to place) {
+	if b.added++; !b.compared {
+		since = wire.LongAgo // the far end may have lacked an earlier version
 	}
-	if p := (pending{i, to, now}); b.raise(p) {
-		b.queues[to.lane] = append(b.queues[to.lane], p)
+	if p := (pending{i, to, since, b.added}); b.raise(p) {
+		b.queues[to.lane].add(p)
 	}
 }
 
 // putBack takes the notices of a packet that may not have arrived.
 func (b *backlog) putBack(told []pending) {
-	var again [lanes][]pending
 	for _, p := range told {
 		b.raise(p)
 		p.place = b.placeOf(p.index)
-		again[p.lane] = append(again[p.lane], p)
-	}
-	for lane, front := range again {
-		b.queues[lane] = slices.Insert(b.queues[lane], 0, front...)
+		b.queues[p.lane].add(p)
 	}
 }
 
 // head returns the next of a lane, or nil.
 func (b *backlog) head(l lane) *pending {
-	for q := &b.queues[l]; len(*q) > 0; *q = (*q)[1:] {
+	for q := &b.queues[l]; len(*q) > 0; q.dropFirst() {
 		if p := &(*q)[0]; b.placeOf(p.index).lane == l {
 			return p
 		}
@@ -127,17 +128,33 @@ func (b *backlog) head(l lane) *pending {
 	return nil
 }
 
-// owedFor returns how long the far end has been owed news that may outdate a copy.
-func (b *backlog) owedFor(now time.Duration) (longest time.Duration) {
-	if !b.compared {
-		return longestOwed
-	}
+// oldest returns the first to have come of the news that may outdate a copy, or nil.
+func (b *backlog) oldest() (oldest *pending) {
 	for _, l := range []lane{dueNews, ownNews, urgentNews} {
-		if p := b.head(l); p != nil {
-			longest = max(longest, min(now-p.since, longestOwed), time.Millisecond)
+		if p := b.head(l); p != nil && (oldest == nil || p.since < oldest.since) {
+			oldest = p
 		}
 	}
-	return longest
+	return oldest
+}
+
+// owedFor returns how long the far end has been owed such news.
+func (b *backlog) owedFor(now time.Duration) time.Duration {
+	switch p := b.oldest(); {
+	case !b.compared:
+		return longestOwed
+	case p != nil:
+		return max(min(now-p.since, longestOwed), time.Millisecond)
+	}
+	return 0
+}
+
+// waited returns how long a notice has been in the island, or 0 if that is not known.
+func (p *pending) waited(now time.Duration) time.Duration {
+	if p.since == wire.LongAgo {
+		return 0
+	}
+	return now - p.since
 }
 
 func (b *backlog) size() int {
@@ -148,15 +165,15 @@ func (b *backlog) size() int {
 func (b *backlog) owesOwn() bool { return !b.compared || b.counts[ownNews]+b.counts[urgentNews] > 0 }
 
 // addDue adds a version that the far end lacks.
-func (u *Uplinks) addDue(b *backlog, i store.Index, to place) {
+func (u *Uplinks) addDue(b *backlog, since time.Duration, i store.Index, to place) {
 	if u.Store.Owner(i) == b.peer.Device {
 		to.lane = max(to.lane, ownNews)
 	}
-	b.add(u.now, i, to)
+	b.add(since, i, to)
 }
 
-// Learned follows up a rise in the catalog.
-func (u *Uplinks) Learned(now time.Duration, i store.Index, urgent bool) {
+// Learned follows up a rise in the catalog, by a version that has been in the island since a time.
+func (u *Uplinks) Learned(now, since time.Duration, i store.Index, urgent bool) {
 	if len(u.open)+len(u.resting) == 0 {
 		return
 	}
@@ -167,11 +184,11 @@ func (u *Uplinks) Learned(now time.Duration, i store.Index, urgent bool) {
 	}
 	for _, l := range u.open {
 		if l.backlog != nil {
-			u.addDue(l.backlog, i, to)
+			u.addDue(l.backlog, since, i, to)
 		}
 	}
 	for _, b := range u.resting {
-		u.addDue(b, i, to)
+		u.addDue(b, since, i, to)
 	}
 	u.asking.learned(i)
 	u.asking.base.learned(i, u.roomFor(i))
@@ -186,8 +203,8 @@ func (u *Uplinks) tellNews(l *link, d *draft, from lane) {
 			break
 		}
 		p.place = b.placeOf(p.index)
-		u.News.AppendAfar(u.now, &notices, p.index, p.named)
-		d.told = append(d.told, *p)
+		u.News.AppendAfar(u.now, &notices, p.index, p.named, p.waited(u.now))
+		d.told, b.toldTo = append(d.told, *p), p.since
 		b.move(p.index, place{})
 		u.Count("link_notices", 1)
 	}
@@ -203,7 +220,7 @@ func (u *Uplinks) hearNotices(l *link, sentAt time.Duration, r *wire.Reader) {
 		case news.Unnamed:
 			unnamed.Fixed(uint64(key), 8)
 		case news.Outdated:
-			u.addDue(l.backlog, i, place{lane: dueNews})
+			u.addDue(l.backlog, u.now, i, place{lane: dueNews})
 		case news.Misdated:
 			l.backlog.add(u.now, i, place{lane: ages})
 		case news.Fresh:
@@ -223,7 +240,7 @@ func (u *Uplinks) hearNotices(l *link, sentAt time.Duration, r *wire.Reader) {
 func (u *Uplinks) hearNames(l *link, r *wire.Reader) {
 	for r.More() {
 		if i, known := u.Store.Find(item.Key(r.Fixed(8))); known && u.Store.Entry(i).Version != 0 {
-			u.addDue(l.backlog, i, place{dueNews, true})
+			u.addDue(l.backlog, l.backlog.toldTo, i, place{dueNews, true}) // it keeps its turn
 		}
 	}
 }
@@ -237,6 +254,9 @@ type standing struct {
 	surveyAt time.Duration
 	toCome   int // notices, as the far end last said
 }
+
+// A standing says whether some of the far end's own items are among the news, and whether it names the oldest of that news.
+const owesOwnFlag, witnessFlag = 1, 2
 
 func (s *standing) dueAt(l *link) time.Duration {
 	switch {
@@ -254,21 +274,28 @@ func (s *standing) dueAt(l *link) time.Duration {
 func (u *Uplinks) Tick(now time.Duration) {
 	u.reviewBase()
 	for l := range u.working {
-		l.standing.alarmed = u.News.Alarmed(now) || now < l.openedAt+levelWithin
+		p := l.backlog.oldest()
+		l.standing.alarmed = u.News.Alarmed(now) || p != nil && p.waited(now) > nearDoubt || now < l.openedAt+levelWithin
 	}
 }
 
 func (u *Uplinks) tellStanding(l *link, d *draft) {
 	owed := l.backlog.owedFor(u.now)
 	l.standing.toldAt, l.standing.toldOwed = u.now, owed > standingEvery
-	owesOwn := 0
+	var flags uint64
 	if l.backlog.owesOwn() {
-		owesOwn = 1
+		flags |= owesOwnFlag
+	}
+	oldest := l.backlog.oldest()
+	if oldest != nil && oldest.waited(u.now) > standingEvery {
+		flags |= witnessFlag
 	}
 	var w wire.Writer
 	w.Age(owed, time.Millisecond)
 	w.Uint(uint64(l.backlog.size()))
-	w.Uint(uint64(owesOwn))
+	if w.Uint(flags); flags&witnessFlag != 0 {
+		u.News.AppendWitness(&w, oldest.index, oldest.waited(u.now))
+	}
 	u.News.AppendState(u.now, &w, l.far)
 	d.add(kindStanding, w)
 }
@@ -276,7 +303,8 @@ func (u *Uplinks) tellStanding(l *link, d *draft) {
 func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	owed, s := r.Age(time.Millisecond), &l.standing
 	s.toCome = int(r.Uint(math.MaxInt32))
-	owesOwn := r.Uint(1) != 0
+	flags := r.Uint(owesOwnFlag | witnessFlag)
+	u.News.HearWitness(sentAt, l.far, r, flags&witnessFlag != 0)
 	if l.backlog.owedFor(u.now) >= heedWithin {
 		s.heedFrom = u.now + echoesFor
 	}
@@ -286,7 +314,7 @@ func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	}
 	u.reviewFilling(l, owed)
 	if theirs.Settled || u.now > l.openedAt+levelWithin {
-		u.News.LevelWith(u.now, sentAt, l.far, !owesOwn)
+		u.News.LevelWith(u.now, sentAt, l.far, flags&owesOwnFlag == 0)
 	}
 	if theirs.Surer && u.now >= s.surveyAt {
 		s.surveyAt = u.now + surveyEvery

@@ -1,7 +1,9 @@
 package stories
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -111,4 +113,43 @@ func TestDoubtEndsWhenALinkThatIsBehindStaysDown(t *testing.T) {
 	s.Within(45*time.Second, "the doubt has ended", func() bool { return !s.Status(eastReader).Behind })
 	s.Get(eastReader, int(last.Item))
 	s.Close()
+}
+
+// chainOfSites joins sites of two devices, of which the second has the links. It returns the first of each.
+func chainOfSites(sites int, link func(a, b int) scenario.Link, items ...int) (sc *scenario.Scenario, clerks []int) {
+	sc, clerks = simtest.Row(2, simtest.Together, items...), []int{0}
+	for sc.Seed = seed; len(clerks) < sites; clerks = append(clerks, sc.Devices()-2) {
+		addSite(sc, len(clerks), 2, simtest.Together)
+		sc.Links = append(sc.Links, link(sc.Devices()-3, sc.Devices()-1))
+	}
+	return sc, clerks
+}
+
+// Each site saves a folder just before the edit reaches it, so that on each link it would wait almost long enough for doubt.
+func TestTheMinuteDoesNotBeginAnewOnEachLink(t *testing.T) { // bug 1042
+	t.Parallel()
+	longtest.Slow(t)
+	const sites, folder = 4, 85
+	const bridge = folder * (sites - 1)
+	for name, urgent := range map[string]bool{"behind other news": false, "behind urgent news": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sc, clerks := chainOfSites(sites, slowest, notes(bridge+1, 20)...)
+			for n := range bridge {
+				it := &sc.Items[n]
+				it.Owner, it.Name, it.Exists, it.Urgent = clerks[n/folder], fmt.Sprintf("%03d%s", n, strings.Repeat("x", 250)), false, urgent && n >= folder
+			}
+			s, reader := onDemand(t, sc), clerks[sites-1]
+			s.Expect(s.ReadPatiently(reader, bridge), record.OK)
+			s.editMany(0, folder)
+			edit, savedAt := s.Save(owner, bridge), s.Now()
+			for site := 1; s.looksInVainFor(edit, reader, savedAt); {
+				if site < sites-1 && s.listedAt(clerks[site], site*folder-8) > 0 {
+					s.editMany(site*folder, folder)
+					site++
+				}
+			}
+			s.End()
+		})
+	}
 }
