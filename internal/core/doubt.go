@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
 )
 
 // vouchedFor is how long after a device last had all of an owner's news its items cannot
@@ -23,25 +24,26 @@ func (n *Node) doubts(i store.Index) bool {
 	// The answer stands until the next tick, so that a device serves just what it has reported.
 	doubted, asked := n.doubted[i]
 	if !asked {
-		doubted = n.lacksNewsOf(i) && !n.news.Confirmed(n.now, i)
+		doubted = n.news.Doubts(n.store.Entry(i).OwnerID) && n.now > n.latestAt(i)+vouchedFor && !n.news.Confirmed(n.now, i)
 		n.doubted[i] = doubted
 	}
 	return doubted
 }
 
-func (n *Node) lacksNewsOf(i store.Index) bool {
+// latestAt returns when an item's version is last known to have had no successor, whatever news is lacking, or wire.LongAgo.
+func (n *Node) latestAt(i store.Index) time.Duration {
 	e := n.store.Entry(i)
 	if n.store.Guess(i).AtLeast() { // it may be older than all that its owner vouches for
-		return n.news.Doubts(e.OwnerID)
+		return wire.LongAgo
 	}
 	vouchedAt, _ := n.vouchedAt(i)
-	if at, signed := n.signedAt[i]; signed && e.OwnerID == n.self {
+	if at, signed := n.signedAt[i]; signed && n.doubted != nil && e.OwnerID == n.self {
 		vouchedAt = min(vouchedAt, at) // a neighbour may have had it since, and so saved it
 	}
 	if n.store.Guess(i) == store.Measured {
 		vouchedAt = max(vouchedAt, e.SavedAt) // a successor is younger still
 	}
-	return n.news.Doubts(e.OwnerID) && n.now > vouchedAt+vouchedFor
+	return vouchedAt
 }
 
 // withholds reports whether the device would neither serve nor send its bytes of an item. Pinned

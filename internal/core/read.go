@@ -42,6 +42,8 @@ type waiter struct {
 	disk     diskHold
 	fetch    *fetch // of the chunks that it lacked at its last try, or nil
 	servedBy *fetch // of those that it had, or nil
+
+	fetchedEarly bool // see echoes.go
 }
 
 // reads are those that could not be answered at once.
@@ -49,6 +51,7 @@ type reads struct {
 	waiting map[item.Key][]*waiter
 	list    []*waiter
 	due     time.Duration
+	served  map[item.DeviceID]time.Duration // when each owner's items last were, soon after a start
 }
 
 // Read starts a read. Its result comes from the next Step, or a later one.
@@ -114,15 +117,8 @@ func (n *Node) serveWaiting(s *item.Sealed) {
 
 // mayAnswer reports whether the catalog can be trusted for this read.
 func (n *Node) mayAnswer(w *waiter, i store.Index, known bool) bool {
-	trusted := n.news.LevelIn(n.now, w.key) || w.HasFloor && n.news.Unvouched(n.now)
-	return trusted && !n.awaitsEchoes(w) && !n.keeper.AwaitsNotices(n.now) && (w.OlderOK || !known || !n.doubts(i))
-}
-
-// awaitsEchoes reports whether a read that has no floor to guard it waits for neighbours that may have been drowned at the start.
-// It keeps the end of its wait for the fetch, unless one has shown news. It is then answered: once a device is level, only doubt refuses a read.
-func (n *Node) awaitsEchoes(w *waiter) bool {
-	left := w.deadline - n.now
-	return !w.HasFloor && (left > 0 && n.news.Overlooked(n.now, w.key) || left > lookFor && n.news.MayHearMore(n.now, w.Owner))
+	trusted := w.HasFloor && n.news.Unvouched(n.now) || n.news.LevelIn(n.now, w.key) && !n.awaitsEchoes(w, i, known)
+	return trusted && !n.keeper.AwaitsNotices(n.now) && (w.OlderOK || !known || !n.doubts(i))
 }
 
 // try answers a read, refuses it, or sets when to try again.
@@ -137,6 +133,8 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 	if !n.mayAnswer(w, i, known) {
 		if w.due = min(now+levelPoll, w.deadline); now >= w.deadline || n.news.Unvouched(now) && !n.uplinks.Working() {
 			n.refuse(w, CatchingUp)
+		} else if known {
+			n.fetchMeanwhile(w, i)
 		}
 		return
 	}
@@ -246,7 +244,7 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 	if w.servedBy != nil && s.IsLarge() {
 		result.Taken = w.servedBy.lend()
 	}
-	if version < e.Version {
+	if n.noteServed(e.OwnerID); version < e.Version {
 		result.SupersededBy = e.Version
 	}
 	w.done, n.output.Reads = true, append(n.output.Reads, result)

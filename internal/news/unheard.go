@@ -14,6 +14,9 @@ import (
 // since they need not know when that sender's hush is. Reads without a floor wait for such an echo. See journal/bugs/41.
 const unheardAfter = 3 // greetings
 
+// OverlookedFor is the promised minute, after which news that a start has missed is a matter for doubt.
+const OverlookedFor = time.Minute
+
 // greeters are the neighbours that have lately started, and lack news.
 type greeters struct {
 	list []*greeter
@@ -100,16 +103,18 @@ func (n *News) hearOwnEcho(from item.DeviceID, theirs *state) {
 	}
 }
 
+// StartedAt returns when the device last had to get level.
+func (n *News) StartedAt() time.Duration { return n.start.at }
+
 // MayHearMore reports whether a neighbour that was drowned at the start may yet bring news of an owner that has not answered itself.
 func (n *News) MayHearMore(now time.Duration, owner string) bool {
 	return now < n.start.at+n.echoesLast() && !n.NoRadio && !slices.Contains(n.start.answered, item.IDOf(owner))
 }
 
 // Overlooked reports whether a neighbour's first echo showed news that has yet to come, and may be of this item.
-// After the promised minute that is a matter for doubt.
 func (n *News) Overlooked(now time.Duration, key item.Key) bool {
 	l := n.lookups.find(key)
-	return now < n.start.at+time.Minute && slices.ContainsFunc(n.start.unmatched, func(id item.DeviceID) bool {
+	return now < n.start.at+OverlookedFor && slices.ContainsFunc(n.start.unmatched, func(id item.DeviceID) bool {
 		return n.gaps.byPeer[id] != nil && (l == nil || !slices.Contains(l.answered, id))
 	})
 }

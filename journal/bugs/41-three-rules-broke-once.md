@@ -1,6 +1,6 @@
 # 41. Three rules of the black box each broke once
 
-**Open.** **Found** by the black box, in 32 runs of the release.
+**Fixed** as far as it was reproduced. **Found** by the black box, in 32 runs of the release.
 
 **Showed** as `answered-before-level`, `repeat-forgotten` and `owner-lacks-item`. The records are gone.
 
@@ -42,7 +42,18 @@ The last would outlast the usual wait of every read and write after a start, so 
 it hardly hears the writer, and one sender delays its frames by less than the radio's 20 ms. The news still comes within the minute, and a client that sends its floor is safe.
 
 **Fix in part.** The holders can tell, since the device lacks their news and greets on without asking. They repeat their echo through two hushes, and reads without a floor wait for that (`news/unheard.go`).
-[Bug 960](960-second-kind-of-refusal.md) has the old answers that are left. A read with a floor does not wait, so `min=0` has no such protection.
+[Bug 960](960-second-kind-of-refusal.md) has the old answers that are left. A read with a floor did not wait, so `min=0`, which Cairn's clients send first, had no such protection.
+
+**Fix of the rest** (`core/echoes.go`). `min=0` now waits like no floor. A read whose wait ends first is refused, unless doubt would spare it.
+
+| Try | Old answers |
+| --- | --- |
+| Spare whatever doubt spares | 2 in 720 starts. The stale mate had passed on the owner's word from before the edit |
+| **Spare word from before the start only once a reader has been given it** | none in 480 starts each, at waits of 2 s, of 30 s, and of 5 s with `min=0` |
+
+To spare no such word at all would bring back bug 960, since `needless-doubt` holds a device to a check that it has told. So an old answer is still possible to a hasty read that follows one with a floor or `older=ok`, of the same owner's items. It is then under 55 s out of date.
+
+**Cost.** For 4.4 s after a start or a pause, a client's first read of an item waits, unless its owner is a neighbour that has answered. The item is fetched meanwhile. With a shorter wait it is refused.
 
 Twelve further runs of 64 processes broke neither of the other two rules. In twelve simulated runs of six hard plans, no owner lacked an item at the audit.
 Under [overload](42-overload-plan.md) they do, since an owner's lost items wait for the repairs.
@@ -52,4 +63,4 @@ Device 45 had been back since 65 s, and got 25 of its items only after 225 s. Th
 About 8 MB of new backups were listed in the 45 s before that rush, so its items probably waited behind repairs and thirds. Another wiped device was refused a 4 KB note four times, as `channel-busy`.
 That is now [bug 922](922-wiped-owners-wait.md).
 
-**Test.** `TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender` failed on 20 seeds of 20, and passed on 60 of 60 with that fix. It now also [demands the edit](../changed-tests.md#review-of-918b48be-to-5cf12010). `TestAHastyReadLooksBeyondAStaleMateBesideAHiddenSender` waits 2 s, and is marked. `TestPromises` applies all three rules, and no mark covers them.
+**Test.** `TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender` failed on 20 seeds of 20, and passed on 60 of 60 with that fix. It now also [demands the edit](../changed-tests.md#review-of-918b48be-to-5cf12010). `TestAHastyReadLooksBeyondAStaleMateBesideAHiddenSender` waits 2 s, and `TestAFloorOfZeroLooksBeyondAStaleMateBesideAHiddenSender` sends `min=0`. `TestPromises` applies all three rules, and no mark covers them.

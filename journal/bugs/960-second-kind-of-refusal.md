@@ -14,6 +14,6 @@ That was a second kind of doubt, which did not spare the owners lately heard fro
 
 We did not teach the check to excuse the refusals: they came in an ordinary run, while the story needs a sender in the last 5 m of the radio's range.
 
-**Cost.** Those five old answers, which stay under bug 41. A read that has waited so has no time left to fetch, and misses unless its item is on the device.
+**Cost.** Those five old answers, which bug 41 has since ended. A read that has waited so has no time left to fetch, and misses unless its item is on the device.
 
 **Test.** `needless-doubt` in `TestPromises`.

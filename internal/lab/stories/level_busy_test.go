@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -15,16 +14,19 @@ import (
 
 // The holders cannot sense the writer, and the starting device can hardly hear it. Yet it drowns their echoes there.
 func TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender(t *testing.T) {
-	startBesideAHiddenSender(t, t, 30*time.Second, true)
+	startBesideAHiddenSender(t, 30*time.Second, false, true)
 }
 
-func TestAHastyReadLooksBeyondAStaleMateBesideAHiddenSender(t *testing.T) {
-	longtest.Slow(t)
-	startBesideAHiddenSender(t, knownbug.Expect(t, 41, "got the old version$"), 2*time.Second, false)
+func TestAHastyReadLooksBeyondAStaleMateBesideAHiddenSender(t *testing.T) { // bug 41
+	startBesideAHiddenSender(t, 2*time.Second, false, false)
+}
+
+func TestAFloorOfZeroLooksBeyondAStaleMateBesideAHiddenSender(t *testing.T) { // bug 41
+	startBesideAHiddenSender(t, 5*time.Second, true, false)
 }
 
 // A reader that insists repeats a refused read, and must have the edit within a minute of the start.
-func startBesideAHiddenSender(t *testing.T, judge testing.TB, wait time.Duration, insists bool) {
+func startBesideAHiddenSender(t *testing.T, wait time.Duration, sendsZero, insists bool) {
 	t.Parallel()
 	longtest.Slow(t)
 	const rounds, mate = 40, newcomer
@@ -53,7 +55,8 @@ func startBesideAHiddenSender(t *testing.T, judge testing.TB, wait time.Duration
 		end := s.Now() + time.Minute
 		readWithoutFloor := func() *sim.Call {
 			read := s.Read(colleague, colleague, note)
-			read.ReadRequest.HasFloor, read.ReadRequest.Wait, read.Unrecorded = false, min(wait, end-s.Now()), true
+			read.ReadRequest.Min = 0
+			read.ReadRequest.HasFloor, read.ReadRequest.Wait, read.Unrecorded = sendsZero, min(wait, end-s.Now()), true
 			return s.Await(read)
 		}
 		read := readWithoutFloor()
@@ -63,7 +66,7 @@ func startBesideAHiddenSender(t *testing.T, judge testing.TB, wait time.Duration
 			}
 		}
 		if read.Outcome == record.OK && read.Version != edit.Version {
-			judge.Fatalf("seed %d: a read without a floor got the old version", sc.Seed)
+			t.Errorf("seed %d: a read without a floor got the old version", sc.Seed)
 		}
 		s.Close()
 	}

@@ -1,0 +1,56 @@
+package core
+
+import (
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/news"
+	"example.com/cairn/internal/store"
+)
+
+// A hidden sender can drown the neighbours that have news, so that a start gets level with a stale one (news/unheard.go).
+// Until that is ruled out, only a floor above 0 guards a read.
+
+// awaitsEchoes reports whether a read is held for such neighbours. One that is still held at the end of its wait is refused.
+func (n *Node) awaitsEchoes(w *waiter, i store.Index, known bool) bool {
+	if w.HasFloor && w.Min > 0 {
+		return false
+	}
+	switch overlooked := n.news.Overlooked(n.now, w.key); {
+	case !overlooked && !n.news.MayHearMore(n.now, w.Owner):
+		return false
+	case n.now < w.deadline:
+		return true
+	case !known: // it is refused anyway, and this chooses the reason
+		return overlooked && !w.OlderOK
+	}
+	return !w.OlderOK && !n.needsNoEcho(i)
+}
+
+// fetchMeanwhile asks for the item of a read that is held, since little of its wait may be left afterwards.
+func (n *Node) fetchMeanwhile(w *waiter, i store.Index) {
+	if !w.fetchedEarly && n.news.Level() && !n.doubts(i) && !n.holdsCurrent(i) && !n.store.Entry(i).Deleted {
+		w.fetchedEarly = true
+		n.exchange.Await(n.now, i, w.deadline)
+		n.uplinks.Stir()
+	}
+}
+
+// needsNoEcho reports whether doubt would spare an item. Word from before the start may be the stale neighbour's,
+// and counts only once readers have been given it: the device does not take back a check that it has told.
+func (n *Node) needsNoEcho(i store.Index) bool {
+	at, start := n.latestAt(i), n.news.StartedAt()
+	servedAt, served := n.reads.served[n.store.Entry(i).OwnerID]
+	return n.now <= at+vouchedFor && (at >= start || served && servedAt >= start)
+}
+
+func (n *Node) noteServed(owner item.DeviceID) {
+	if n.now > n.news.StartedAt()+news.OverlookedFor {
+		n.reads.served = nil
+		return
+	}
+	if n.reads.served == nil {
+		n.reads.served = map[item.DeviceID]time.Duration{}
+	}
+	n.reads.served[owner] = n.now
+}
