@@ -99,7 +99,7 @@ func formatBound(ms int64, atLeast bool) string {
 // formatItemAge is formatBound for an age that may also be a guess.
 func formatItemAge(ms int64, atLeast, guessed bool) string {
 	if guessed {
-		return "perhaps " + formatAge(ms)
+		return "perhaps " + formatBound(ms, atLeast)
 	}
 	return formatBound(ms, atLeast)
 }

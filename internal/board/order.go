@@ -76,7 +76,7 @@ func (o order) replaces(i, j int) bool {
 // isLater reports whether the ages show word i to be later than word j.
 func (o order) isLater(i, j int) bool {
 	later, w := o.words[i], o.words[j]
-	if i >= j || later.AgeGuessed || w.AgeGuessed {
+	if i >= j || (later.AgeGuessed || w.AgeGuessed) && !(later.AgeAtLeast && w.AgeAtLeast) {
 		return false
 	}
 	// Lower bounds from one export lack the same time, as the clocks that numbered the versions then bear out.

@@ -113,13 +113,13 @@ func (n *News) disagreement(now time.Duration, i store.Index, v *notice) time.Du
 }
 
 // betterAge compares a notice's age for the catalog's version with the catalog's: 1 if it is
-// worth taking, -1 if the sender should take this device's. Guesses that agree are left alone, unless only one is a lower bound.
+// worth taking, -1 if the sender should take this device's. Guesses that agree are left alone, unless their marks differ.
 func (n *News) betterAge(now time.Duration, i store.Index, v *notice) int {
 	mine := n.Store.Guess(i)
-	switch {
-	case v.guess == mine, min(v.guess, mine) != store.Measured && v.guess.AtLeast() == mine.AtLeast() && n.disagreement(now, i, v) == 0:
+	switch sameMarks := v.guess.AtLeast() == mine.AtLeast() && v.guess.OnWallClock() == mine.OnWallClock(); {
+	case v.guess == mine, sameMarks && n.disagreement(now, i, v) == 0:
 		return 0
-	case v.guess < mine:
+	case v.guess.Beats(mine):
 		return 1
 	}
 	return -1

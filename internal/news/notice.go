@@ -23,7 +23,7 @@ const (
 const (
 	ageUnit              = 50 * time.Millisecond
 	maxAge               = 50 * 365 * 24 * time.Hour
-	maxGuess store.Guess = 1 << 56
+	maxGuess store.Guess = 1 << 62
 	// transit is how long a frame usually takes from one device's step to the next's.
 	transit = 30 * time.Millisecond
 )
@@ -164,7 +164,7 @@ func (n *News) Brings(notices []byte) bool {
 	var last notice
 	for r := wire.NewReader(notices); r.More(); {
 		v := readNotice(&r, &last, 0)
-		if i, mine := n.find(v.key); r.OK() && (v.Version > mine || v.Version == mine && v.guess < n.Store.Guess(i)) {
+		if i, mine := n.find(v.key); r.OK() && (v.Version > mine || v.Version == mine && v.guess.Beats(n.Store.Guess(i))) {
 			return true
 		}
 	}

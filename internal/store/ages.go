@@ -10,8 +10,9 @@ import (
 
 // Guess is how much of an age was read off wall clocks, in milliseconds: the time
 // that the devices which carried it spent switched off. Of two ages the one with the
-// lower Guess is the better. Ages with the same Guess have come through the same
-// starts, so they are wrong by the same amount.
+// lower Guess is as a rule the better. Ages with the same Guess have come through the same
+// starts, so they are wrong by the same amount. What stands for a time that no clock told is a multiple of
+// blindStep, so that a wall clock's time still shows beside it.
 type Guess int64
 
 const (
@@ -20,7 +21,8 @@ const (
 	// blindGuess stands for a start at which the wall clock told nothing.
 	blindGuess = Guess(longestAge / time.Millisecond)
 	// stoodGuess stands for one at which it may have stood still. It is more than any time off that is believed.
-	stoodGuess = blindGuess / 2
+	stoodGuess       = blindGuess / 2
+	blindStep  Guess = 1 << 16
 
 	guessedNote = "guessed"
 	unsureNote  = "unsure-until"
@@ -33,7 +35,20 @@ const (
 func GuessFor(d time.Duration) Guess { return Guess(max(d.Milliseconds(), 1)) }
 
 // BlindGuess returns the Guess of an age that is only a lower bound. The random number keeps it apart from others, which are short by other amounts.
-func BlindGuess(random uint32) Guess { return blindGuess + Guess(random) }
+func BlindGuess(random uint32) Guess { return blindGuess.apart(random) }
+
+func (g Guess) apart(steps uint32) Guess { return (g/blindStep + 1 + Guess(steps)) * blindStep }
+
+// OnWallClock reports whether some of an age was read off a wall clock. Even a lower bound is then too high if that clock had jumped.
+func (g Guess) OnWallClock() bool { return g != Measured && (!g.AtLeast() || g%blindStep != 0) }
+
+// Beats reports whether an age is better than one with another Guess. Of two lower bounds, one that cannot be too high is.
+func (g Guess) Beats(other Guess) bool {
+	if g.AtLeast() && other.AtLeast() && g.OnWallClock() != other.OnWallClock() {
+		return other.OnWallClock()
+	}
+	return g < other
+}
 
 // AtLeast reports whether an age is only a lower bound, since it leaves out a time that no clock could tell.
 func (g Guess) AtLeast() bool { return g >= stoodGuess }
@@ -45,7 +60,7 @@ func (c *catalog) Guess(i Index) Guess { return c.guessed - c.Entry(i).measuredA
 func (s *Store) SetGuess(i Index, g Guess) {
 	s.edit(i).measuredAt = s.guessed - g
 	s.markUnlogged(i)
-	if g != Measured {
+	if g.OnWallClock() {
 		s.guessedUntil = max(s.guessedUntil, s.Entry(i).SavedAt)
 	}
 }
@@ -59,13 +74,12 @@ func (s *Store) AgeAtLeast(i Index, v item.Version, savedAt time.Duration) bool 
 	return savedAt <= s.timeNote(unsureNote) || slices.Contains(s.bounds(), versionID{s.Entry(i).Key, v})
 }
 
-// AgeGuessed reports in the same way whether an age that is no lower bound rests on a wall clock, which may have changed while it was off.
+// AgeGuessed reports in the same way whether an age rests on a wall clock, which may have changed while it was off.
 func (s *Store) AgeGuessed(i Index, v item.Version, savedAt time.Duration) bool {
-	guessed := savedAt <= max(s.guessedUntil, s.epoch)
 	if v == s.Entry(i).Version {
-		guessed = s.Guess(i) != Measured
+		return s.Guess(i).OnWallClock()
 	}
-	return guessed && !s.AgeAtLeast(i, v, savedAt)
+	return savedAt <= max(s.guessedUntil, s.epoch)
 }
 
 func (s *Store) unsureUntil(at time.Duration) {
@@ -99,7 +113,7 @@ func (s *Store) NoteBoot(boot string, clockStops bool) {
 		s.SetNote(bootNote, []byte(boot))
 	}
 	if clockStops && !sameBoot || s.clock.wall.Year() < firstYear {
-		s.guessed += stoodGuess + Guess(uint16(s.header.diskID)) // another board's has stood for another time
+		s.guessed += stoodGuess.apart(uint32(uint16(s.header.diskID))) // another board's has stood for another time
 		s.setNumberNote(guessedNote, int64(s.guessed))
 		s.unsureOfAll()
 	}

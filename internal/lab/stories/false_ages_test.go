@@ -498,3 +498,30 @@ func TestACheckThatAnImageCouldHaveMadeIsOnlyALowerBound(t *testing.T) {
 		}
 	}
 }
+
+func TestALowerBoundThatRestsOnAWallClockIsAGuessToo(t *testing.T) { // bug 1049
+	t.Parallel()
+	for _, jumper := range []int{owner, backup, colleague} { // each may have drawn its own number for the bound
+		sc := crew(3, 3000)
+		sc.Items[note].Exists = false
+		s := begin(t, sc)
+		sentAt, write := s.Now(), s.Write(owner, owner, note, 3000)
+		write.WriteRequest.First, write.WriteRequest.IfAbsent = false, true
+		s.Expect(write, record.Saved)
+		s.RunFor(15 * time.Second)
+		s.walk(hill, jumper)
+		s.restartWithClock(24*time.Hour, jumper)
+		s.RunFor(5 * time.Second)
+		if listed := s.listing(jumper, note); listed.Age < time.Hour || !listed.AgeAtLeast || !listed.AgeGuessed {
+			t.Errorf("after the jump, device %d gives the age %v with %+v", jumper, listed.Age, listed.Caveats)
+		}
+		s.Place(jumper, beside(camp, jumper))
+		s.RunFor(time.Minute)
+		for device := range s.Identities {
+			if listed := s.listing(device, note); listed.Age > s.Now()-sentAt+2*time.Second || !listed.AgeAtLeast || listed.AgeGuessed {
+				t.Errorf("after device %d is back, device %d gives the age %v with %+v", jumper, device, listed.Age, listed.Caveats)
+			}
+		}
+		s.Close()
+	}
+}
