@@ -61,7 +61,7 @@ const (
 // Caveats says how far a version's Age and Checked can be trusted.
 type Caveats struct {
 	AgeAtLeast, CheckedAtLeast bool // it leaves out a time that no clock could tell, or may leave out a run that the owner has forgotten
-	AgeGuessed                 bool // it is wrong, even as such a bound, if a wall clock changed while its device was off
+	AgeGuessed                 bool // it is wrong, even as such a bound, if a wall clock changed while its device was off; or slow links have blurred it
 }
 
 // ReadResult answers the read with the same ID.

@@ -153,10 +153,11 @@ const (
 	Unnamed               // it cannot take it without the item's name
 )
 
-// HearAfar takes a message of notices, and passes the new ones on to the neighbours.
-func (n *News) HearAfar(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, heard func(item.Key, store.Index, Heard)) {
+// HearAfar takes a message of notices, and passes the new ones on to the neighbours. Its sentAt may be out by the blur.
+func (n *News) HearAfar(now, sentAt, blur time.Duration, f *FarEnd, r *wire.Reader, heard func(item.Key, store.Index, Heard)) {
 	for last := (notice{}); r.More(); {
 		v := readNotice(r, &last, sentAt+transit)
+		v.blur += (blur + ageUnit - 1).Truncate(ageUnit)
 		switch i, mine := n.find(v.key); {
 		case !r.OK():
 		case v.Version > mine && !n.canList(&v, i, mine):

@@ -120,7 +120,7 @@ func (n *News) betterAge(now time.Duration, i store.Index, v *notice) int {
 	case v.guess == mine, sameMarks && n.disagreement(now, i, v) == 0:
 		return 0
 	case v.guess.Beats(mine):
-		return 1
+		return b2i(!isTooBlurred(v.blur, now-v.SavedAt)) // it would correct others, which have no mark of that
 	}
 	return -1
 }

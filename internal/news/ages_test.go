@@ -21,7 +21,7 @@ func TestACorrectedAgeIsNotCorrectedAgainByANeighbour(t *testing.T) {
 		}
 	}
 	hearMeasured := func(d *device, i store.Index) {
-		d.takeAge(a.now, i, &notice{Listing: store.Listing{SavedAt: savedAt[i]}, guess: store.Measured})
+		d.takeAge(a.now, i, &notice{Listing: store.Listing{SavedAt: savedAt[i]}, remarks: remarks{guess: store.Measured}})
 	}
 	learn(first, 3, savedAt[3]-bent, guess)
 	learn(first, 4, savedAt[4]-bent, guess)

@@ -35,8 +35,14 @@ type notice struct {
 	form          form
 	key           item.Key
 	labelCheck    uint32 // of a bare one
-	guess         store.Guess
-	waited        time.Duration // since it entered the island; 0 if that is not told
+	remarks
+}
+
+// remarks go with an age.
+type remarks struct {
+	guess  store.Guess
+	waited time.Duration // since it entered the island; 0 if that is not told
+	blur   time.Duration // in whole ageUnits
 }
 
 func (f form) hasName() bool { return f == described || f == signed }
@@ -55,7 +61,7 @@ func (n *News) writeWaited(w *wire.Writer, last *notice, now time.Duration, i st
 	if proof != nil {
 		w.Uint(uint64(signed))
 		w.Bytes(proof)
-		writeAge(w, last, now-e.SavedAt, n.Store.Guess(i), waited)
+		writeAge(w, last, now-e.SavedAt, remarks{n.Store.Guess(i), waited, n.Blur(i)})
 		return
 	}
 	if w.Uint(uint64(e.Size)<<formBits | uint64(f)); f == described {
@@ -73,29 +79,35 @@ func (n *News) writeWaited(w *wire.Writer, last *notice, now time.Duration, i st
 	w.Int(int64(e.Version - last.Version))
 	last.Version = e.Version
 	w.Fixed(uint64(e.Hallmark), item.HallmarkBytes)
-	writeAge(w, last, now-e.SavedAt, n.Store.Guess(i), waited)
+	writeAge(w, last, now-e.SavedAt, remarks{n.Store.Guess(i), waited, n.Blur(i)})
 }
 
-// writeAge marks with an odd number an age whose guess or wait is not the last notice's.
-func writeAge(w *wire.Writer, last *notice, age time.Duration, guess store.Guess, waited time.Duration) {
-	if guess.AtLeast() {
+// writeAge marks with an odd number an age whose remarks are not the last notice's.
+func writeAge(w *wire.Writer, last *notice, age time.Duration, m remarks) {
+	if m.guess.AtLeast() {
 		age -= transit + ageUnit/2 // a lower bound must not grow by rounding, or by a hop that was quicker than usual
 	}
 	units := uint64((min(max(age, 0), maxAge) + ageUnit/2) / ageUnit)
-	differs := guess != last.guess || waited != last.waited
+	differs := m != last.remarks
 	if w.Uint(2*units + uint64(b2i(differs))); differs {
-		w.Uint(uint64(min(guess, maxGuess)))
-		w.Uint(uint64(waited / time.Second))
+		w.Uint(uint64(min(m.guess, maxGuess)))
+		if w.Uint(2*uint64(m.waited/time.Second) + uint64(b2i(m.blur > 0))); m.blur > 0 {
+			w.Uint(uint64(min(m.blur, maxBlur) / ageUnit))
+		}
 	}
-	last.guess, last.waited = guess, waited
+	last.remarks = m
 }
 
-func readAge(r *wire.Reader, last *notice) (time.Duration, store.Guess) {
+// readAge leaves the remarks in the last notice.
+func readAge(r *wire.Reader, last *notice) time.Duration {
 	number := r.Uint(2*uint64(maxAge/ageUnit) + 1)
 	if number%2 == 1 {
-		last.guess, last.waited = store.Guess(r.Uint(uint64(maxGuess))), readWaited(r)
+		guess, waited := store.Guess(r.Uint(uint64(maxGuess))), r.Uint(2*uint64(maxClaim/time.Second)+1)
+		if last.remarks = (remarks{guess: guess, waited: time.Duration(waited/2) * time.Second}); waited%2 == 1 {
+			last.blur = time.Duration(r.Uint(uint64(maxBlur/ageUnit))) * ageUnit
+		}
 	}
-	return time.Duration(number/2) * ageUnit, last.guess
+	return time.Duration(number/2) * ageUnit
 }
 
 // readNotice takes the notice after the last one.
@@ -125,8 +137,8 @@ func readNotice(r *wire.Reader, last *notice, now time.Duration) (v notice) {
 		last.Version += item.Version(r.Int())
 		v.Version, v.Hallmark = last.Version, item.Hallmark(r.Fixed(item.HallmarkBytes))
 	}
-	age, guess := readAge(r, last)
-	if v.SavedAt, v.guess, v.waited = now-transit-age, guess, last.waited; v.Version == 0 || v.Version > item.MaxUnsignedVersion && v.form != signed {
+	age := readAge(r, last)
+	if v.SavedAt, v.remarks = now-transit-age, last.remarks; v.Version == 0 || v.Version > item.MaxUnsignedVersion && v.form != signed {
 		r.Fail()
 	}
 	return v
@@ -180,6 +192,7 @@ func (n *News) merge(now, since time.Duration, i store.Index, v notice) (store.I
 		n.Store.Raise(i, l.Version, l.Hallmark, l.Size, l.SavedAt)
 		n.Store.NotePacked(i, l.Packed)
 		n.rose(now, since, i, old, v.guess, 0)
+		n.noteBlur(now, i, &v)
 		return i, true
 	case labelled:
 		l.Owner, l.Name, with = n.Store.Owner(i), n.Store.Name(i), relabelled
@@ -191,5 +204,8 @@ func (n *News) merge(now, since time.Duration, i store.Index, v notice) (store.I
 		l.Packed = v.Packed
 	}
 	i, fresh, _ := n.learn(now, since, l, v.guess, with) // the store checks the text, and reports a refusal
+	if fresh {
+		n.noteBlur(now, i, &v)
+	}
 	return i, fresh
 }

@@ -153,3 +153,43 @@ func TestTheMinuteDoesNotBeginAnewOnEachLink(t *testing.T) { // bug 1042
 		})
 	}
 }
+
+func TestAnAgeThatLinksMayHavePutOutIsMarked(t *testing.T) { // bug 1044
+	t.Parallel()
+	for name, c := range map[string]struct {
+		queued  [2]time.Duration
+		byRadio bool
+	}{
+		"no queues":                  {},
+		"queues on the way":          {queued: [2]time.Duration{1400 * time.Millisecond, 0}},
+		"queues on the way back":     {queued: [2]time.Duration{0, 1400 * time.Millisecond}},
+		"a radio hop between queues": {[2]time.Duration{1400 * time.Millisecond, 0}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sc, clerks := chainOfSites(5, satellite, 100)
+			for n := 1; c.byRadio && n < len(sc.Links); n++ {
+				sc.Links[n].A = clerks[n]
+			}
+			s, reader := story{simtest.Start(t, sc, sim.Options{})}, clerks[4]
+			for _, path := range s.Paths {
+				path.Queued = c.queued
+			}
+			s.awaitLinks()
+			s.RunFor(20 * time.Second)
+			savedAt := s.Now()
+			s.awaitNews(30*time.Second, reader, s.Save(owner, 0))
+			for range 40 {
+				listed, age := s.listing(reader, 0), s.Now()-savedAt
+				if listed.AgeGuessed && c.queued == [2]time.Duration{} || !listed.AgeGuessed && (listed.Age-age).Abs() > 2*time.Second+age/100 {
+					t.Fatalf("after %v the age is %v, with %+v", age, listed.Age, listed.Caveats)
+				}
+				s.RunFor(15 * time.Second)
+			}
+			if s.listing(reader, 0).AgeGuessed {
+				t.Error("the mark has stayed")
+			}
+			s.Close()
+		})
+	}
+}
