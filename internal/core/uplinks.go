@@ -76,14 +76,14 @@ func (n uplinkHost) Linked(farEnd item.DeviceID) {
 
 func (n *Node) sumUpNotices(to item.DeviceID) {
 	if summary := n.keeper.NoticesSummary(); summary != nil {
-		n.uplinks.Tell(n.now, to, summary)
+		n.tellFar(to, summary)
 	}
 }
 
 func (n *Node) stepUplinks() time.Duration {
 	if n.uplinks.Working() {
 		if word := n.keeper.FarWord(); word != nil {
-			n.uplinks.Tell(n.now, holding.Anyone, word)
+			n.tellFar(holding.Anyone, word)
 		}
 	}
 	packets, wake := n.uplinks.Step(n.now)
@@ -109,14 +109,19 @@ func (n *Node) sendCustody(message holding.Broadcast) {
 	if n.uplinks.Working() {
 		to := message.Addressee()
 		if to == holding.Anyone && (n.config.NoRadio || !message.SeeksHolder()) {
-			n.uplinks.Tell(n.now, to, message)
+			n.tellFar(to, message)
 		} else if n.isFar(to) {
 			n.presence.Seek(n.now, message.Origin())
-			n.uplinks.Tell(n.now, to, message)
+			n.tellFar(to, message)
 			return
 		}
 	}
 	n.radio.out.Add(wire.Custody, message)
+}
+
+func (n *Node) tellFar(to item.DeviceID, message holding.Broadcast) {
+	subject, bulletin := message.Subject()
+	n.uplinks.Tell(n.now, to, uplink.Letter{Bytes: message, Subject: subject, Bulletin: bulletin})
 }
 
 func (n *Node) collect(ref transfer.Ref, from item.DeviceID, eager bool) {
@@ -185,8 +190,8 @@ func (n uplinkHost) WithholdsBackup(ref transfer.Ref, of item.Key) bool {
 	return n.withholdsBackup(ref, of)
 }
 
-func (n uplinkHost) HearCustody(from item.DeviceID, message []byte) {
+func (n uplinkHost) HearCustody(from item.DeviceID, message []byte, heldUp time.Duration) {
 	n.presence.Seek(n.now, holding.Broadcast(message).Origin())
-	n.radio.awaited = n.keeper.Hear(n.now, from, message) || n.radio.awaited
+	n.radio.awaited = n.keeper.Hear(n.now, from, holding.Broadcast(message).HeldUp(heldUp)) || n.radio.awaited
 	n.carryOut()
 }

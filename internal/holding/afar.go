@@ -1,7 +1,12 @@
 package holding
 
 import (
+	"math"
+	"slices"
+	"time"
+
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
 )
 
 // Custody's messages cross links over IP too. But a far end is no Peer of a device that has a radio, so it gets no backups from it.
@@ -20,6 +25,48 @@ func (b Broadcast) Origin() item.DeviceID {
 		}
 	}
 	return 0
+}
+
+// Subject is the same for a message and for a later one that makes it needless. A bulletin is about the notices of displaced versions.
+func (b Broadcast) Subject() (subject string, bulletin bool) {
+	m := ReadHead(0, b)
+	switch m.Op {
+	case opNotices:
+		m.Byte() // the share, and its page
+		m.Uint(math.MaxUint32)
+		return string(b[:len(b)-m.Len()]), true
+	case opSummary, opFarWord:
+		return string(b[:len(b)-m.Len()]), m.Op == opSummary
+	}
+	return string(b), false
+}
+
+// HeldUp returns a message as it would have been written so much later: the age of a write in it counts from its hearing.
+// Its other ages only bound a time from above, and stay true.
+func (b Broadcast) HeldUp(by time.Duration) Broadcast {
+	m := ReadHead(0, b)
+	read := func() wire.Writer { return slices.Clone(wire.Writer(b[:len(b)-m.Len()])) }
+	var w wire.Writer
+	switch m.Op {
+	case OpRelay:
+		readDevices(&m.Reader)
+		readDevices(&m.Reader)
+		w = read()
+		w.Bytes(Broadcast(m.Bytes(maxRoutedBytes)).HeldUp(by))
+	case OpOffer:
+		m.Fixed(8)
+		ReadVersion(&m.Reader)
+		fallthrough
+	case OpShow:
+		w = read()
+		w.Age(m.Age(time.Millisecond)+by, time.Millisecond)
+	default:
+		return b
+	}
+	if !m.OK() {
+		return b
+	}
+	return Broadcast(append(w, m.Rest()...))
 }
 
 // NoticesSummary returns the message that has far ends compare their notices of displaced versions, or nil if there are none.

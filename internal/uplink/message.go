@@ -1,10 +1,8 @@
 package uplink
 
 import (
-	"slices"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
 )
 
@@ -25,7 +23,7 @@ const (
 	kindLacked
 	kindTurnEnd
 	kindWords   // of other devices
-	kindCustody // one message about backups
+	kindCustody // custody.go
 	kindWant    // ask.go
 	kindCancel
 	kindPiece    // serve.go
@@ -34,10 +32,8 @@ const (
 )
 
 const (
-	// Custody's messages have ages in them that count from their hearing. One that would make an age wrong is dropped, and its sender repeats it.
-	custodyWait, custodyTransit = 400 * time.Millisecond, 1400 * time.Millisecond
-	maxErrands                  = 1024
-	wordsEvery                  = 2 * time.Second
+	maxErrands = 4096
+	wordsEvery = 2 * time.Second
 )
 
 // draft is a packet that is being filled.
@@ -56,16 +52,7 @@ func (d *draft) add(k kind, payload []byte) {
 func (d *draft) room() int { return d.limit - len(d.Writer) }
 
 func (l *link) post(k kind, payload []byte) {
-	l.errands = append(l.errands, errand{k, payload, wire.Never})
-}
-
-// Tell sends a message about backups to a far end, or to all if that is 0. It may be lost.
-func (u *Uplinks) Tell(now time.Duration, to item.DeviceID, message []byte) {
-	for l := range u.working {
-		if (to == 0 || l == u.to(to)) && len(l.errands) < maxErrands {
-			l.errands = append(l.errands, errand{kindCustody, message, now + custodyWait})
-		}
-	}
+	l.errands = append(l.errands, errand{k, payload})
 }
 
 // send fills as many packets as the link takes now, and returns when to look again.
@@ -84,14 +71,10 @@ func (u *Uplinks) send(l *link) time.Duration {
 
 // fill takes the messages in their order of rank. Only the short ones go while the path is full.
 func (u *Uplinks) fill(l *link, d *draft) {
-	l.errands = slices.DeleteFunc(l.errands, func(e errand) bool {
-		if u.now <= e.staleAt && d.room() <= 0 {
-			return false
-		} else if u.now <= e.staleAt {
-			d.add(e.kind, e.payload)
-		}
-		return true
-	})
+	for ; len(l.errands) > 0 && d.room() > 0; l.errands = l.errands[1:] {
+		d.add(l.errands[0].kind, l.errands[0].payload)
+	}
+	u.tellLetters(l, d, false)
 	if u.now >= l.standing.dueAt(l) {
 		if u.tellStanding(l, d); l.far != nil {
 			u.tellOverlaps(d)
@@ -104,6 +87,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 	l.backlog.compare.fill(d)
 	u.tellNews(l, d, ownNews)
 	u.tellNews(l, d, dueNews)
+	u.tellLetters(l, d, true)
 	u.tellWants(l, d, Awaited)
 	u.serve(l, d, Awaited)
 	u.tellNews(l, d, ages)
@@ -147,7 +131,7 @@ func (u *Uplinks) Hear(now time.Duration, from ID, packet []byte) {
 	case u.find(from) != l:
 	case !r.OK():
 		u.refuse(l, "the far end has sent something that makes no sense")
-	case len(l.errands) > 4*maxErrands:
+	case len(l.errands) > maxErrands:
 		u.refuse(l, "the far end asks for more than the link can answer")
 	case u.begin(l):
 		u.noteRun(l.id, l.greeting.session, sentAt)
@@ -187,9 +171,7 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
 	case kindOverlaps:
 		u.hearOverlaps(sentAt, r)
 	case kindCustody:
-		if u.now <= sentAt+custodyTransit {
-			u.Host.HearCustody(l.id, r.Raw(min(r.Len(), wire.MaxMessageBytes)))
-		}
+		u.hearLetter(l, sentAt, r)
 	case kindWant:
 		u.hearWant(l, sentAt, r)
 	case kindCancel:

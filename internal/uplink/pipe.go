@@ -100,6 +100,9 @@ func (p *pipe) limit(bitsPerSecond int) {
 }
 
 func (p *pipe) timeFor(bytes int) time.Duration {
+	if p.bitsPerSecond == 0 {
+		return 0
+	}
 	return time.Duration(bytes) * 8 * time.Second / time.Duration(p.bitsPerSecond)
 }
 

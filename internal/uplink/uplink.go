@@ -73,8 +73,8 @@ type Host interface {
 	Withholds(i store.Index) bool
 	// WithholdsBackup is Withholds towards a device that is to keep the version. For a chunk, of is the key of its whole.
 	WithholdsBackup(ref transfer.Ref, of item.Key) bool
-	// HearCustody takes a far end's message about backups.
-	HearCustody(from item.DeviceID, message []byte)
+	// HearCustody takes a far end's message about backups, which has been on its way for so long.
+	HearCustody(from item.DeviceID, message []byte, heldUp time.Duration)
 }
 
 // Config joins the links to the rest of a device.
@@ -129,6 +129,7 @@ type link struct {
 	wordsAt  time.Duration
 
 	errands  []errand // short messages that go first
+	mail     mail
 	asks     asks
 	requests requests
 }
@@ -137,7 +138,6 @@ type link struct {
 type errand struct {
 	kind    kind
 	payload []byte
-	staleAt time.Duration
 }
 
 // New returns a device's links, of which none is open.
@@ -147,6 +147,7 @@ func New(c Config) *Uplinks { return &Uplinks{Config: c} }
 func (u *Uplinks) Open(now time.Duration, c Connection) {
 	u.now = now
 	l := &link{Connection: c, pipe: newPipe(now, c.BitsPerSecond), id: item.IDOf(c.Peer.Device), openedAt: now, told: presence.Told{}}
+	l.mail.pauses = map[string]time.Duration{}
 	if u.open = append(u.open, l); len(u.open) > MaxLinks {
 		u.refuse(l, "this device has too many links")
 	} else if u.admits(l) && c.Dialled {

@@ -193,3 +193,75 @@ func TestAnAgeThatLinksMayHavePutOutIsMarked(t *testing.T) { // bug 1044
 		})
 	}
 }
+
+func TestABaseSavesAndRepairsOverAPathWithAQueue(t *testing.T) { // bug 1046
+	t.Parallel()
+	for _, queued := range [][2]time.Duration{{1200 * time.Millisecond, 0}, {0, 1200 * time.Millisecond}, {0, 1800 * time.Millisecond}, {1800 * time.Millisecond, 0}} {
+		t.Run(fmt.Sprint(queued), func(t *testing.T) {
+			t.Parallel()
+			sc := simtest.Row(2, simtest.Together, 500, 500)
+			const van, roster, orders = 0, 0, 1
+			sc.Seed = seed
+			base := addBase(sc, van)
+			for n := range sc.Items {
+				sc.Items[n].Owner, sc.Items[n].Exists = base, false
+			}
+			s := onDemand(t, sc)
+			s.RunFor(10 * time.Second)
+			first := s.Save(base, roster)
+			s.Paths[0].Queued = queued
+			s.RunFor(10 * time.Second)
+			write := s.Edit(base, orders)
+			write.WriteRequest.Wait = 30 * time.Second
+			sentAt := s.Now()
+			s.Expect(write, record.Saved)
+			if age := s.listing(van, orders).Age; (age - (s.Now() - sentAt)).Abs() > time.Second {
+				t.Errorf("after %v its backup has the age %v", s.Now()-sentAt, age)
+			}
+
+			s.Paths[0].Queued = [2]time.Duration{}
+			s.Play(van, scenario.Kill, scenario.Wipe, scenario.Start)
+			s.awaitLinks()
+			s.Paths[0].Queued = queued
+			s.Within(time.Minute, "both have a backup again", func() bool {
+				return slices.Contains(s.Holds(van, roster), first.Version) && s.Status(van).Backups == 2
+			})
+			s.End()
+		})
+	}
+}
+
+func TestWordOfDisplacedVersionsJamsNoSlowLink(t *testing.T) { // bug 1047
+	t.Parallel()
+	longtest.Slow(t)
+	const displaced = 300
+	sc := twoSites(simtest.Together, notes(displaced, 20)...)
+	for n := range sc.Items {
+		sc.Items[n].Exists = false
+	}
+	s := onDemand(t, sc)
+	s.Play(westVan, scenario.Unlink)
+	s.editMany(0, displaced)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.walk(hill, owner)
+	s.Play(colleague, scenario.Kill)
+	s.Place(eastReader, beside(hill, 1))
+	s.Play(owner, scenario.Start)
+	s.RunFor(30 * time.Second)
+	s.editMany(0, displaced)
+	s.walk(camp, owner, eastReader)
+	s.Play(colleague, scenario.Start)
+	s.RunFor(2 * time.Minute)
+	toldOfAll := func(device int) bool {
+		return !slices.ContainsFunc(upTo(0, displaced), func(n int) bool { return s.listedAt(device, n) == 0 || s.listing(device, n).Displaced == 0 })
+	}
+	if !toldOfAll(westVan) {
+		t.Fatal("not all versions are displaced, so this shows little")
+	}
+	s.Paths[0].Limit = core.MinLinkBitsPerSecond
+	s.Play(eastVan, scenario.Kill, scenario.Start)
+	s.Play(westVan, scenario.Relink)
+	s.awaitLinks()
+	s.Within(time.Minute, "the van is level and told", func() bool { return s.Status(eastVan).Level && toldOfAll(eastVan) })
+	s.Close()
+}

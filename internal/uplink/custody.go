@@ -1,0 +1,90 @@
+package uplink
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+// Custody's messages are made for a radio, which loses some and holds up none for long, so their senders repeat them briskly.
+// A link loses none, and may be slow. It keeps only the latest on each subject, and says how long each has waited.
+
+const (
+	maxLetters = 1024
+	// A letter that is no Bulletin waits at most so long. Its sender has repeated it by then, or has given up.
+	letterWait = 2 * time.Second
+	// A subject's bulletins take at most one part in so many of a link with a rate.
+	bulletinParts = 8
+)
+
+// Letter is a message about backups.
+type Letter struct {
+	Bytes   []byte
+	Subject string // a later letter on it makes this one needless
+	// A Bulletin is part of a state that both ends come to share. It goes behind the news, whose items it names.
+	Bulletin bool
+}
+
+// mail is the letters that wait for one link.
+type mail struct {
+	waiting []*letter
+	pauses  map[string]time.Duration // until when a subject of bulletins rests
+}
+
+type letter struct {
+	Letter
+	postedAt time.Duration
+}
+
+// Tell sends a letter to a far end, or to all if that is 0. It may be lost.
+func (u *Uplinks) Tell(now time.Duration, to item.DeviceID, message Letter) {
+	for l := range u.working {
+		if to != 0 && l != u.to(to) {
+			continue
+		}
+		if old := first(l.mail.waiting, func(old *letter) bool { return old.Subject == message.Subject }); old != nil {
+			*old = letter{message, now}
+		} else if l.mail.count(message.Bulletin) < maxLetters {
+			l.mail.waiting = append(l.mail.waiting, &letter{message, now})
+		}
+	}
+}
+
+func (m *mail) count(bulletins bool) (n int) {
+	for _, e := range m.waiting {
+		if e.Bulletin == bulletins {
+			n++
+		}
+	}
+	return n
+}
+
+// tellLetters adds the bulletins, or the others. A bulletin's subject then rests until the answer can have come.
+func (u *Uplinks) tellLetters(l *link, d *draft, bulletins bool) {
+	m := &l.mail
+	maps.DeleteFunc(m.pauses, func(_ string, until time.Duration) bool { return u.now >= until })
+	m.waiting = slices.DeleteFunc(m.waiting, func(e *letter) bool {
+		if !e.Bulletin && u.now > e.postedAt+letterWait {
+			return true
+		}
+		if _, rests := m.pauses[e.Subject]; rests || e.Bulletin != bulletins || d.room() <= 0 {
+			return false
+		}
+		var w wire.Writer
+		w.Age(u.now-e.postedAt, time.Millisecond)
+		w.Raw(e.Bytes)
+		if d.add(kindCustody, w); e.Bulletin {
+			m.pauses[e.Subject] = u.now + 2*l.roundTrip + bulletinParts*l.timeFor(len(w))
+		}
+		return true
+	})
+}
+
+func (u *Uplinks) hearLetter(l *link, sentAt time.Duration, r *wire.Reader) {
+	if heldUp := u.now - sentAt + r.Age(time.Millisecond); r.OK() {
+		u.Host.HearCustody(l.id, r.Raw(min(r.Len(), wire.MaxMessageBytes)), heldUp)
+	}
+}
