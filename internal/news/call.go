@@ -1,6 +1,7 @@
 package news
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,20 +40,26 @@ type hail struct {
 	apart time.Duration
 }
 
-// wantsCall reports whether a gap bears on the promise, and beacons alone may not settle it.
+// wantsCall reports whether a gap bears on the promise, or soon may, and beacons alone may not settle it.
 func (n *News) wantsCall(now time.Duration, g *gap) bool {
 	l := n.Links.Link(g.peer)
 	old := now > g.from+overdueAfter
 	switch {
 	case l != nil && l.OneWay():
 		return n.sound(l) && now > g.wellFrom+overdueAfter // for its own sake, as long as it takes
-	case !g.credible || g.attended || g.callsLeft() <= 0:
+	// A gap over a poor link may count at its full age once that turns good. An answer before then ends it, or shows the link poor at both ends.
+	case !g.credible:
+		return l != nil && !l.Late() && l.Quality() >= usableLink && now > max(g.from, g.heardAt)+max(doubtAfter/2, 2*l.Interval())
+	case g.attended || g.callsLeft() <= 0:
 		return false
 	case l == nil || l.Late() || now > g.heardAt+max(silentAfter, 2*l.Interval()):
 		return g.counts || old // those who stand for it may lose it too, and by then it would be too late to begin
 	}
 	return old && g.counts && !(n.Links.Steady(l) && l.Regard().Well)
 }
+
+// owesAnswer reports whether the silence of a neighbour that is called says anything. Over a poor link it does not.
+func (n *News) owesAnswer(g *gap) bool { return g.credible || n.Links.Link(g.peer).OneWay() }
 
 func (e *evidence) callsLeft() int {
 	if e.drowned {
@@ -97,10 +104,11 @@ func (n *News) dueHails(now time.Duration) (hails []hail) {
 	var called []*gap
 	if now >= c.nextAt-n.Air.HushEvery() {
 		called = slices.DeleteFunc(slices.Clone(n.gaps.list), func(g *gap) bool { return !n.wantsCall(now, g) })
-		slices.SortStableFunc(called, func(a, b *gap) int { return a.calls - b.calls })
+		slices.SortStableFunc(called, func(a, b *gap) int { return cmp.Or(b2i(n.owesAnswer(b))-b2i(n.owesAnswer(a)), a.calls-b.calls) })
 	}
 	for _, g := range called[:min(len(called), maxNamed)] {
-		hails, g.calls = append(hails, n.hailOf(now, g.peer, true)), g.calls+b2i(n.Air.Hushed(now))
+		hails = append(hails, n.hailOf(now, g.peer, true))
+		g.calls += b2i(n.Air.Hushed(now) && n.owesAnswer(g))
 		c.callers = slices.DeleteFunc(c.callers, func(id item.DeviceID) bool { return id == g.peer })
 		c.nextAt = now + n.callPause()
 	}

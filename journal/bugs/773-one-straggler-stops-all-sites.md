@@ -120,7 +120,7 @@ A tally could be a digest for each lot, solved like the whole. At a bit a change
 
 ## The false alarm
 
-**Not fixed.** We replayed the alarm of 76 s, with that gap printed each second. A neighbour's state was heard once, at 3 s, over a link that carried a quarter of the frames.
+We replayed the alarm of 76 s, with that gap printed each second. A neighbour's state was heard once, at 3 s, over a link that carried a quarter of the frames.
 It then walked nearer. Its other frames came, but no state, and no word of how it heard this device. A gap over a poor link does not count, so it was never called.
 At 79 s the link turned good before it had turned steady. `weighLink` forgives the past of a link that has just become sound, but since bug 760 not that of a good one which nobody has called poor during the gap. So the gap counted as 76 s old.
 
@@ -131,7 +131,7 @@ At 79 s the link turned good before it had turned steady. `weighLink` forgives t
 | Call a neighbour behind a poor link once its frames have brought no state for 20 s, and make nothing of its silence | Built. An answer ends or excuses the gap by the present rules, so no clock is eased |
 
 The last is one more case in `wantsCall`, whose calls `dueHails` puts last and does not count. In a test of three devices, whose link loses every beacon and turns sound after 50 s, it took false alarms from 20 of 20 meetings to none. A holder that heard no call still caused doubt in all 20.
-The slow stories passed with it on seeds 1 to 6. **It was left out**, since another change to the news had landed meanwhile, and there was no time to play both together, or to finish six long stories. It is kept as [a patch](../call-behind-poor-link.patch).
+The slow stories passed with it on seeds 1 to 6. It was left out at first, since another change to the news had landed meanwhile, and there was no time to play both together, or to finish six long stories. It is now in, as [bug 1241](1241-false-alarm-behind-poor-link.md).
 
 Nor is its gain on whole runs shown. By 7f152bfa seed 7735 drew no alarm at all, and refused 0.01% of reads with and without it. Miss was 11.7 with it and 12.4 without, and news took 7.8 and 7.7% of the airtime, in one run each.
 
