@@ -198,7 +198,7 @@ func (n *Node) reason(w *waiter, i store.Index, known bool) string {
 		return ChannelBusy
 	case held:
 		return OnlyOlder
-	case outlook == exchange.TooBusy || len(n.reads.list) >= MaxWaitingReads:
+	case outlook == exchange.TooBusy || n.exchange.MayBeUntold(n.now, i) || len(n.reads.list) >= MaxWaitingReads:
 		return ChannelBusy
 	}
 	return NoHolder

@@ -123,6 +123,11 @@ func (x *Exchange) mayBeNear(i store.Index) bool {
 	})
 }
 
+// MayBeUntold reports whether busy air may be all that keeps a holder from being known: a neighbour has yet to tell of the item, or owns it.
+func (x *Exchange) MayBeUntold(now time.Duration, i store.Index) bool {
+	return !x.Air.Spare(now) && (x.mayBeNear(i) || x.Links.Quality(x.Store.Entry(i).OwnerID) >= usableLink)
+}
+
 // affordable reports whether a want stands a chance of getting the air soon.
 func (x *Exchange) affordable(now time.Duration, e *entry, w *want, from source) bool {
 	grade := int(x.grade(now, e, w, from))

@@ -1,6 +1,6 @@
 # 923. A read is told "no holder" beside a lasting holder
 
-**Open.** **Found** by the black box on 640 processes at 5cf12010, seed 5301: `hasty-miss` broke once in 1,686,133 cases. The rule counts every answered read with the usual wait, so that is no rate among early refusals.
+**Fixed.** **Found** by the black box on 640 processes at 5cf12010, seed 5301: `hasty-miss` broke once in 1,686,133 cases. The rule counts every answered read with the usual wait, so that is no rate among early refusals.
 
 **The record.** At 506.4 s device 179 read item 9807, a map of 78 KB, and got `no-holder` after 901 ms of its 5 s.
 
@@ -24,7 +24,7 @@ We first guessed a hidden sender, but every device in the reader's range could s
 
 On seed 1 each of those came after 900 ms, and the one device that we asked rated its links to the other crew at 0.8 to 0.9.
 
-**Next:** answer `channel-busy` while a neighbour on a usable link has not told of the item's page. That would mend the reason; the read might still miss.
+**Fix.** On busy air the reason is `channel-busy` while a neighbour on a usable link has not told of the item's page, or is its owner. The second covers the recorded case, whatever became of its page. That mends the reason; the read still misses.
 
-**Test.** `TestAReadOnBusyAirIsNotToldNoHolderBesideOneWhoseInventoryIsLost` is the last row, and is marked. **It forces the loss, so it shows the symptom, and perhaps not that run's cause.**
+**Test.** `TestAReadOnBusyAirIsNotToldNoHolderBesideOneWhoseInventoryIsLost` is the last row. **It forces the loss, so it shows the symptom, and perhaps not that run's cause.**
 No mark covers `hasty-miss` in the black box, so `TestLargePlans/harbor` fails when it shows.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -49,7 +48,7 @@ func TestAReadOnBusyAirIsNotToldNoHolderBesideOneWhoseInventoryIsLost(t *testing
 		}
 	}
 	if hasty > 0 {
-		knownbug.Expect(t, 923, "^beside a holder").Errorf("beside a holder of a minute's standing, %d of %d reads got an early no-holder", hasty, len(judged))
+		t.Errorf("beside a holder of a minute's standing, %d of %d reads got an early no-holder", hasty, len(judged))
 	}
 	s.Drop = nil
 	s.End()
