@@ -89,7 +89,7 @@ func TestWordsThatKnewNothingOfEachOtherAreBothShown(t *testing.T) {
 		t.Errorf("a client that has cancelled it at %v would ignore it at %v", later, at)
 	}
 	ada.see("shed", "a child")
-	if shown := s[0].features(); strings.Count(shown, `"cairn_disputed":true`) != 4 || !strings.Contains(shown, "GAS LEAK") {
+	if shown := s[0].features(""); strings.Count(shown, `"cairn_disputed":true`) != 4 || !strings.Contains(shown, "GAS LEAK") {
 		t.Errorf("the map has %s", shown)
 	}
 
@@ -99,7 +99,7 @@ func TestWordsThatKnewNothingOfEachOtherAreBothShown(t *testing.T) {
 	bo.see("house", "aired")
 	bo.see("shed", "t-x-d-d")
 	bo.see("sos", "b-a-o-can")
-	if shown := s[1].features(); strings.Contains(shown, "cairn_disputed") || strings.Count(shown, `"Point"`) != 1 {
+	if shown := s[1].features(""); strings.Contains(shown, "cairn_disputed") || strings.Count(shown, `"Point"`) != 1 {
 		t.Errorf("once that is settled, the map has %s", shown)
 	}
 }
@@ -152,7 +152,7 @@ func TestItemsOfTheLastReleaseKeepTheirMeaning(t *testing.T) {
 	p := s[1].connect()
 	p.see("gate", "open")
 	p.see("sos", "b-a-o-can")
-	if shown := s[1].features(); strings.Count(shown, `"Point"`) != 1 || !strings.Contains(shown, `"open"`) || strings.Contains(shown, "cairn_disputed") {
+	if shown := s[1].features(""); strings.Count(shown, `"Point"`) != 1 || !strings.Contains(shown, `"open"`) || strings.Contains(shown, "cairn_disputed") {
 		t.Errorf("the map has %s", shown)
 	}
 	p.send(deletion("gate", now))
@@ -233,7 +233,7 @@ func TestARemovedItemLeavesTheClientsAndBringsBackNoOlderWord(t *testing.T) {
 		ada.see(uid, "t-x-d-d")
 		bo.see(uid, "t-x-d-d")
 	}
-	eventually(t, "the map has only the van", func() bool { return strings.Count(s[1].features(), `"Point"`) == 1 })
+	eventually(t, "the map has only the van", func() bool { return strings.Count(s[1].features(""), `"Point"`) == 1 })
 	s[1].restart()
 	back := s[1].connect()
 	back.see("house", "t-x-d-d")
@@ -257,7 +257,7 @@ func TestAnEditThatIsRemovedWithoutItsServerBringsBackNoOlderWord(t *testing.T) 
 	s[0].stop()
 	must(s[0].api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
 	eventually(t, "bo has the news", func() bool { return must(s[1].api.Entry(t.Context(), "ada", "tak/house")).Deleted })
-	if strings.Contains(s[1].features(), "all clear") {
+	if strings.Contains(s[1].features(""), "all clear") {
 		knownbug.Expect(t, 1238, "^the older word is back$").Error("the older word is back")
 	}
 }
@@ -288,12 +288,12 @@ func TestTheMapHasOnlyWhatStands(t *testing.T) {
 		eventText("gone", "t-x-d-d", time.Now(), `<link uid="rally"/><marti><dest callsign="one"/></marti>`))
 	ada.settle()
 	merge(0, s...)
-	if shown := s[1].features(); strings.Count(shown, `"Point"`) != 1 || !strings.Contains(shown, "third") {
+	if shown := s[1].features(""); strings.Count(shown, `"Point"`) != 1 || !strings.Contains(shown, "third") {
 		t.Errorf("the map has %s", shown)
 	}
 	ada.send(track("heli", "", time.Now(), 2*time.Second))
 	ada.settle()
 	must(0, s[0].server.writeNextPaced(t.Context()))
 	merge(0, s...)
-	eventually(t, "the track has lapsed", func() bool { return !strings.Contains(s[1].features(), "tak/heli") })
+	eventually(t, "the track has lapsed", func() bool { return !strings.Contains(s[1].features(""), "tak/heli") })
 }

@@ -145,7 +145,7 @@ func (s *story) check(uid string) {
 	}
 	var onMap []string
 	for i, station := range s.stations {
-		drawn := texts(ask("GET", station.URL+"/v1/features?min=0&prefix=tak/"+uid, ""))
+		drawn := texts(station.features(uid))
 		if i == 0 {
 			onMap = drawn
 		}

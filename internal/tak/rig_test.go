@@ -125,7 +125,14 @@ func merge(island int, stations ...*station) {
 	})
 }
 
-func (s *station) features() string { return ask("GET", s.URL+"/v1/features?min=0", "") }
+// features returns the map of the events whose uids start so, once the device answers for them all.
+func (s *station) features(uid string) (shown string) {
+	eventually(s.t, "the map lacks nothing", func() bool {
+		shown = ask("GET", s.URL+"/v1/features?min=0&prefix=tak/"+uid, "")
+		return strings.Contains(shown, `"cairn_missing":0`)
+	})
+	return shown
+}
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
@@ -150,9 +157,14 @@ func newPhone(t *testing.T, conn net.Conn) *phone {
 	p := &phone{t: t, conn: conn}
 	t.Cleanup(func() { conn.Close() })
 	go func() {
+		var broken error // only the last may be, since a test's end can cut it
 		for e, err := range cot.Events(conn) {
+			if must(0, broken); err != nil {
+				broken = err
+				continue
+			}
 			p.mu.Lock()
-			p.got = append(p.got, must(e, err))
+			p.got = append(p.got, e)
 			p.mu.Unlock()
 		}
 	}()
