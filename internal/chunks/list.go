@@ -90,6 +90,11 @@ func (l *Ledger) Synced(parts []Part) bool {
 	return true
 }
 
+// SyncedBody is Synced for a body's chunks, if it has any.
+func (l *Ledger) SyncedBody(b store.Body) bool {
+	return !l.Store.HasChunks(l.Store.Entry(b.Index).Key) || l.Synced(l.PartsOfBody(b))
+}
+
 // listed is what a body's file has turned out to be.
 type listed struct {
 	parts []Part // none if it is not large

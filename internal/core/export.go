@@ -125,7 +125,7 @@ func (n *Node) WithoutBackup() (count int) {
 // isOnTwoDisks reports whether a pinned body has a partner, and is past waiting for this device's own disk.
 func (n *Node) isOnTwoDisks(b store.Body) bool {
 	onDisk, _ := n.store.OnDisk(b.Index, b.Version)
-	return b.Partner != 0 && onDisk.Role == store.Pinned && !n.chunks.Lacks(b)
+	return b.Partner != 0 && onDisk.Role == store.Pinned && !n.chunks.Lacks(b) && n.chunks.SyncedBody(b)
 }
 
 // SyncCopies has the next Flush cover these items' copies too.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -104,5 +105,18 @@ func TestALargeEditThatItsKeeperHasNoRoomForIsNotSigned(t *testing.T) { // bug 1
 	s.saveLarge(edited(body)) // which needs little room
 	s.Expect(s.putLarge(otherPhoto(size), 30*time.Second), record.NotSaved)
 	s.Save(owner, largeItem)
+	s.End()
+}
+
+func TestAWriteThatHasLostItsKeeperHoldsUpNoEditThatFits(t *testing.T) { // bug 1234
+	s := besideSmallBudget(t, noise.Bytes(smallBudget/4))
+	s.putLarge(otherPhoto(2*smallBudget), time.Minute)
+	s.Within(time.Minute, "a part has crossed", func() bool { return s.chunkBytes(backup) > smallBudget/2 })
+	s.walk(harbour, backup)
+	note := s.Edit(owner, largeItem)
+	note.WriteRequest.Wait = 2 * time.Minute
+	if outcome := s.Await(note).Outcome; outcome != record.Saved {
+		knownbug.Expect(t, 1234, "^the note ended not-saved$").Errorf("the note ended %v", outcome)
+	}
 	s.End()
 }

@@ -185,3 +185,14 @@ func TestAnOwnerThatHasLostAChunkOfItsOwnWriteHasStillSeenIt(t *testing.T) {
 	}
 	s.End()
 }
+
+func TestARegainedLargeVersionIsReportedAsPinnedOnlyOnceItsChunksAreSynced(t *testing.T) { // bug 1242
+	s := largeCrew(t, 2)
+	s.saveLarge(noise.Bytes(largeBytes))
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Within(time.Minute, "half of it is back", func() bool { return s.chunkBytes(owner) > largeBytes/2 })
+	s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: owner, Arg: 1000})
+	s.Within(2*time.Minute, "all of it is back", func() bool { return s.holdsWhole(owner, largeItem) })
+	s.Play(owner, scenario.Kill, scenario.DiskOK, scenario.Start)
+	s.EndTogether()
+}
