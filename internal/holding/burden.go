@@ -15,6 +15,9 @@ const (
 	hushedFor = 30 * time.Second
 	// toldFor is a little longer than the time between two beacons.
 	toldFor = 10 * time.Second
+	// mostDebt is the air that the repair of one disk may take, but for large versions. A survivor beside two busy senders
+	// that it cannot hear gets a third of the channel.
+	mostDebt = RepairWithin / 3
 	// burdenUnit is the step in which beacons tell a burden.
 	burdenUnit = 100_000
 	// One beacon in slowEvery tells what changes slowly.
@@ -30,6 +33,7 @@ type burdens struct {
 	told         map[item.DeviceID]burden
 	exposed      map[item.DeviceID]int // bytes that only this device and that partner have
 	total        int                   // of those
+	overdrawn    bool                  // by those, see mostDebt
 	atHome       Amount                // own versions that no other crew is known to keep
 	beacons      int                   // sent
 	heaviest     int                   // that a neighbour has lately told
@@ -44,10 +48,11 @@ type burdens struct {
 
 // burden is what a neighbour's latest beacon said of its disk.
 type burden struct {
-	bytes    int           // that its loss would leave on one device
-	exposed  int           // of those, on this one
-	pinned   int           // that it has, less those whose partner is this one
-	silentAt time.Duration // when it is overdue, unless it may just have walked away
+	bytes     int // that its loss would leave on one device
+	exposed   int // of those, on this one
+	overdrawn bool
+	pinned    int           // that it has, less those whose partner is this one
+	silentAt  time.Duration // when it is overdue, unless it may just have walked away
 
 	atHome     Amount // as in burdens
 	room       int64  // within the backups' share, rounded up; 0 until it has been told
@@ -76,6 +81,7 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 	}
 	w.Uint(uint64(h.Shelf.burdens.total / burdenUnit))
 	w.Uint(uint64(pinned / burdenUnit))
+	WriteFlag(w, h.Shelf.burdens.overdrawn)
 	bs, room := h.Shelf.burdens, max(h.Shelf.backupAllowance()-backups, 0)
 	if bs.beacons++; bs.beacons%slowEvery == 1 || bs.isLow() || bs.leaving() || room < h.reserve {
 		bs.writeEnd(w)
@@ -93,7 +99,7 @@ func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Dur
 	bs := h.Shelf.burdens
 	bytes, pinned := burdenUnit*int(r.Uint(1<<20)), burdenUnit*int(r.Uint(1<<20))
 	was, known := bs.told[from]
-	b := burden{bytes: bytes, exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now, saidAt: h.Now}
+	b := burden{bytes: bytes, overdrawn: ReadFlag(r), exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now, saidAt: h.Now}
 	if b.atHome, b.room, b.roomAbroad, b.startedAt = was.atHome, was.room, was.roomAbroad, was.startedAt; r.More() {
 		b.readEnd(r, h.Now)
 		b.atHome, b.room = Amount{int(r.Uint(maxTold)), atHomeUnit * int64(r.Uint(maxTold))}, roomUnit*int64(r.Uint(maxTold))

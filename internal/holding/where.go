@@ -59,8 +59,9 @@ func (s *spread) jobs() []job {
 // need tells package aim where a body is, as far as this device knows.
 func (s *spread) need(b store.Body) aim.Need {
 	var holders [2 + maxFellows]aim.Holder
-	v := aim.Version{Holders: holders[:1], Since: b.Since, Air: b.Bytes, Extra: !s.needsTwo(b) || b.Partner == s.Self}
+	v := aim.Version{Holders: holders[:1], Since: b.Since, Air: b.Bytes, Large: b.Bytes > item.MaxSealedBytes, Extra: !s.needsTwo(b) || b.Partner == s.Self}
 	holders[0] = s.burdens.holder(s.Self)
+	holders[0].Overdrawn = s.burdens.overdrawn
 	if holders[0].Burden = s.airtime(s.burdens.total); s.handover.needs(b) {
 		holders[0].Standing = aim.Leaving
 	} else if b.Role == store.Copy {
@@ -109,6 +110,7 @@ func (s *spread) goesBefore(other, owner item.DeviceID) bool {
 func (s *spread) partner(b store.Body) aim.Holder {
 	h := s.holderOf(b, b.Partner)
 	h.Burden = s.burdens.air(b.Partner)
+	h.Overdrawn = s.burdens.told[b.Partner].overdrawn && h.Burden > mostDebt // the second falls between its beacons
 	if standing := s.pleas.standingFor(b); standing != aim.Sound {
 		h.Standing = standing
 	} else if _, _, _, heard := s.Host.Word(b.Partner); !heard && s.Now > s.partners.get(b.Partner).heard+presumedLost {
@@ -141,16 +143,20 @@ func (s *spread) weigh() {
 	bs := s.burdens
 	bs.total, bs.atHome = 0, Amount{}
 	clear(bs.exposed)
+	debt := 0
 	for _, b := range s.shelf.Bodies() {
 		if s.needsTwo(b) && !s.shelf.fellows.any(b, s.shelf.lasts) && !s.shelf.isThird(b) && !(s.shelf.current(b) && s.isCopied(b)) {
 			bs.exposed[b.Partner] += b.Bytes
-			bs.total += b.Bytes
+			if bs.total += b.Bytes; b.Bytes <= item.MaxSealedBytes {
+				debt += b.Bytes
+			}
 		}
 		if s.isOnlyAtHome(b) {
 			bs.atHome.add(b)
 			s.lookAbroad(b)
 		}
 	}
+	bs.overdrawn = s.airtime(debt) > mostDebt
 	for _, p := range s.partners.list {
 		bs.watch(p.id)
 	}

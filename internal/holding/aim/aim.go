@@ -48,6 +48,8 @@ type Holder struct {
 	Standing
 	Burden time.Duration // the air that it would take to repair the loss of its disk
 	Left   time.Duration // if it is Fading
+	// Overdrawn says that its loss could not be repaired within the promised minute, were others to take most of the channel.
+	Overdrawn bool
 }
 
 // IsEnding reports whether it is in its last minute.
@@ -60,6 +62,7 @@ type Version struct {
 	Air     int           // the bytes that another holder would cost: none if a neighbour has them
 	Leads   bool          // it falls to this device to find another holder, if fewer than two are sound
 	Own     bool          // and to find a third in any case
+	Large   bool          // it has time of its own to be repaired in
 	Extra   bool          // it is a copy that is handed over, and its holders are elsewhere
 }
 
@@ -129,7 +132,11 @@ func Of(v Version, s Scene) Need {
 			if v.Air == 0 && h.Standing == Sound || count > saved && !n.AtRisk {
 				continue // it is no part of that burden
 			}
-			if pace := h.pace(s, likely); pace > n.Pace || pace == n.Pace && h.Burden > n.Burden {
+			pace := h.pace(s, likely)
+			if h.Overdrawn && !v.Large && !n.AtRisk { // no schedule can make up for that once its disk has gone
+				pace = max(pace, Ahead)
+			}
+			if pace > n.Pace || pace == n.Pace && h.Burden > n.Burden {
 				n.Pace, n.Burden = pace, h.Burden
 			}
 		}
@@ -174,7 +181,7 @@ func (v Version) count(s Standing) (count int) {
 	return count
 }
 
-// pace is that at which a holder's versions get a third. Most incidents lose no disk, so reads pay for it only once one has been.
+// pace is that at which a holder's versions get a third. Most incidents lose no disk, so reads pay for a light one only once one has been.
 func (h Holder) pace(s Scene, sound int) Pace {
 	switch {
 	case h.Standing == Missing, s.Wary && h.Standing == Silent && h.Burden > bearableSilent:
