@@ -51,6 +51,8 @@ func (h *Holder) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 		return h.Shelf.Install(here, life.Reinstate, s)
 	case h.mending.seeks(i, s.Version):
 		return h.mending.pin(i, s)
+	case outlasts(h.HeldOf(s.Key()), &s.Commit):
+		return h.Shelf.pinInPlace(h.HeldOf(s.Key()), s)
 	}
 	return h.Shelf.Install(b, life.Fetch, s)
 }

@@ -41,7 +41,7 @@ func (s *Shelf) supersede(i store.Index, c *item.Commit) {
 	if s.sortOut(i, c) != nil {
 		return // the owner's word, or the next recheck, does the same
 	}
-	if held, holds := s.Store.Held(i); holds && held.Version < c.Version && (held.Role == store.Pinned || c.Deleted) {
+	if held, holds := s.Store.Held(i); holds && held.Version < c.Version && (held.Role == store.Pinned || c.Deleted) && !outlasts(held, c) {
 		s.letGo(held)
 	}
 }

@@ -154,6 +154,7 @@ func (s *Shelf) noteFellow(b store.Body, id item.DeviceID) {
 	} else {
 		list[maxFellows-1] = noted
 	}
+	s.releaseHeldBack(b)
 	s.fellows.set(b, list)
 }
 

@@ -40,6 +40,7 @@ const (
 	opAskListed                 // key, and a mark as the token: whose list from an earlier release has this write?
 	opListed                    // key, and the version that it made
 	opFarWord                   // its battery's time and whether it is leaving, as in a beacon
+	opFellow                    // key, version, and a device that has confirmed its pin of that
 )
 
 // Anyone addresses a message to all who hear it.
@@ -94,6 +95,8 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		h.Notices.hearSummary(&m)
 	case opNotices:
 		h.Notices.hearShare(&m)
+	case opFellow:
+		h.Shelf.hearFellow(&m)
 	case opFarWord:
 		h.hearFarWord(&m)
 	case opRelayed:

@@ -87,6 +87,7 @@ type Placement struct {
 	Preferred []item.DeviceID             // best first
 	suits     func(Peer) bool             // nil if any peer will do
 	Stored    func(item.DeviceID, uint32) // is told the peer and its disk
+	unsaved   bool                        // its owner is in memory and it has one disk, so a low device will do
 	ifHeard   bool                        // it is only for a peer that has the body, or most of its pieces
 	far       item.DeviceID               // a far end that is to pass a displaced body on to its owner, or 0
 	need      aim.Need                    // of a saved version, at the last review
@@ -277,7 +278,7 @@ func (pl *Placer) request(p *Placement) []byte {
 		w.Uint(uint64(p.Size))
 		w.Byte(byte(p.Motive))
 		var terms byte
-		if pl.partners.isLeaving(p.peer) { // choose has then found no other
+		if pl.partners.isLeaving(p.peer) && p.Motive != forThird || p.unsaved { // choose has then found no other
 			terms |= termInsists
 		}
 		if p.Motive == ForWrite && pl.isPastShare(p.peer, p.Size) { // likewise, or it has the version before

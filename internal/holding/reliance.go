@@ -94,13 +94,6 @@ func (s *Shelf) keepers(b store.Body, least reliance, without item.DeviceID) (co
 	return count
 }
 
-// OnTwoOthers reports whether two other devices are known to have the latest that is here of an item.
-func (h *Holder) OnTwoOthers(key item.Key) bool {
-	b := h.HeldOf(key)
-	unsure := func(f fellow) bool { return h.Shelf.fellows.isLost(f) || h.Shelf.awaitsConfirmation(b, f.id) }
-	return b.Role == store.Pinned && len(slices.DeleteFunc(h.Shelf.others(b), unsure)) >= 2
-}
-
 // isUnproven reports whether a holder with no word against it must yet be left out of the count. Beside a low battery,
 // there is no time to wait for word. Otherwise one that is out of reach counts, as in any split.
 func (s *spread) isUnproven(b store.Body, f fellow) bool {

@@ -50,8 +50,9 @@ type record struct {
 	descent descent
 	atStart bool // it was on the disk when this run began
 
-	confirmed []fellow      // see reliance.go
-	askedAt   time.Duration // when a holder that was short of others last asked for it
+	confirmed []fellow        // see reliance.go
+	heldBack  []item.DeviceID // see memory.go
+	askedAt   time.Duration   // when a holder that was short of others last asked for it
 }
 
 func newShelf(d *Device, notices *notices) *Shelf {

@@ -251,13 +251,19 @@ func (s *spread) take(j job, peers []Peer) {
 	case j.Step == aim.Pin:
 		s.ownerless.adopt(b)
 	case j.Step == aim.Third && !j.Abroad && s.surveys.stillPinned(found) && s.canStandIn(found.holder):
-		s.shelf.confirm(b, found.holder, found.countedOn)
+		s.noteHolder(b, found.holder, found.countedOn)
 		delete(s.surveys.findings, s.idOf(b))
 		s.reviewBy(s.Now + surveyWait) // it may need one more
 	case len(peers) > 0 && s.of(s.idOf(b)) == nil:
 		if p := s.prepare(j, peers); p != nil {
 			s.start(b, p)
 		}
+	}
+}
+
+func (s *spread) noteHolder(b store.Body, id item.DeviceID, countedOn bool) {
+	if s.shelf.confirm(b, id, countedOn); countedOn {
+		s.tellOfFellow(b, id)
 	}
 }
 
@@ -306,9 +312,11 @@ func (s *spread) aimAtThird(p *Placement, j job) {
 			p.Preferred = slices.Insert(p.Preferred, 0, f.id)
 		}
 	}
+	p.unsaved = s.shelf.lacksSecondDisk(j.Index)
 	p.suits = func(peer Peer) bool {
+		lastResort := p.unsaved && s.burdens.standing(peer.ID) == aim.Fading && !s.placer.isShort(peer.ID)
 		return !s.shelf.knownToHold(j.Body, peer.ID) && (peer.Member || j.Pace > aim.Idle) && (peer.Quality >= GoodLink || j.Pace > aim.Idle && j.AtRisk) &&
-			s.canStandIn(peer.ID) && (!s.partners.isLeaving(peer.ID) || j.Presses()) && (!p.ifHeard || len(p.tried)-p.Refusals < triesForThird)
+			(s.canStandIn(peer.ID) || lastResort) && (!s.partners.isLeaving(peer.ID) || j.Presses()) && (!p.ifHeard || len(p.tried)-p.Refusals < triesForThird)
 	}
 }
 
@@ -403,7 +411,7 @@ func (s *spread) stillCallsFor(p *Placement, b store.Body) bool {
 func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
 	if b := s.shelf.Find(s.idOf(p.body)); p.Motive == forThird || p.need.Step == aim.Third && b.Partner != 0 {
 		if s.shelf.Bound(b) {
-			s.shelf.confirm(b, by, p.countedOn)
+			s.noteHolder(b, by, p.countedOn)
 		}
 		if p.need.Pace == aim.Fair && !p.need.Free() {
 			s.fairAt = s.Now + s.airtime(p.Size)*fairPart*time.Duration(len(s.peers)+1)

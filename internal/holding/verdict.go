@@ -119,6 +119,10 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 		return v
 	}
 	v, final := au.owner.Rule(claimant, i, id, line, v)
+	if v.fate() == history.Spent && au.shelf.lacksSecondDisk(i) {
+		au.shelf.holdBack(i, claimant)
+		return StillHeld
+	}
 	if !final && v&^Show == StillHeld && au.shelf.current(b) && au.IsSurplus(b, claimant) && verified {
 		au.spread.surveys.noteReleased(id, claimant)
 		return Surplus

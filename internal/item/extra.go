@@ -20,6 +20,8 @@ const (
 	tagOvertaken     Tag = 4
 	// TagListed has no value. It says that an earlier release's list has writes below the commit for which it had no room.
 	TagListed Tag = 5
+	// TagFromMemory has no value. It says that the owner had no disk, so that the sight of the version does not show it to be on two.
+	TagFromMemory Tag = 6
 )
 
 // With returns e with one more field.

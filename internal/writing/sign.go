@@ -123,6 +123,9 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 	if w.KeepPlace {
 		w.Place = wr.keptPlace(w, i)
 	}
+	if wr.InMemory() && !c.Extra.Has(item.TagFromMemory) {
+		c.Extra = c.Extra.With(item.TagFromMemory, "")
+	}
 	c.SetHallmark(wr.Identity.Hallmark(w.key, c.Version))
 	c.Name, c.Type, c.Place, c.Deleted, c.Size = w.Name, wr.typeToSign(w), w.Place, w.Delete, w.LargeBytes
 	if w.again == nil && !w.Delete {

@@ -1,10 +1,12 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -64,4 +66,64 @@ func TestABatteryThatRunsDownOnItsChargerIsLow(t *testing.T) {
 			t.Errorf("at %d%% it is low: %v", c.percent, !c.low)
 		}
 	}
+}
+
+// Bug 1243.
+func TestAnUnconfirmedEditFromMemoryLeavesTheSavedVersionItsDisk(t *testing.T) {
+	t.Parallel()
+	const opAccept = 2
+	for name, then := range map[string]func(story, *sim.Call){
+		"it is placed":   func(s story, _ *sim.Call) { s.Drop = nil },
+		"it is read":     func(s story, edit *sim.Call) { s.expectToRead(edit, colleague) },
+		"another has it": func(s story, _ *sim.Call) { s.walk(camp, newcomer) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			sc := crew(3, 50_000)
+			addCrew(sc, 1, hill)
+			s := beginInMemory(t, sc)
+			saved := s.Expect(s.Write(owner, owner, note, 50_000), record.Saved)
+			s.Drop = func(frame medium.Delivery, _ int) bool {
+				return frame.From == colleague && s.carries(frame.Bytes, opAccept)
+			}
+			s.walk(harbour, colleague)
+			edit := s.Expect(s.Edit(owner, note), record.Unconfirmed)
+			s.walk(camp, colleague)
+			s.RunFor(6 * time.Minute) // in which they compare
+			if s.Node(colleague).Evict(1000); len(s.Holds(colleague, note)) == 0 {
+				t.Fatal("the saved version has gone while its successor is on one disk")
+			}
+			then(s, edit)
+			s.Within(time.Minute, "the edit has taken its place", func() bool { return !slices.Contains(s.Holds(colleague, note), saved.Version) })
+			s.RunFor(30 * time.Second)
+			s.Expect(s.Repeat(edit), record.Saved)
+			s.End()
+		})
+	}
+}
+
+// Bug 1244.
+func TestAnOwnerInMemorySavesOnALowDeviceIfThereIsNoOther(t *testing.T) {
+	t.Parallel()
+	s := beginInMemory(t, crew(3, 3000))
+	s.warn(10*time.Minute, colleague)
+	s.RunFor(10 * time.Second)
+	s.Expect(s.Write(owner, owner, note, 3000), record.Saved)
+	s.End()
+}
+
+// Bug 1244.
+func TestAnOwnerInMemorySavesBehindOneLink(t *testing.T) {
+	t.Parallel()
+	const van = 1
+	sc := crew(1, 3000)
+	sc.Specials = []scenario.Special{{Device: owner, CopyBudgetBytes: core.DefaultBudgetBytes, NoRadio: true}}
+	addSite(sc, 1, 2, 10)
+	sc.Links = []scenario.Link{satellite(van, owner)}
+	s := beginInMemory(t, sc)
+	for range 2 {
+		write := s.Write(owner, owner, note, 3000)
+		write.WriteRequest.Wait = 10 * time.Second
+		s.Expect(write, record.Saved)
+	}
+	s.End()
 }
