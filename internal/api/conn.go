@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"example.com/cairn/internal/radio"
 )
 
 // clientConn is a client's connection as net/http sees it. It lies above any TLS, and hides that, so that it can change what is written.
@@ -19,6 +21,7 @@ type clientConn struct {
 	probe                probe
 
 	number    uint64        // tells it from the process's other connections
+	handledAt time.Duration // the uptime at which its last request of HTTP/1 was done
 	lastWrite time.Duration // when that arrived. Only HTTP/1 has one, and its handlers never overlap
 }
 
@@ -90,5 +93,6 @@ func attending(serving context.Context, handler http.Handler) http.HandlerFunc {
 		defer end()
 		defer context.AfterFunc(serving, end)()
 		handler.ServeHTTP(w, r.WithContext(ctx))
+		conn.handledAt = radio.Uptime()
 	}
 }

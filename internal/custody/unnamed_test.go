@@ -62,6 +62,24 @@ func TestAResentFirstTryThatNoCommitHadRoomToNameErasesNothing(t *testing.T) {
 	}
 }
 
+func TestAnUndatedCreationOverADeletionWhoseReceiptAnEarlierReleaseDroppedIsNoConflict(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, creation := c.devices[0], keyed("2 trapped", "again")
+	creation.IfAbsent = true
+	c.run(time.Minute)
+	owner.save("note", "not searched")
+	owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true})
+	for name := range maps.Collect(owner.Store.Notes("write/")) {
+		owner.Store.SetNote(name, nil)
+	}
+	c.must(owner.Store.Sync())
+	owner.restart()
+	c.run(time.Minute)
+	if owner.expect(writing.Saved, creation); owner.Displaced(owner.KeyOf(0)) != 0 {
+		t.Error("readers are told of a displaced version")
+	}
+}
+
 func TestAnUndatedCreationOverAnotherDisksDeletionIsAConflict(t *testing.T) {
 	for _, wiped := range []bool{false, true} {
 		c := newCrew(t, 1, 2)
@@ -113,7 +131,7 @@ func TestAnOldBaseMakesNoConflictOnAWriteThatWaitedOutAPause(t *testing.T) {
 	edit.SentOver = owner.save("note", "not searched")
 	owner.save("note", "2 trapped")
 	c.run(10 * time.Second)
-	edit.Arrived = owner.clock() - time.Second
+	edit.Arrived, edit.Stalled = owner.clock()-time.Second, true
 	owner.expect(writing.Saved, edit)
 	c.run(time.Minute)
 	c.expectAnyRole("2 trapped")
@@ -126,6 +144,8 @@ func TestAFirstTryThatWasHeldUpPastTwoCorrectionsErasesNeither(t *testing.T) {
 	owner.save("note", "1 trapped")
 	c.run(5 * time.Second)
 	owner.save("note", "2 trapped")
+	held.Arrived = owner.clock()
+	c.run(time.Second) // behind another request on its connection
 	owner.expect(writing.Saved, held)
 	c.run(time.Minute)
 	c.expectConflict("2 trapped", true)

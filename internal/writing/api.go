@@ -33,6 +33,7 @@ type Request struct {
 	Wait           time.Duration
 	Arrived        time.Duration // the device time at which Waited and RepeatAfter held; now if 0
 	Unseen         time.Duration // how much earlier it may have arrived, while the device stood still
+	Stalled        bool          // the device answered nothing when it arrived
 	Connection     uint64        // that it came on behind any earlier request with this number, or 0
 	Waited         time.Duration // since the client first handed it over; the version's age counts from then
 	Trust          history.Trust // what Waited rests on, if not on running clocks

@@ -14,7 +14,7 @@ func (wr *Writer) isLate(key item.Key, r Request, t order.Ticket) bool {
 	if t.Kind != order.First || t.Restore || r.SentOver == 0 || r.IfMatch != 0 || r.IfAbsent || r.After != "" || r.Seen != nil {
 		return false
 	}
-	if wr.Now > t.Latest+order.AtOnce { // the owner was slow, so the look at the tip may have failed
+	if r.Stalled { // so the look at the tip may have failed
 		return false
 	}
 	missed := func(other *receipt) bool {

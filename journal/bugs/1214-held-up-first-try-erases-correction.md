@@ -8,7 +8,7 @@
 
 **Fix, in part.** A first try with no condition but `If-Match: *` is saved as a conflict if its base lacks a write that `tip` had been giving for over 2 s. The Go client sends no base on a first try if its look at the tip has failed. The simulator's clients now look up the tip, as the real ones do.
 
-**A first attempt** made a needless conflict in a run of 24 real nodes: a client's look at a paused device timed out, and it sent its floor. A try that the owner reads late now counts as timely.
+**A first attempt** made a needless conflict in a run of 24 real nodes: a client's look at a paused device timed out, and it sent its floor. A try that arrives while the owner answers nothing now counts as timely. A second attempt excused every try that was read late, and so one behind another request on its connection. It also looked only at the top version, and missed a try that two corrections had passed.
 
 **Left.** That try, one with no base, or one that lands within those 2 s, looks exactly like a second writer's. Flagging those would give conflicts to writers who only race each other. `put`, `rm` and the page send conditions, which cover both.
 
