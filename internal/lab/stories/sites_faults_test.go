@@ -15,7 +15,12 @@ import (
 )
 
 // Every device writes and reads, the base too, while any may be stopped, paused or wiped, links fail, and devices change sites.
-func TestLinkedSitesKeepThePromisesUnderRandomFaults(t *testing.T) {
+func TestLinkedSitesKeepThePromisesUnderRandomFaults(t *testing.T) { playLinkedSites(t, false) }
+
+// Besides, connections are reset, paths have queues in one direction, and two devices dial each other.
+func TestLinkedSitesKeepThePromisesOverRoughPaths(t *testing.T) { playLinkedSites(t, true) }
+
+func playLinkedSites(t *testing.T, rough bool) {
 	longtest.Slow(t)
 	t.Parallel()
 	const sites, perSite, length = 3, 4, 5 * time.Minute
@@ -29,6 +34,10 @@ func TestLinkedSitesKeepThePromisesUnderRandomFaults(t *testing.T) {
 	sc.Links = append(sc.Links, satellite(perSite+random.IntN(perSite), 2*perSite))
 	if random.IntN(2) == 0 { // a ring
 		sc.Links = append(sc.Links, satellite(2*perSite+1, 1))
+	}
+	if rough {
+		l := sc.Links[random.IntN(len(sc.Links))]
+		sc.Links = append(sc.Links, satellite(l.B, l.A))
 	}
 	for n := range sc.Links {
 		sc.Links[n].BitsPerS = []int{32_000, 256_000, 2_000_000}[random.IntN(3)]
@@ -59,7 +68,15 @@ func TestLinkedSitesKeepThePromisesUnderRandomFaults(t *testing.T) {
 
 	s := story{simtest.Start(t, sc, sim.Options{})}
 	for site := range sites {
-		s.RunFor(length / sites)
+		for end := s.Now() + length/sites; s.Now() < end; {
+			s.RunFor(5 * time.Second)
+			if path := s.Paths[random.IntN(len(s.Paths))]; rough && random.IntN(2) == 0 {
+				s.Reset(path)
+			} else if rough {
+				path.Queued = [2]time.Duration{}
+				path.Queued[random.IntN(2)] = time.Duration(random.IntN(500)) * time.Millisecond // so that the ages of a chain need no mark
+			}
+		}
 		if courier := site*perSite + perSite - 1; site < sites-1 {
 			s.Place(courier, beside(siteAt(site+1), 1))
 		}
