@@ -11,7 +11,7 @@ const (
 )
 
 var (
-	readReasons  = []string{"no-holder", "channel-busy", "only-older", "unknown-item", "catching-up"}
+	readReasons  = []string{"no-holder", "channel-busy", "only-older", "unknown-item", "catching-up", "no-room"}
 	writeReasons = []string{"alone", "no-room", "channel-busy", "catching-up", "no-time"} // and "twin", but no run has twins
 	openReasons  = []string{"alone", "no-room", "channel-busy", "catching-up", "no-time", "in-progress", "superseded", "order-unknown"}
 	writeStatus  = []int{200, 201, 202, 403, 404, 409, 412, 413, 422, 428, 429, 504}

@@ -71,7 +71,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Error"}}
         "503":
           description: >-
-            Unreachable in this island. The reason is no-holder, channel-busy, only-older, unknown-item or catching-up.
+            Unreachable in this island. The reason is no-holder, channel-busy, only-older, unknown-item, catching-up or no-room.
           headers:
             Retry-After: {required: true, schema: {type: integer}}
             Cairn-Moving: &moving {description: "The body is large and still crossing the air, so a repeat will get further.", schema: {type: string, enum: ["true"]}}

@@ -17,6 +17,7 @@ var unreachableDetails = map[string]string{
 	core.NoHolder:    "No device in reach answered with a copy.",
 	core.ChannelBusy: "A copy may be in reach, but the radio could not carry it in time.",
 	core.OnlyOlder:   "Only an older version is in reach; older=ok accepts this device's, unless it is below the floor.",
+	core.NoRoom:      "Backups and displaced versions leave this device no room to fetch it; read it on another, or raise --copy-budget.",
 	core.UnknownItem: "No such item is known here; it may exist beyond this island.",
 	core.CatchingUp:  "This device's catalog is not level with its neighbours' yet; try again, with a floor such as min=0 if it is alone.",
 }

@@ -56,6 +56,7 @@ const (
 	OnlyOlder   = "only-older"
 	UnknownItem = "unknown-item"
 	CatchingUp  = "catching-up"
+	NoRoom      = "no-room"
 )
 
 // Caveats says how far a version's Age and Checked can be trusted.

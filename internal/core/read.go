@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/exchange"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/wire"
 )
 
@@ -194,6 +195,8 @@ func (n *Node) reason(w *waiter, i store.Index, known bool) string {
 	switch outlook := n.exchange.Outlook(n.now, i); {
 	case n.store.Entry(i).Version < w.Min:
 		return OnlyOlder
+	case n.transfers.TooLarge(n.now, transfer.Ref{Key: w.key, Version: n.store.Entry(i).Version}):
+		return NoRoom
 	case outlook == exchange.Arriving || n.uplinks.Arriving(i) || (outlook == exchange.Queued || n.exchange.InReach(i)) && !n.holderHasGone(w, i):
 		return ChannelBusy
 	case held:

@@ -46,9 +46,8 @@ func (j *judge) checkCalm() {
 // could not fetch it may have had no room, which is judged once all items are known.
 func (j *judge) judgeFinalRead(op *record.Op, due uint64) {
 	finding := j.finding(unreadableAtEnd, op.End, op.Device, "answered %s (version %d) where version %d was due", op.Outcome, op.Version, due)
-	unreachable := op.Outcome == record.ChannelBusy || op.Outcome == record.NoHolder
 	// A deletion travels as news, and an older body lets a small delta do.
-	if unreachable && !j.mayBeDeletion(due) && !j.it.Owns(op.Device, op.Sent) && j.it.Held(op.Device, op.Sent) == nil {
+	if op.Outcome.Unfetched() && !j.mayBeDeletion(due) && !j.it.Owns(op.Device, op.Sent) && j.it.Held(op.Device, op.Sent) == nil {
 		j.missed = append(j.missed, missedRead{finding, op.Sent, j.sealedBytes(due)})
 	} else {
 		j.broken.add(finding)

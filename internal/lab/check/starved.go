@@ -38,7 +38,7 @@ func (j *judge) checkStarving() {
 		op := &j.it.Ops[i]
 		if op.Kind != record.Read {
 			continue
-		} else if op.Outcome != record.NoHolder && op.Outcome != record.ChannelBusy && op.Outcome != record.OnlyOlder {
+		} else if !op.Outcome.Unfetched() && op.Outcome != record.OnlyOlder {
 			delete(hungers, op.Device)
 			continue
 		}

@@ -67,12 +67,16 @@ const (
 	Saved
 	NotSaved
 	Unconfirmed
+	NoRoom // of a read
 )
 
 var outcomeNames = []string{"down", "ok", "deleted", "no-holder", "channel-busy", "only-older",
-	"unknown-item", "catching-up", "saved", "not-saved", "unconfirmed"}
+	"unknown-item", "catching-up", "saved", "not-saved", "unconfirmed", "no-room"}
 
 func (o Outcome) String() string { return outcomeNames[o] }
+
+// Unfetched reports whether a read was refused because its item could not be brought.
+func (o Outcome) Unfetched() bool { return o == NoHolder || o == ChannelBusy || o == NoRoom }
 
 // OutcomeOf returns the outcome with this name, such as a read's reason.
 func OutcomeOf(name string) (Outcome, bool) {

@@ -36,6 +36,7 @@ var partNames = map[string]string{
 	"only-older":   "only an older version",
 	"unknown-item": "item not known yet",
 	"catching-up":  "still catching up",
+	"no-room":      "no room to fetch it",
 	"down":         "device down",
 	lateReason:     "came too late",
 
