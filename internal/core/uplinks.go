@@ -135,7 +135,7 @@ func (n *Node) collect(ref transfer.Ref, from item.DeviceID, eager bool) {
 // farPeers stand in for the neighbours of a device that has no radio.
 func (n *Node) farPeers() (peers []holding.Peer) {
 	for _, id := range n.uplinks.FarEnds() {
-		peers = append(peers, holding.Peer{ID: id, Quality: 1})
+		peers = append(peers, holding.Peer{ID: id, Quality: 1, RoundTrip: n.uplinks.RoundTrip(id)})
 	}
 	return peers
 }

@@ -86,6 +86,8 @@ type Peer struct {
 	Quality float64 // the chance that a frame gets across, as a share of that on the closest links
 	Member  bool    // of this device's group
 	Shaky   bool    // its link may fail for seconds at any time
+	// RoundTrip is that of a far end, which may take longer to answer than any neighbour.
+	RoundTrip time.Duration
 }
 
 // Config is what a Holder works with.

@@ -336,6 +336,7 @@ func (pl *Placer) engageNext(p *Placement) bool {
 		} else if p.need.Abroad && p.need.Pace == aim.Fair && findPeer(peers, id).Quality >= GoodLink {
 			p.retries *= 2 // it may be the only stranger with room, and the meeting may not outlast abroadRest
 		}
+		p.retries += int(findPeer(peers, id).RoundTrip / (SlowestRetry / 2))
 	}
 	return found
 }

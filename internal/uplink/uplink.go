@@ -259,6 +259,9 @@ func (u *Uplinks) to(id item.DeviceID) (latest *link) {
 // Reaches reports whether a working link leads to a device.
 func (u *Uplinks) Reaches(id item.DeviceID) bool { return u.to(id) != nil }
 
+// RoundTrip returns the latest to a device that a working link leads to.
+func (u *Uplinks) RoundTrip(id item.DeviceID) time.Duration { return u.to(id).roundTrip }
+
 // Step sends what is due. It returns the packets, which are valid until the next call of any method, and when to step again.
 func (u *Uplinks) Step(now time.Duration) (packets []Packet, wake time.Duration) {
 	u.now, wake = now, wire.Never

@@ -196,7 +196,7 @@ func TestAnAgeThatLinksMayHavePutOutIsMarked(t *testing.T) { // bug 1044
 
 func TestABaseSavesAndRepairsOverAPathWithAQueue(t *testing.T) { // bug 1046
 	t.Parallel()
-	for _, queued := range [][2]time.Duration{{1200 * time.Millisecond, 0}, {0, 1200 * time.Millisecond}, {0, 1800 * time.Millisecond}, {1800 * time.Millisecond, 0}} {
+	for _, queued := range [][2]time.Duration{{1200 * time.Millisecond, 0}, {0, 1200 * time.Millisecond}, {0, 1800 * time.Millisecond}, {1800 * time.Millisecond, 0}, {0, 4 * time.Second}, {4 * time.Second, 0}} {
 		t.Run(fmt.Sprint(queued), func(t *testing.T) {
 			t.Parallel()
 			sc := simtest.Row(2, simtest.Together, 500, 500)
