@@ -51,6 +51,9 @@ func (n *Node) assembleUplinks() {
 	n.exchange.Afar, n.inventory.Linked, n.keeper.Placer.Far = n.comesFromAfar, n.uplinks.Working, n.isFar
 }
 
+// Shaking takes the word that so many more connections, or fewer, have been answered and are being set up.
+func (n *Node) Shaking(more int) { n.uplinks.Shaking(more) }
+
 // Connect takes a new connection to another device. The driver sends its Output.Packets, and hands over what comes in order.
 func (n *Node) Connect(clock Clock, c Connection) { n.uplinks.Open(n.at(clock), c) }
 

@@ -86,7 +86,7 @@ func (d *Device) Link(ctx context.Context, config Links) error {
 			continue
 		}
 		workers.Go(func() {
-			if conn, err := endpoint.Accept(ctx, raw); err == nil {
+			if conn, err := d.shake(ctx, raw, endpoint.Accept); err == nil {
 				d.converse(ctx, config, &connection{Conn: conn})
 			} else {
 				d.do(func(core.Clock) { d.links.strangers++ })
@@ -99,8 +99,11 @@ func (d *Device) Link(ctx context.Context, config Links) error {
 func (d *Device) keepDialling(ctx context.Context, config Links, endpoint *tunnel.Endpoint, state *LinkStatus) {
 	for ctx.Err() == nil {
 		c, wait := &connection{dialled: state}, redialPause
-		var err error
-		if c.Conn, err = endpoint.Dial(ctx, state.Address); err == nil {
+		raw, err := tunnel.Dial(ctx, state.Address)
+		if err == nil {
+			c.Conn, err = d.shake(ctx, raw, endpoint.Call)
+		}
+		if err == nil {
 			paidAt := time.Now().Add(core.RedialAfter)
 			err = d.converse(ctx, config, c)
 			wait = max(wait, time.Until(paidAt))
@@ -111,6 +114,16 @@ func (d *Device) keepDialling(ctx context.Context, config Links, endpoint *tunne
 		d.do(func(core.Clock) { state.Problem = err.Error() })
 		nap.For(ctx, wait)
 	}
+}
+
+// shake lets a start wait for a handshake, which can take many seconds over a slow path. If that succeeds, converse ends the wait.
+func (d *Device) shake(ctx context.Context, raw net.Conn, side func(context.Context, net.Conn) (*tunnel.Conn, error)) (*tunnel.Conn, error) {
+	d.do(func(core.Clock) { d.core.Shaking(1) })
+	conn, err := side(ctx, raw)
+	if err != nil {
+		d.do(func(core.Clock) { d.core.Shaking(-1) })
+	}
+	return conn, err
 }
 
 // converse serves a connection until it ends, and returns why it did.
@@ -124,6 +137,7 @@ func (d *Device) converse(ctx context.Context, config Links, c *connection) (err
 		if d.links.open[id] = c; c.dialled != nil {
 			c.dialled.Device = c.Peer.Device
 		}
+		d.core.Shaking(-1)
 		d.core.Connect(clock, core.Connection{ID: id, Peer: c.Peer, Dialled: c.dialled != nil, BitsPerSecond: config.BitsPerSecond})
 	})
 	go func() {

@@ -152,3 +152,17 @@ func TestALinkIsOnlyForSoundDevicesOfItsIncident(t *testing.T) {
 		t.Errorf("the revoked device has the new key, or a link: %+v", status.Links)
 	}
 }
+
+func TestAStartWaitsForASlowHandshake(t *testing.T) {
+	t.Parallel()
+	incident, listener := must(identity.NewIncident("flood", rand.Reader)), must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	d := must(Open(Config{Identity: must(incident.Enroll("base", rand.Reader)), DataDir: t.TempDir(), NoRadio: true, Links: core.ExpectedLinks{Dials: 1}}))
+	until(t, func(ctx context.Context) error { return errors.Join(d.Run(ctx, radio.None()), d.Close()) })
+	dial(t, d, listener.Addr().String())
+	defer must(listener.Accept()).Close() // and it says nothing yet
+	read := core.ReadRequest{Owner: "van", Name: "hazard", HasFloor: true, Wait: core.RedialWithin + time.Second}
+	if result := must(d.Read(t.Context(), read)); result.Reason != core.CatchingUp {
+		t.Errorf("it answered %q while its far end was about to speak", result.Reason)
+	}
+}

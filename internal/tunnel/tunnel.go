@@ -53,13 +53,14 @@ type Conn struct {
 	tls  *tls.Conn
 }
 
-// Dial connects to HOST:PORT. If another incident's device or program answers, the error wraps identity.ErrStranger.
-func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
+// Dial connects to HOST:PORT, for Call.
+func Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectWithin, KeepAlive: -1} // the core keeps a link alive, and knows what that costs
-	raw, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// Call checks a connection that has been dialled. If another incident's device or program has answered, the error wraps identity.ErrStranger.
+func (e *Endpoint) Call(ctx context.Context, raw net.Conn) (*Conn, error) {
 	return e.shake(ctx, tls.Client(raw, e.config))
 }
 

@@ -273,6 +273,7 @@ func (s *standing) dueAt(l *link) time.Duration {
 // Tick has an alarm told without delay, and so the news that a starting device waits for. It is called about once a second.
 func (u *Uplinks) Tick(now time.Duration) {
 	u.reviewBase()
+	u.reviewCallers(now)
 	for l := range u.working {
 		p := l.backlog.oldest()
 		l.standing.alarmed = u.News.Alarmed(now) || p != nil && p.waited(now) > nearDoubt || now < l.openedAt+levelWithin

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/store"
@@ -42,6 +43,11 @@ func (u *Uplinks) Statuses(now time.Duration) (links []Status) {
 	}
 	for _, b := range u.resting {
 		links = append(links, Status{Device: b.peer.Device, For: now - b.downAt, Behind: now - b.downAt, NewsToSend: b.size()})
+	}
+	for _, c := range u.callers {
+		if !slices.ContainsFunc(links, func(s Status) bool { return s.Device == c.Device }) {
+			links = append(links, Status{Device: c.Device, For: now - c.linkedAt, Behind: now - c.linkedAt})
+		}
 	}
 	return links
 }

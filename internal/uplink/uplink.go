@@ -96,12 +96,6 @@ type Config struct {
 	Count       func(name string, n int)
 }
 
-// Expected is the links that a device's driver keeps up.
-type Expected struct {
-	Dials   int  // so many addresses
-	Listens bool // and any device may dial it
-}
-
 // Uplinks is one device's links. While it has had none, it only passes on word of twins.
 type Uplinks struct {
 	Config
@@ -112,6 +106,9 @@ type Uplinks struct {
 	partials []*partial
 	twins    twins
 	packets  []Packet
+
+	callers    []*caller
+	handshakes int // that the driver is in
 }
 
 // link is one open connection.
@@ -141,7 +138,11 @@ type errand struct {
 }
 
 // New returns a device's links, of which none is open.
-func New(c Config) *Uplinks { return &Uplinks{Config: c} }
+func New(c Config) *Uplinks {
+	u := &Uplinks{Config: c}
+	u.recallCallers()
+	return u
+}
 
 // Open takes a new connection.
 func (u *Uplinks) Open(now time.Duration, c Connection) {
@@ -231,19 +232,6 @@ func (u *Uplinks) FarEnds() (ids []item.DeviceID) {
 // Working reports whether there is one.
 func (u *Uplinks) Working() bool {
 	return slices.ContainsFunc(u.open, func(l *link) bool { return l.far != nil })
-}
-
-// Connecting reports whether a link that has been dialled since a time may be about to work.
-func (u *Uplinks) Connecting(now, since time.Duration) bool {
-	undialled := u.Expected.Dials
-	for _, l := range u.open {
-		if l.far == nil && now < min(l.openedAt, since+RedialWithin)+levelWithin {
-			return true
-		} else if l.Dialled {
-			undialled--
-		}
-	}
-	return now < since+RedialWithin && (u.Expected.Listens || undialled > 0)
 }
 
 // to returns the latest working link to a device, or nil. An earlier one may be dead, and not yet known to be.

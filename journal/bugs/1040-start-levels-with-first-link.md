@@ -18,6 +18,6 @@ Neighbours that start meanwhile are told that the device is catching up.
 
 **Cost.** A device that listens for links, or has one down, answers and writes nothing for 5 s after a start or a pause. Behind a slow link with much news that can be 40 s, and longer if many of its own items are lacking. A link's standing has one more byte.
 
-**Left.** A far end that takes over 5 s to connect is not waited for, like a neighbour that arrives late.
+**Left.** A far end that took over 5 s to connect was not waited for: [bug 1249](1249-start-misses-late-far-end.md).
 
 **Tests.** `TestAStartOnAnOldDiskWaitsForItsSlowestLink` failed before, for a base and for a van beside stale neighbours. `TestLinkedDevicesThatStartTogetherGetLevel` and `TestAStartWaitsOnlyBrieflyForALinkThatIsDown` bound the wait. All pass on 20 seeds.

@@ -63,15 +63,20 @@ func TestAStartOnAnOldDiskWaitsForItsSlowestLink(t *testing.T) { // bugs 1040, 1
 	for name, c := range map[string]struct {
 		bitsPerS int
 		hasRadio bool
+		lateBy   time.Duration
 	}{
-		"a base":                                {32_000, false},
-		"a base whose link takes over a minute": {9600, false},
-		"a van beside stale neighbours":         {32_000, true},
+		"a base":                                {32_000, false, 0},
+		"a base whose link takes over a minute": {9600, false, 0},
+		"a van beside stale neighbours":         {32_000, true, 0},
+		"a base that is dialled again late":     {32_000, false, 9 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, starter, old, latest := forgetful(t, c.bitsPerS, c.hasRadio)
+			s.Paths[0].Cut = c.lateBy > 0
 			write := s.Edit(starter, roster)
 			write.WriteRequest.IfMatch, write.WriteRequest.SentOver, write.WriteRequest.Wait = item.Version(old.Version), item.Version(old.Version), 2*time.Minute
+			s.RunFor(c.lateBy)
+			s.Paths[0].Cut = false
 			for client, served := 100, false; !served; client++ { // none has a floor above 0
 				read := s.Await(s.Read(client, starter, roster))
 				if served = read.Served(); served && read.Version != latest.Version {
@@ -104,9 +109,13 @@ func TestAStartWaitsOnlyBrieflyForALinkThatIsDown(t *testing.T) {
 	t.Parallel()
 	s := onDemand(t, twoSites(10, 1000))
 	s.Paths[0].Cut = true
-	for _, van := range []int{westVan, eastVan} {
-		s.Play(van, scenario.Kill, scenario.Start)
-		s.Within(7*time.Second, "it is level", func() bool { return s.Status(van).Level })
+	s.Play(westVan, scenario.Kill, scenario.Start)
+	s.Within(7*time.Second, "the dialler is level", func() bool { return s.Status(westVan).Level })
+	s.RunFor(time.Minute) // until the listener's disk knows of it
+	s.Play(eastVan, scenario.Kill, scenario.Start)
+	s.Within(17*time.Second, "the listener is level", func() bool { return s.Status(eastVan).Level })
+	if links := s.Status(eastVan).Uplinks; len(links) != 1 || links[0].Working {
+		t.Errorf("its links are %+v", links)
 	}
 	s.End()
 }
