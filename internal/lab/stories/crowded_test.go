@@ -82,7 +82,7 @@ func TestNobodyKeepsSendingWhatCannotFit(t *testing.T) {
 			sent += len(frame.Bytes)
 		}
 	}
-	s.Expect(read, record.ChannelBusy, record.NoHolder)
+	s.Expect(read, record.NoRoom)
 	if sent > 0 {
 		t.Errorf("%d bytes were sent to a device that has no room for them", sent)
 	}
