@@ -121,3 +121,37 @@ Nor can a repair take its share from a sender that it senses but cannot reach. C
 Only lighter disks help. To bring all 64 down to 4 MB, a greedy choice with full knowledge sends 13 to 23 MB. That is 60 to 105 s of one channel, and the first disk goes after 22 s.
 
 **Test.** `TestAHeavyDiskIsRepairedInTimeBesideAWriterOutOfEarshot` is marked, and fails on 20 seeds of 20 in under a second each.
+
+## Paying the debt beforehand
+
+**Fixed in part.** Under load the air is never idle, so a heavy disk got thirds only once some disk nearby had been lost. Now a disk whose repair would take over 20 s of air says so in its beacons,
+and its versions get thirds ahead of copies until it would not. Large versions do not count, since they have time of their own.
+
+| `harbor`, 8 crews, seed 11, all items starting on two holders | 0 | 2 | 4 | 6 | 8 | 10 minutes |
+| --- | --- | --- | --- | --- | --- | --- |
+| Disks of 128 with over 4.5 MB that only one other has, before | 35 | 29 | 11 | 10 | 10 | 5 |
+| after | 35 | 28 | 5 | 3 | 0 | 0 |
+| Miss in the next minute, before, % | 65.6 | 33.1 | 28.8 | 27.2 | 18.7 | 16.1 |
+| after | 69.9 | 42.6 | 34.9 | 29.4 | 19.1 | 16.2 |
+
+So reads pay for about eight minutes after such a start. [The round's price](../bug-round-price.md) has the whole runs.
+`TestAHeavyDiskGetsThirdsBeforeItIsLost` left 10 or 11 maps on one device without this, on three seeds of three.
+
+**It does not mend the black box's plans**, which lose a disk every 25 s from their 22nd second. Here are eight hard ones in the simulator (1, 2, 3, 8, 19, 42, 4671, 5202), one draw each:
+
+| Thirds for a live disk, with no loss nearby | Mean of the slowest repairs, s | Over 60 s | Miss, % |
+| --- | --- | --- | --- |
+| on idle air, as at b5f928ba | 58 | 3 | 65 |
+| ahead of copies above 20 s (kept) | 63 | 5 | 70 |
+| the same above 14 s, the heaviest first | 61 | 6 | 71 |
+| the same, and they never sit out for senders out of earshot | 62 | 5 | 72 |
+| ahead of everything but repairs and writes, above 18 s | 65 | 4 | 76 |
+
+One plan moves by up to 20 s between draws: b5f928ba's second draw had a mean of 61 s, and 6 over. So no row is shown to differ in time. All rows but the first also have the fix of [bug 922](922-wiped-owners-wait.md).
+Even the last row took only a tenth off the disks that were then lost. Plan 1's heaviest crew owns 37 MB, so its average disk is over the bound, and it shares one channel with three others for its first minute.
+In the late repairs that we listed piece by piece, repairs had most of the air that their senders sensed, and writes 10 to 20%.
+
+**Not built: refusing writes at the bound.** It would refuse a pair that is alone everything beyond 4 MB, and would not touch items that start on two holders, which are nearly all of these plans' debt.
+
+**Still open:** a disk that is lost before its thirds are made, and the marked story, whose crew has no third device.
+**Left to try:** one transfer that makes two thirds, by XOR; and fewer precautions for devices that were only killed or muted, which took 9 MB in 40 s of plan 1.
