@@ -173,10 +173,10 @@ func (n *Node) shedChunks() bool {
 func (n *Node) roomForChunks() int { return int(max(n.view.BudgetBytes-n.cache.FixedBytes(), 0)) }
 
 // makeWayForReads lets the chunks of reads that have ended be evicted, once a waiting read or a kept item needs their room.
-// Otherwise a body that is read in ranges would fill the budget.
-func (n *Node) makeWayForReads() {
+// Otherwise a body that is read in ranges would fill the budget. A read is not listed as waiting during its first try.
+func (n *Node) makeWayForReads(unlisted ...*waiter) {
 	awaited, needed := map[*fetch]bool{}, 0
-	for _, w := range n.reads.list {
+	for _, w := range slices.Concat(n.reads.list, unlisted) {
 		if f := w.fetch; !w.done && f != nil && !awaited[f] {
 			t := n.chunks.Count(f.parts)
 			awaited[f], needed = true, needed+max(t.Lacking, t.ToCome())
@@ -189,6 +189,16 @@ func (n *Node) makeWayForReads() {
 		})
 		n.settleChunks()
 	}
+}
+
+// fitsNow judges anew a read's fetch that lacked room, since the reads that took it may have ended.
+func (n *Node) fitsNow(w *waiter) bool {
+	n.makeWayForReads(w)
+	f := w.fetch
+	if f.unfit = n.chunks.Count(f.parts).ToCome() > n.roomForChunks(); !f.unfit {
+		n.fetching.due = true
+	}
+	return !f.unfit
 }
 
 // stepFetches asks for the next few chunks of each.
@@ -325,7 +335,7 @@ func (n *Node) awaitChunks(w *waiter) {
 		w.due = now + time.Millisecond
 	case lacking == 0:
 		n.refuseForDisk(w, "This device has the version, but its disk is slow to give it.")
-	case f.unfit:
+	case f.unfit && !n.fitsNow(w):
 		n.refuseForDisk(w, "The copy budget has no room for this body beside the backups and what is kept. Read it in ranges, or raise --copy-budget.")
 	case hopeful:
 		w.due = min(now+outlookPoll, w.deadline)

@@ -47,6 +47,22 @@ func TestABodyOfTwiceTheBudgetIsReadInRanges(t *testing.T) { // bug 1017
 	s.End()
 }
 
+func TestAReadThatLackedRoomGetsItOnceTheOtherHasEnded(t *testing.T) { // bug 1252
+	const rangeBytes = smallBudget / 2
+	s := besideSmallBudget(t, noise.Bytes(2*smallBudget))
+	read := func(from int, want record.Outcome) *sim.Call {
+		call := s.readLarge(colleague, 30*time.Second)
+		call.ReadRequest.Span = sim.Span{from, from + rangeBytes}
+		return s.Expect(call, want)
+	}
+	other := read(0, record.OK).ReadResult
+	read(smallBudget, record.CatchingUp) // while the other client is still taking its answer
+	other.Taken()
+	s.RunFor(2 * time.Second)
+	read(smallBudget, record.OK)
+	s.End()
+}
+
 func TestWhetherALargeKeepFitsGoesByItsPackedSize(t *testing.T) { // bug 1016
 	var layer bytes.Buffer
 	for n := 0; layer.Len() < 3*smallBudget; n++ {
