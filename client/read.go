@@ -39,7 +39,7 @@ type Version struct {
 	Urgent         bool
 	Age            time.Duration // since its writer handed it over
 	AgeAtLeast     bool          // Age is only a lower bound, since no clock could tell how long a device was off
-	AgeGuessed     bool          // Age is wrong if a wall clock changed while its device was off
+	AgeGuessed     bool          // Age is wrong if a wall clock changed while its device was off, or slow links may have put it out
 	Checked        time.Duration // since the device was known to be level with the owner
 	CheckedAtLeast bool          // so is Checked: it is that age, or the owner has restarted since it wrote the version
 	SupersededBy   uint64        // the newer version, after OlderOK

@@ -45,7 +45,7 @@ paths:
               {required: true, description: Since this device was known to be level with the owner., schema: {type: integer, format: int64}}
             Cairn-Age-At-Least: {description: The age is only a lower bound., schema: {type: string, enum: ["true"]}}
             Cairn-Checked-At-Least: {description: The time since the check is only a lower bound., schema: {type: string, enum: ["true"]}}
-            Cairn-Age-Guessed: {description: The age is wrong if a wall clock changed while its device was off., schema: {type: string, enum: ["true"]}}
+            Cairn-Age-Guessed: {description: The age rests on a wall clock that may have changed or has crossed slow links., schema: {type: string, enum: ["true"]}}
             ETag: {required: true, schema: {type: string}}
             Cairn-Place: {schema: {type: string}}
             Cairn-Extent: {description: "SOUTH,WEST,NORTH,EAST in degrees.", schema: {type: string}}
@@ -677,7 +677,7 @@ components:
         age_at_least: {type: boolean, description: The age is only a lower bound.}
         checked_ms: *count
         checked_at_least: {type: boolean, description: So is the time since the check.}
-        age_guessed: {type: boolean, description: The age is wrong if a wall clock changed while its device was off.}
+        age_guessed: {type: boolean, description: The age rests on a wall clock that may have changed or has crossed slow links.}
         same_as: &same_as
           type: object
           description: >-
