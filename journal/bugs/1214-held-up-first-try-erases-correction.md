@@ -14,4 +14,4 @@
 
 **Cost.** A program that sends an outdated `Cairn-Sent-Over`, and not the tip, gets a conflict.
 
-**Test.** `TestAFirstTryThatWasHeldUpErasesNoCorrection` in `internal/custody`.
+**Test.** `TestAFirstTryThatWasHeldUpErasesNoCorrection` in `internal/custody`. `TestAHeldUpFirstTryThatLandsRightBehindItsCorrectionKeepsIt` is marked for what is left.
