@@ -52,6 +52,7 @@ func (n *News) AppendState(now time.Duration, w *wire.Writer, to *FarEnd) {
 	if w.Uint(uint64(n.ages.count<<2 | b2i(displaced != 0)<<1 | b2i(settled))); displaced != 0 {
 		w.Fixed(uint64(displaced), 4)
 	}
+	n.writeLacking(now, w, to)
 	n.alarm.write(now, w, raised)
 	n.alarm.write(now, w, cleared&^n.doubtedNow(now))
 	writeQuotes(now, w, slices.DeleteFunc(n.quotes(now), func(q quote) bool { return to == nil || q.peer == to.peer }))
@@ -71,6 +72,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 	if head&2 != 0 {
 		theirs.displaced = uint32(r.Fixed(4))
 	}
+	f.lackingAt = readLacking(sentAt, r)
 	raised, cleared := readRenewals(sentAt, r), readRenewals(sentAt, r)
 	quotes := readQuotes(sentAt, r)
 	theirs.acquittals = readAcquittals(sentAt, r)

@@ -29,6 +29,9 @@ type FarEnd struct {
 	theirs   state
 	theirsAt time.Duration
 	late     lateVersion // the oldest news that it has, by its last word, if that is lacking
+	// It was met before this device was level; and when it, or one beyond it, last lacked news that its own start waits for.
+	ofStart   bool
+	lackingAt time.Duration
 	// When its connection was last heard, and when it ended. Both are wire.Never while it is open.
 	lastHeard, partedAt time.Duration
 }
@@ -78,7 +81,7 @@ func (f *FarEnd) succeed(old *FarEnd) {
 func (n *News) Meet(peer item.DeviceID, since time.Duration) *FarEnd {
 	f := &FarEnd{
 		peer: peer, metAt: since, levelAt: wire.LongAgo, settledAt: wire.LongAgo, ownAt: wire.LongAgo, theirsAt: wire.LongAgo,
-		lastHeard: wire.Never, partedAt: wire.Never,
+		lastHeard: wire.Never, partedAt: wire.Never, ofStart: !n.start.levelAfar, lackingAt: wire.LongAgo,
 	}
 	n.farEnds = append(n.farEnds, f)
 	n.parted = slices.DeleteFunc(n.parted, n.handOn)
@@ -99,7 +102,7 @@ func (n *News) handOn(old *FarEnd) (taken bool) {
 	for _, f := range n.farEnds {
 		if f.peer == old.peer {
 			f.succeed(old)
-			taken = true
+			f.ofStart, taken = f.ofStart || old.ofStart && !n.isMatched(old), true
 		}
 	}
 	return taken

@@ -61,7 +61,7 @@ func (n *News) Resume(now time.Duration) {
 	}
 	n.parted = nil
 	for _, f := range n.farEnds {
-		f.metAt = now
+		f.metAt, f.ofStart = now, true
 	}
 }
 

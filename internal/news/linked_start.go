@@ -3,6 +3,8 @@ package news
 import (
 	"slices"
 	"time"
+
+	"example.com/cairn/internal/wire"
 )
 
 // A start waits for the far ends of its links as it does for its neighbours: for all that it has, and for those that may
@@ -11,9 +13,56 @@ import (
 // overdueAfar is when a far end's lacking news has surely raised doubt, which guards the reads from then on.
 const overdueAfar = doubtAfter + 2*time.Second
 
+// lackingLasts is how long word of lacking news stands. Only who lacks it renews that, so it cannot go round a ring for ever.
+const lackingLasts = 8 * time.Second
+
+// lackingAt returns when this device, or one beyond it, last lacked news that a start waits for from anybody but a far end.
+// A start that has gone on in doubt still lacks it.
+func (n *News) lackingAt(now time.Duration, but *FarEnd) time.Duration {
+	if !n.start.levelAfar && n.Connecting != nil && n.Connecting(now, n.start.dialledFrom) {
+		return now
+	}
+	at := wire.LongAgo
+	for _, f := range n.farEndsOfLate(now) {
+		switch {
+		case but != nil && f.peer == but.peer || !f.ofStart || n.isMatched(f):
+		case f.levelAt < max(n.start.at, f.settledAt):
+			return now
+		default:
+			at = max(at, f.lackingAt)
+		}
+	}
+	return at
+}
+
+// Lacking reports whether there is such word for a far end.
+func (n *News) Lacking(now time.Duration, to *FarEnd) bool {
+	return now < n.lackingAt(now, to)+lackingLasts
+}
+
+func (n *News) writeLacking(now time.Duration, w *wire.Writer, to *FarEnd) {
+	w.Age(max(n.lackingAt(now, to)+lackingLasts-now, 0).Truncate(renewalUnit), renewalUnit)
+}
+
+func readLacking(sentAt time.Duration, r *wire.Reader) time.Duration {
+	if left := r.Age(renewalUnit); left > 0 {
+		return sentAt + min(left, lackingLasts) - lackingLasts
+	}
+	return wire.LongAgo
+}
+
+// waitsThrough reports whether a far end's word does not count yet, for the news that it lacks. That may be of this device's own items.
+// One with a radio has its backups elsewhere, and so waits only until there is doubt.
+func (n *News) waitsThrough(now time.Duration, f *FarEnd) bool {
+	return f.lackingAt > wire.LongAgo && (n.NoRadio || now < n.start.at+overdueAfar)
+}
+
 // LevelWith takes a far end's word that it is settled, or has been waited for long enough. Its news up to then is still awaited.
 // With hasOwn it has told all that it knows of this device's own items.
 func (n *News) LevelWith(now, sentAt time.Duration, f *FarEnd, hasOwn bool) {
+	if n.waitsThrough(now, f) {
+		return
+	}
 	if f.settledAt < n.start.at {
 		f.settledAt = sentAt
 	}

@@ -18,13 +18,15 @@ const (
 	letterWait = 2 * time.Second
 	// A subject's bulletins take at most one part in so many of a link with a rate.
 	bulletinParts = 8
+	// While news waits, bulletins get a byte for so many of its, and save up at most maxCredit.
+	newsPerBulletin, maxCredit = 3, 1000
 )
 
 // Letter is a message about backups.
 type Letter struct {
 	Bytes   []byte
 	Subject string // a later letter on it makes this one needless
-	// A Bulletin is part of a state that both ends come to share. It goes behind the news, whose items it names.
+	// A Bulletin is part of a state that both ends come to share. It yields to the news, whose items it names, but not for good: a start waits for it.
 	Bulletin bool
 }
 
@@ -32,6 +34,7 @@ type Letter struct {
 type mail struct {
 	waiting []*letter
 	pauses  map[string]time.Duration // until when a subject of bulletins rests
+	credit  int                      // bytes of bulletins that may go ahead of news
 }
 
 type letter struct {
@@ -81,6 +84,20 @@ func (u *Uplinks) tellLetters(l *link, d *draft, bulletins bool) {
 		}
 		return true
 	})
+}
+
+// tellDue adds the comparison and the news that is not urgent, and the bulletins before or after those.
+func (u *Uplinks) tellDue(l *link, d *draft) {
+	m, before := &l.mail, len(d.Writer)
+	if m.credit > 0 {
+		u.tellLetters(l, d, true)
+	}
+	m.credit, before = m.credit-(len(d.Writer)-before), len(d.Writer)
+	l.backlog.compare.fill(d)
+	u.tellNews(l, d, ownNews)
+	u.tellNews(l, d, dueNews)
+	m.credit = min(m.credit+(len(d.Writer)-before)/newsPerBulletin, maxCredit)
+	u.tellLetters(l, d, true)
 }
 
 func (u *Uplinks) hearLetter(l *link, sentAt time.Duration, r *wire.Reader) {

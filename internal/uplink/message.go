@@ -84,10 +84,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 		return
 	}
 	u.tellNews(l, d, urgentNews)
-	l.backlog.compare.fill(d)
-	u.tellNews(l, d, ownNews)
-	u.tellNews(l, d, dueNews)
-	u.tellLetters(l, d, true)
+	u.tellDue(l, d)
 	u.tellWants(l, d, Awaited)
 	u.serve(l, d, Awaited)
 	u.tellNews(l, d, ages)

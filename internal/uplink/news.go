@@ -276,7 +276,7 @@ func (u *Uplinks) Tick(now time.Duration) {
 	u.reviewCallers(now)
 	for l := range u.working {
 		p := l.backlog.oldest()
-		l.standing.alarmed = u.News.Alarmed(now) || p != nil && p.waited(now) > nearDoubt || now < l.openedAt+levelWithin
+		l.standing.alarmed = u.News.Alarmed(now) || u.News.Lacking(now, l.far) || p != nil && p.waited(now) > nearDoubt || now < l.openedAt+levelWithin
 	}
 }
 

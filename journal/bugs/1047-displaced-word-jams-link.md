@@ -6,6 +6,6 @@
 
 **Fix.** They go behind the news (`uplink/custody.go`). A link keeps only the latest on each subject, and sends that again only after two round trips and eight times its own time on the link.
 
-**Cost.** On a link that is behind, word of a displaced version waits for all the news.
+**Cost.** On a link that is behind, word of a displaced version comes later. At first it waited for all the news: [bug 1259](1259-displaced-word-starves.md).
 
 **Test.** `TestWordOfDisplacedVersionsJamsNoSlowLink`. The van was not level after a minute, and now is after about 20 s.

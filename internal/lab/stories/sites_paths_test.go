@@ -231,6 +231,21 @@ func TestABaseSavesAndRepairsOverAPathWithAQueue(t *testing.T) { // bug 1046
 	}
 }
 
+// displace has the owner save some items, lose its disk, and save them again before it meets their backups.
+func (s story) displace(first, count int) {
+	s.editMany(first, count)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.walk(hill, owner)
+	s.Play(colleague, scenario.Kill)
+	s.Place(eastReader, beside(hill, 1))
+	s.Play(owner, scenario.Start)
+	s.RunFor(30 * time.Second)
+	s.editMany(first, count)
+	s.walk(camp, owner, eastReader)
+	s.Play(colleague, scenario.Start)
+	s.RunFor(2 * time.Minute)
+}
+
 func TestWordOfDisplacedVersionsJamsNoSlowLink(t *testing.T) { // bug 1047
 	t.Parallel()
 	longtest.Slow(t)
@@ -241,17 +256,7 @@ func TestWordOfDisplacedVersionsJamsNoSlowLink(t *testing.T) { // bug 1047
 	}
 	s := onDemand(t, sc)
 	s.Play(westVan, scenario.Unlink)
-	s.editMany(0, displaced)
-	s.Play(owner, scenario.Kill, scenario.Wipe)
-	s.walk(hill, owner)
-	s.Play(colleague, scenario.Kill)
-	s.Place(eastReader, beside(hill, 1))
-	s.Play(owner, scenario.Start)
-	s.RunFor(30 * time.Second)
-	s.editMany(0, displaced)
-	s.walk(camp, owner, eastReader)
-	s.Play(colleague, scenario.Start)
-	s.RunFor(2 * time.Minute)
+	s.displace(0, displaced)
 	toldOfAll := func(device int) bool {
 		return !slices.ContainsFunc(upTo(0, displaced), func(n int) bool { return s.listedAt(device, n) == 0 || s.listing(device, n).Displaced == 0 })
 	}

@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/longtest"
 )
 
 // A start on an old disk must wait for every link, since only one of them may lead to what it has forgotten.
@@ -118,4 +120,57 @@ func TestAStartWaitsOnlyBrieflyForALinkThatIsDown(t *testing.T) {
 		t.Errorf("its links are %+v", links)
 	}
 	s.End()
+}
+
+func TestAStartWaitsForNewsThatItsFarEndStillLacks(t *testing.T) { // bug 1260
+	t.Parallel()
+	sc := sitesWithLongNames(manySurveys + 1)
+	sc.Links = nil
+	hub := addBase(sc, westVan)
+	base := addBase(sc, hub)
+	sc.Links[0].BitsPerS = core.MinLinkBitsPerSecond
+	for n := range sc.Items {
+		sc.Items[n].Exists = false
+	}
+	sc.Items[roster].Owner = base
+	s := onDemand(t, sc)
+	both := func(faults ...scenario.FaultKind) {
+		s.Play(hub, faults...)
+		s.Play(base, faults...)
+	}
+	s.RunFor(10 * time.Second)
+	old := s.Save(base, roster)
+	s.awaitNews(time.Minute, owner, old)
+	both(scenario.Kill, scenario.Snapshot)
+	both(scenario.Start)
+	s.RunFor(20 * time.Second)
+	s.awaitNews(time.Minute, owner, s.Save(base, roster))
+	both(scenario.Kill, scenario.Rollback)
+	s.editMany(0, manySurveys)
+	both(scenario.Start)
+	s.Within(3*time.Minute, "the base is level", func() bool { return s.Status(base).Level })
+	if s.listedAt(base, roster) <= old.Version {
+		t.Errorf("at %v it is level, and would write over its later version", s.Now())
+	}
+	s.Close()
+}
+
+func TestWordOfADisplacedVersionDoesNotWaitForAllTheNews(t *testing.T) { // bug 1259
+	t.Parallel()
+	longtest.Slow(t)
+	sc := sitesWithLongNames(manyNames + 1)
+	for n := range sc.Items {
+		sc.Items[n].Exists = false
+	}
+	sc.Links[0].BitsPerS = core.MinLinkBitsPerSecond
+	s := onDemand(t, sc)
+	s.Play(eastVan, scenario.Kill)
+	s.displace(manyNames, 1)
+	s.editMany(0, manyNames)
+	s.Play(eastVan, scenario.Start)
+	s.Within(time.Minute, "the van goes on", func() bool { return s.Status(eastVan).Level })
+	if s.linkTo(westVan, eastVan).NewsToSend == 0 {
+		t.Error("the link has caught up, so this shows nothing")
+	}
+	s.Close()
 }

@@ -1,0 +1,13 @@
+# 1260. A far end that lacked news itself vouched for a start
+
+**Fixed.** **Found** by a model testing the fix of [bug 1040](1040-start-levels-with-first-link.md). A base and its hub both started on old disks. The base's later roster was in the hub's backlog from a third site, and the base went on without it.
+
+**Cause.** A far end that was starting too was waited for only 10 s, so that a ring would not wait for itself. That also cut short a wait for news that was really coming.
+
+**Fix.** A state says when its sender, or one beyond it, last lacked news that its start waits for (`news/linked_start.go`). Such a far end vouches for nobody. Only the device that lacks the news renews that word, and it stands for 8 s, so no ring keeps it going.
+
+**Cost.** A device with no radio that starts beside such a far end answers and writes nothing until that backlog has come. One with a radio waits up to 42 s. A state has one more byte.
+
+**Left.** After those 42 s, a device with a radio may write before it knows its latest version, if none of its neighbours does either.
+
+**Test.** `TestAStartWaitsForNewsThatItsFarEndStillLacks`.
