@@ -159,7 +159,7 @@ const (
 func (n *News) HearAfar(now, sentAt, blur time.Duration, f *FarEnd, r *wire.Reader, heard func(item.Key, store.Index, Heard)) {
 	for last := (notice{}); r.More(); {
 		v := readNotice(r, &last, sentAt+transit)
-		v.blur += (blur + ageUnit - 1).Truncate(ageUnit)
+		v.blur += blur
 		switch i, mine := n.find(v.key); {
 		case !r.OK():
 		case v.Version > mine && !n.canList(&v, i, mine):

@@ -36,11 +36,11 @@ func (n *News) TooBlurred(now time.Duration, i store.Index) bool {
 	return isTooBlurred(n.Blur(i), max(now-n.Store.Entry(i).SavedAt, 0))
 }
 
-// noteBlur follows a notice whose age the catalog has taken.
-func (n *News) noteBlur(now time.Duration, i store.Index, v *notice) {
+// NoteBlur follows an age that the catalog has taken.
+func (n *News) NoteBlur(now time.Duration, i store.Index, blur time.Duration) {
 	b := &n.blurs
-	if blurMatters(v.blur, now-v.SavedAt) {
-		b.of[i] = v.blur
+	if blurMatters(blur, now-n.Store.Entry(i).SavedAt) {
+		b.of[i] = max(b.of[i], (blur + ageUnit - 1).Truncate(ageUnit))
 	}
 	if now > b.sweptAt+time.Minute {
 		b.sweptAt = now

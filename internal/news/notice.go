@@ -192,7 +192,7 @@ func (n *News) merge(now, since time.Duration, i store.Index, v notice) (store.I
 		n.Store.Raise(i, l.Version, l.Hallmark, l.Size, l.SavedAt)
 		n.Store.NotePacked(i, l.Packed)
 		n.rose(now, since, i, old, v.guess, 0)
-		n.noteBlur(now, i, &v)
+		n.NoteBlur(now, i, v.blur)
 		return i, true
 	case labelled:
 		l.Owner, l.Name, with = n.Store.Owner(i), n.Store.Name(i), relabelled
@@ -205,7 +205,7 @@ func (n *News) merge(now, since time.Duration, i store.Index, v notice) (store.I
 	}
 	i, fresh, _ := n.learn(now, since, l, v.guess, with) // the store checks the text, and reports a refusal
 	if fresh {
-		n.noteBlur(now, i, &v)
+		n.NoteBlur(now, i, v.blur)
 	}
 	return i, fresh
 }

@@ -215,7 +215,7 @@ func (u *Uplinks) tellNews(l *link, d *draft, from lane) {
 
 func (u *Uplinks) hearNotices(l *link, sentAt time.Duration, r *wire.Reader) {
 	var unnamed wire.Writer
-	u.News.HearAfar(u.now, sentAt, l.clock.doubt(u.now)/2, l.far, r, func(key item.Key, i store.Index, heard news.Heard) {
+	u.News.HearAfar(u.now, sentAt, l.blur(u.now), l.far, r, func(key item.Key, i store.Index, heard news.Heard) {
 		switch heard {
 		case news.Unnamed:
 			unnamed.Fixed(uint64(key), 8)

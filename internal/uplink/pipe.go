@@ -112,6 +112,9 @@ func (p *pipe) spend(now time.Duration, bytes int) {
 	}
 }
 
+// blur is how far a time that crosses the link may be out.
+func (p *pipe) blur(now time.Duration) time.Duration { return p.clock.doubt(now) / 2 }
+
 func (p *pipe) timed() bool { return p.clock.roundTrip <= maxRoundTrip }
 
 func (p *pipe) stalled(now time.Duration) bool {

@@ -250,6 +250,9 @@ func (u *Uplinks) Reaches(id item.DeviceID) bool { return u.to(id) != nil }
 // RoundTrip returns the latest to a device that a working link leads to.
 func (u *Uplinks) RoundTrip(id item.DeviceID) time.Duration { return u.to(id).roundTrip }
 
+// Blur returns how far the times that such a device tells may be out.
+func (u *Uplinks) Blur(now time.Duration, id item.DeviceID) time.Duration { return u.to(id).blur(now) }
+
 // Step sends what is due. It returns the packets, which are valid until the next call of any method, and when to step again.
 func (u *Uplinks) Step(now time.Duration) (packets []Packet, wake time.Duration) {
 	u.now, wake = now, wire.Never

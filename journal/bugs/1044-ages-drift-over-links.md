@@ -11,3 +11,4 @@
 **Left.** A write's order is judged by ages with no regard to their blur. Older versions that `older=ok` gives have no such mark.
 
 **Test.** `TestAnAgeThatLinksMayHavePutOutIsMarked` failed before, for a queue in either direction and with a radio hop between two links.
+A model testing this fix found that the first link of a base's own write was not counted, since that age crosses in the offer of its backup. `TestTheAgeOfABasesWriteIsMarkedToo` shows that.

@@ -270,3 +270,24 @@ func TestWordOfDisplacedVersionsJamsNoSlowLink(t *testing.T) { // bug 1047
 	s.Within(time.Minute, "the van is level and told", func() bool { return s.Status(eastVan).Level && toldOfAll(eastVan) })
 	s.Close()
 }
+
+// Its age first crosses a link in the offer of its backup, and not in a notice.
+func TestTheAgeOfABasesWriteIsMarkedToo(t *testing.T) { // bug 1044
+	t.Parallel()
+	const van, farVan = 1, 3
+	sc, _ := chainOfSites(2, satellite, 100)
+	base := addBase(sc, van)
+	sc.Items[0].Owner, sc.Items[0].Exists = base, false
+	sc.Links[0].RoundTrip, sc.Links[1].RoundTrip = 0, 0
+	s := story{simtest.Start(t, sc, sim.Options{})}
+	s.Paths[0].Queued[0], s.Paths[1].Queued[1] = 2300*time.Millisecond, 2300*time.Millisecond
+	s.awaitLinks()
+	s.RunFor(20 * time.Second)
+	write := s.Edit(base, 0)
+	write.WriteRequest.Wait = 30 * time.Second
+	s.awaitNews(30*time.Second, farVan, s.Expect(write, record.Saved))
+	if listed := s.listing(farVan, 0); !listed.AgeGuessed {
+		t.Errorf("the age %v has no mark", listed.Age)
+	}
+	s.Close()
+}
