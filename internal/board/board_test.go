@@ -15,12 +15,14 @@ import (
 var victim = Kinds[0]
 
 // judged takes follow-ups as "LABEL[>OVER][?]", the newest first. With ? the age is a lower bound.
-func judged(start string, said ...string) (r schema.Record) {
+func judged(start string, said ...string) schema.Record { return judgedApart(10_000, start, said) }
+
+func judgedApart(apartMs int64, start string, said []string) (r schema.Record) {
 	var thread []schema.FollowUp
 	for i, text := range said {
 		text, unsure := strings.CutSuffix(text, "?")
 		label, over, _ := strings.Cut(text, ">")
-		it := &schema.Item{Owner: fmt.Sprint("d", i), Type: "text/plain; over=" + over + "; about=1", AgeMs: int64(i) * 10_000, AgeAtLeast: unsure}
+		it := &schema.Item{Owner: fmt.Sprint("d", i), Type: "text/plain; over=" + over + "; about=1", AgeMs: int64(i) * apartMs, AgeAtLeast: unsure}
 		thread = append(thread, schema.FollowUp{Label: label, Bearing: schema.Bearing{Subject: schema.SubjectCurrent, Counts: label != "cancelled"}, Item: it})
 	}
 	Judge(&r, victim, schema.Claim{Status: start, By: "ada"}, thread)
@@ -28,6 +30,12 @@ func judged(start string, said ...string) (r schema.Record) {
 }
 
 func TestStatus(t *testing.T) {
+	t.Run("10 s apart", func(t *testing.T) { testStatus(t, 10_000) })
+	t.Run("of one age", func(t *testing.T) { testStatus(t, 0) })
+}
+
+func testStatus(t *testing.T, apartMs int64) {
+	judged := func(start string, said ...string) schema.Record { return judgedApart(apartMs, start, said) }
 	for name, c := range map[string]struct {
 		record schema.Record
 		want   string // the status, and then the disputes
@@ -56,6 +64,9 @@ func TestStatus(t *testing.T) {
 		got := c.record.Present.Status
 		for _, claim := range c.record.Disputes {
 			got += " " + claim.Status
+		}
+		if apartMs == 0 && name == "said again after a correction" { // that may be the very word which was corrected
+			c.want = "found " + c.want
 		}
 		if got != c.want {
 			t.Errorf("%s: %q, not %q", name, got, c.want)

@@ -74,15 +74,20 @@ func (o order) replaces(i, j int) bool {
 }
 
 // isLater reports whether the ages show word i to be later than word j.
+// Where neither is measured, the clocks that numbered their versions must bear that out.
 func (o order) isLater(i, j int) bool {
 	later, w := o.words[i], o.words[j]
-	if i >= j || (later.AgeGuessed || w.AgeGuessed) && !(later.AgeAtLeast && w.AgeAtLeast) {
-		return false
-	}
-	// Lower bounds from one export lack the same time, as the clocks that numbered the versions then bear out.
 	byClocksMs := (int64(later.first>>item.VersionRandomBits) - int64(w.first>>item.VersionRandomBits)) * 1000
-	offMs := w.AgeMs - later.AgeMs - byClocksMs
-	return !later.AgeAtLeast || w.AgeAtLeast && later.first != 0 && w.first != 0 && byClocksMs >= 0 && max(offMs, -offMs) <= closeMs
+	clocksAgree := later.first != 0 && w.first != 0 && byClocksMs >= 0
+	switch offMs := w.AgeMs - later.AgeMs - byClocksMs; {
+	case i >= j:
+		return false
+	case later.AgeAtLeast: // lower bounds from one export lack the same time
+		return w.AgeAtLeast && clocksAgree && max(offMs, -offMs) <= closeMs
+	case later.AgeGuessed && w.AgeGuessed: // as all are once every device has restarted, and nothing better will come
+		return clocksAgree
+	}
+	return !later.AgeGuessed && !w.AgeGuessed
 }
 
 func (o order) isSurelyLater(i, j int) bool {
