@@ -37,7 +37,7 @@ func (c *Client) statusNotes(record ItemID) (hashes []uint64, _ error) {
 
 var followUpName = regexp.MustCompile(`(?s)^(.+)/@([^/]+)/([^/]+)$`) // NAME/@OWNER/LABEL
 
-// noteStatus is for an item that is about to get a floor. It does nothing unless that is a follow-up with a status.
+// noteStatus is for an item that has been seen. It does nothing unless that is a follow-up with a status.
 func (c *Client) noteStatus(id ItemID) error {
 	kind, _, isOfRecord := schema.KindUnder(id.Name)
 	if !isOfRecord {
@@ -47,28 +47,42 @@ func (c *Client) noteStatus(id ItemID) error {
 	if parts == nil || !kind.HasStatus(parts[3]) {
 		return nil
 	}
-	if floor, err := c.config.Floors.Raise(id, 0); err != nil || floor != 0 {
-		return err
-	}
-	record := ItemID{id.Incident, parts[2], parts[1]}
+	record, hash := ItemID{id.Incident, parts[2], parts[1]}, hashOfName(id.Owner, id.Name)
 	hashes, err := c.statusNotes(record)
-	if err == nil {
-		_, err = c.config.Floors.Raise(statusNote(record, len(hashes)), hashOfName(id.Owner, id.Name))
+	if err == nil && !slices.Contains(hashes, hash) {
+		_, err = c.config.Floors.Raise(statusNote(record, len(hashes)), hash)
 	}
 	return err
 }
 
 // lacksSeenStatus raises the floors of the follow-ups that give a record's status. It reports whether the device lacks one that was seen before.
 func (c *Client) lacksSeenStatus(incident string, r Record) (lacks bool, _ error) {
-	for _, h := range r.Heard {
+	for _, h := range heardOf(r) {
 		floor, err := c.raiseFloor(ItemID{incident, h.Owner, h.Name}, h.Version)
 		if err != nil {
 			return false, err
 		}
 		lacks = lacks || floor > h.Version
 	}
+	if r.Heard == nil { // such a device does not tell a deleted follow-up from one that it lacks
+		return lacks, nil
+	}
 	hashes, err := c.statusNotes(ItemID{incident, r.Owner, r.Name})
 	return lacks || slices.ContainsFunc(hashes, func(hash uint64) bool {
 		return !slices.ContainsFunc(r.Heard, func(h schema.Heard) bool { return hashOfName(h.Owner, h.Name) == hash })
 	}), err
+}
+
+// heardOf makes do with a record's thread where the device gives no list of what it has heard.
+func heardOf(r Record) (heard []Heard) {
+	if r.Heard != nil {
+		return r.Heard
+	}
+	kind, _, _ := schema.KindUnder(r.Name)
+	for _, f := range r.FollowUps() {
+		if f.Item != nil && kind.HasStatus(f.Label) {
+			heard = append(heard, Heard{Owner: f.Item.Owner, Name: f.Item.Name, Version: f.Item.Version})
+		}
+	}
+	return heard
 }
