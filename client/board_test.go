@@ -111,3 +111,37 @@ func TestAStatusThatNamesNoVersionIsAboutTheOneThatItsDeviceLists(t *testing.T) 
 		t.Errorf("the new victim is %+v", r.Present)
 	}
 }
+
+func TestAStatusThatIsWrittenAgainStaysWithItsRecord(t *testing.T) {
+	_, ada, bo, c := pairOf(t, nil)
+	other, saved := must(client.New(client.Config{URL: bo.URL})), client.WriteOptions{Wait: time.Minute}
+	const name = "records/victim/7"
+	listed := func(written client.Written) (about string) {
+		for must(other.Entry(t.Context(), "ada", name)).Version != written.Version {
+			time.Sleep(50 * time.Millisecond)
+		}
+		return fmt.Sprint("; about=", written.Version)
+	}
+	says := func(label, about string) {
+		t.Helper()
+		must(other.Put(t.Context(), name+"/@ada/"+label, nil, saved))
+		if got := must(other.Entry(t.Context(), "bo", name+"/@ada/"+label)).Type; !strings.HasSuffix(got, about) {
+			t.Errorf("%s has the type %q, not %q", label, got, about)
+		}
+	}
+	first := listed(must(c.Put(t.Context(), name, []byte("{}"), saved)))
+	says("evacuated", first)
+	says("evacuated", first)
+	says("found", listed(must(c.Delete(t.Context(), name, saved))))
+	second := listed(must(c.Put(t.Context(), name, []byte("{}"), saved)))
+	says("evacuated", first)
+	says("evacuated (2)", second)
+
+	ada.Stop()
+	for _, contentType := range []string{"text/plain" + first, "text/plain"} {
+		queued := must(other.Put(t.Context(), name+"/@ada/extricated", []byte(contentType), client.WriteOptions{Type: contentType, Queue: true, Wait: client.NoWait})).Queued
+		if !strings.HasSuffix(queued.Type, first) {
+			t.Errorf("in the outbox it has the type %q", queued.Type)
+		}
+	}
+}

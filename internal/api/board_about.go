@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"path"
+	"slices"
 
 	"example.com/cairn/internal/board"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 )
 
-// nameRecord has a new status for another's record say which version this device lists, unless its writer has said.
+// nameRecord has a status for another's record say which version it is about, unless its writer has said. A new one takes the version that this device lists.
 // By its age alone it would count for whichever record has taken that name meanwhile, beyond a split.
 func (s *Server) nameRecord(write *core.WriteRequest) {
 	owner, name, _ := item.Followed(write.Name)
@@ -19,13 +20,30 @@ func (s *Server) nameRecord(write *core.WriteRequest) {
 	if _, named := item.About(write.Type); !isRecord || named || item.Look(owner) == item.Look(self) || item.SameAsOf(write.Type).Version != 0 || !kind.HasStatus(path.Base(write.Name)) {
 		return
 	}
-	// One that is saved already may only be having a slip mended, which says nothing of a later version.
-	record, earlier := s.device.Entry(owner, name), s.device.Entry(self, write.Name)
-	if record.Version == 0 || record.Deleted || earlier.Version != 0 && !earlier.Deleted {
+	// One that stands already may only be having a slip mended, which says nothing of a later version or another record.
+	about, named := item.About(s.standingType(write.Name))
+	if record := s.device.Entry(owner, name); !named {
+		about = cmp.Or(item.SameAsOf(record.Type).Version, record.Version)
+	}
+	if about == 0 && !named {
 		return
 	}
 	if item.MediaType(write.Type) == "" {
 		write.Type += item.ServedType("")
 	}
-	write.Type += fmt.Sprint("; about=", cmp.Or(item.SameAsOf(record.Type).Version, record.Version))
+	write.Type += fmt.Sprint("; about=", about)
+}
+
+// standingType returns the type of an own item's last write, in the outbox or else saved, or "" if that deletes it.
+func (s *Server) standingType(name string) string {
+	self := s.device.Identity().Device
+	for _, entry := range slices.Backward(s.threads().waitingFor(self, name)) {
+		if entry.Write.Name == name {
+			return entry.Write.Type
+		}
+	}
+	if saved := s.device.Entry(self, name); !saved.Deleted {
+		return saved.Type
+	}
+	return ""
 }
