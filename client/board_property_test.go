@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/board"
 	"example.com/cairn/internal/crewtest"
 	"example.com/cairn/internal/longtest"
@@ -52,6 +53,12 @@ func (s *shift) await(what string, holds func() bool) {
 }
 
 // mark does as the page does.
+func havingReadAll(r client.Record, by, status, over string) string {
+	reply := board.Reply{Kind: victims, Thread: r.FollowUps(), Device: by, Status: status, Over: over, Read: func(it client.Item) uint64 { return it.Version }}
+	parameters, _ := reply.Parameters()
+	return parameters
+}
+
 func (s *shift) mark(by string) {
 	c := s.at(by)
 	r := must(c.Record(s.Context(), "ada", playedRecord, client.NoWait))
@@ -66,7 +73,7 @@ func (s *shift) mark(by string) {
 			g.saw = append(append(g.saw, earlier), earlier.saw...)
 		}
 	}
-	contentType := "text/plain" + board.Reply(victims, r.FollowUps(), by, label, over, func(client.Item) bool { return true })
+	contentType := "text/plain" + havingReadAll(r, by, victims.Statuses[g.rank], over)
 	if r.Item != nil {
 		contentType += fmt.Sprint("; about=", r.Item.Version)
 	} else {
@@ -190,7 +197,7 @@ func TestAfterAMergeAllDevicesAndViewsAgreeAndNoWordIsLost(t *testing.T) {
 
 			// Whoever has seen it all can settle it, whatever the ages.
 			verdict, r := victims.Statuses[s.random.IntN(len(victims.Statuses))], records[1]
-			contentType := "text/plain" + board.Reply(victims, r.FollowUps(), "bo", verdict, r.Furthest, func(client.Item) bool { return true })
+			contentType := "text/plain" + havingReadAll(r, "bo", schema.StatusWord(verdict), r.Furthest)
 			must(s.at("bo").Put(t.Context(), playedRecord+"/@ada/"+verdict, nil, client.WriteOptions{Queue: true, Type: fmt.Sprint(contentType, "; about=", r.Item.Version)}))
 			for i, r := range s.merge() {
 				if inFile, inLayer := s.views(s.names[i]); r.Present.Status != verdict || len(r.Disputes) > 0 || inFile != verdict || inLayer != verdict {

@@ -47,7 +47,8 @@ and "cairn get" and "cairn put" correct its JSON.`,
 		Short: "Move anybody's victim, hazard or worksite on to another status",
 		Long: `Saves a follow-up whose label is the status. A step back is shown as a dispute,
 and so is cancelling what a follow-up has moved on,
-unless --over names the status that it corrects. It never corrects a follow-up that has yet to reach this device.
+unless --over names the status that it corrects. It corrects no follow-up that you have not seen,
+so read "cairn board" first.
 
   victim    reported, found, extricated, evacuated, cancelled
   hazard    active, contained, cleared
@@ -101,12 +102,38 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	if err != nil {
 		return err
 	}
+	reply := board.Reply{Kind: kind, Thread: record.FollowUps(), Device: self.Device, Status: args[1], Over: o.fields.Status}
 	floorOf := userFloors{}.ofMany(self.IncidentID)
-	hasRead := func(it client.Item) bool { return floorOf(it.Owner, it.Name) >= it.Version }
-	o.Type = "text/plain; charset=utf-8" + board.Reply(kind, record.FollowUps(), self.Device, args[1], o.fields.Status, hasRead)
+	reply.Read = func(it client.Item) uint64 {
+		floor, id := floorOf(it.Owner, it.Name), client.ItemID{Incident: self.IncidentID, Owner: it.Owner, Name: it.Name}
+		if floor < it.Version && len(ownKeys{id}.files()) > 0 && s.wasQueued(id, it.Version, floor) {
+			return it.Version
+		}
+		return floor
+	}
+	if record.Fields != nil && floorOf(record.Owner, record.Name) != 0 {
+		reply.ReadOwn = record.Fields.Status
+	}
+	parameters, unread := reply.Parameters()
+	for _, claim := range unread {
+		fmt.Fprintf(s.log, "%s has marked it %s, which you have not read. That stands beside your mark, until you read \"cairn board\" and mark it again.\n", claim.By, claim.Status)
+	}
 	if record.Place != nil { // so that it can still be found if its record is deleted
 		o.place = record.Place.String()
 	}
-	s.in = strings.NewReader(o.fields.Note)
-	return o.run(s, []string{fmt.Sprintf("%s/%s/@%s/%s", client.Me, record.Name, record.Owner, args[1])})
+	o.Type, s.in = "text/plain; charset=utf-8"+parameters, strings.NewReader(o.fields.Note)
+	under := client.ItemID{Incident: self.IncidentID, Owner: self.Device, Name: fmt.Sprintf("%s/@%s/", record.Name, record.Owner)}
+	return o.run(s, []string{client.Me + "/" + under.Name + o.labelOf(reply, under)})
+}
+
+// labelOf gives a repeat the label of its first try, whatever has become of the record since.
+func (o *recordOptions) labelOf(reply board.Reply, under client.ItemID) string {
+	for _, f := range reply.Thread {
+		id := under
+		id.Name += f.Label
+		if o.isRepeat() && schema.StatusWord(f.Label) == reply.Status && slices.Contains(ownKeys{id}.list(), o.IdempotencyKey) {
+			return f.Label
+		}
+	}
+	return reply.Label()
 }

@@ -84,7 +84,7 @@ func (k *talk) say(device, text string, old bool) *spoken {
 		version: uint64(k.now.Seconds())<<item.VersionRandomBits + 1,
 	}
 	if s.contentType = "text/plain; over=" + over; !old {
-		s.contentType = "text/plain" + Reply(victim, k.thread(device), device, s.label, over, func(schema.Item) bool { return true })
+		s.contentType = "text/plain" + parameters(Reply{Kind: victim, Thread: k.thread(device), Device: device, Status: status, Over: over, Read: readAll})
 	}
 	k.said, k.heard[device][s] = append(k.said, s), true
 	return s
@@ -123,7 +123,7 @@ func TestAWordThatHasJustComeIsNotTakenBackWithOneThatWasRead(t *testing.T) {
 	k.say("bo", "found", false)
 	k.say("ada", "found", false)
 	k.meet("ada", "bo")
-	unread := Reply(victim, k.thread("ada"), "ada", "cancelled", "found", func(schema.Item) bool { return false })
+	unread := parameters(Reply{Kind: victim, Thread: k.thread("ada"), Device: "ada", Status: "cancelled", Over: "found", Read: k.readUpTo(0, "ada")})
 	k.say("ada", "cancelled>found", false).contentType = "text/plain" + unread
 	if got := k.shown("ada"); got != "found cancelled" {
 		t.Error(got)
@@ -134,7 +134,7 @@ func TestAWordThatWaitedIsStillKnownOnceItIsSaved(t *testing.T) {
 	k := newTalk("ada")
 	found := k.say("ada", "found", false)
 	waiting := []schema.FollowUp{{Label: found.label, Bearing: schema.Bearing{Counts: true}, Queued: &schema.QueuedWrite{Owner: "ada", Type: found.contentType, State: schema.StateWaiting}}}
-	k.say("ada", "cancelled>found", false).contentType = "text/plain" + Reply(victim, waiting, "ada", "cancelled", "found", nil)
+	k.say("ada", "cancelled>found", false).contentType = "text/plain" + parameters(Reply{Kind: victim, Thread: waiting, Device: "ada", Status: "cancelled", Over: "found"})
 	if found.contentType += "; about=5"; k.shown("ada") != "cancelled" {
 		t.Error(k.shown("ada"))
 	}
@@ -148,7 +148,8 @@ func TestWordsThatNameNothingGoByTheAgesThatCanBeTrusted(t *testing.T) {
 		"bo's clock jumped": func(s *spoken, it *schema.Item) {
 			it.AgeGuessed, it.AgeMs = s.by == "bo", it.AgeMs+ms(s.by == "bo", 3600_000)
 		},
-		"a little off": func(s *spoken, it *schema.Item) { it.AgeMs += ms(s.by == "bo", 11_000) },
+		"both off, unalike": func(s *spoken, it *schema.Item) { it.AgeGuessed, it.AgeMs = true, it.AgeMs+ms(s.by == "bo", 3600_000) },
+		"a little off":      func(s *spoken, it *schema.Item) { it.AgeMs += ms(s.by == "bo", 11_000) },
 	}
 	for _, c := range [][3]string{
 		{"one export", "bo found, ada evacuated", "evacuated"},
@@ -157,6 +158,9 @@ func TestWordsThatNameNothingGoByTheAgesThatCanBeTrusted(t *testing.T) {
 		{"two couriers", "ada evacuated, bo found", "found evacuated"},
 		{"one night off", "bo found, ada evacuated", "evacuated"},
 		{"one night off", "ada evacuated, bo found>evacuated", "found"},
+		{"one night off", "ada evacuated, bo found>evacuated, ada evacuated", "evacuated"},
+		{"one night off", "bo found, ada reported>found, bo extricated", "extricated"},
+		{"both off, unalike", "ada evacuated, bo found>evacuated", "found evacuated"},
 		{"bo's clock jumped", "ada evacuated, bo found>evacuated", "found evacuated"},
 		{"bo's clock jumped", "ada evacuated, bo found", "found evacuated"},
 		{"a little off", "ada evacuated, bo found>evacuated", "found evacuated"},
@@ -226,5 +230,28 @@ func TestAnEmptyBoardThatIsBehindSaysSoInItsFile(t *testing.T) {
 	var file strings.Builder
 	if err := WriteCSV(&file, schema.Board{Behind: true}); err != nil || !strings.Contains(file.String(), "\n,,,,,,,INCOMPLETE") {
 		t.Errorf("%q: %v", &file, err)
+	}
+}
+
+func TestAStepOnwardStillStandsOnceAllAgesAreGuessed(t *testing.T) {
+	for _, c := range []struct {
+		story  string
+		jumpMs int64 // of bo's clock, between its word and the restart
+		want   string
+	}{
+		{"bo found, ada evacuated", 0, "evacuated"},
+		{"ada evacuated, bo found", 0, "found evacuated"},
+		{"ada evacuated, bo found", 3600_000, "found evacuated"},
+	} {
+		k := newTalk("ada", "bo")
+		for step := range strings.SplitSeq(c.story, ", ") {
+			device, text, _ := strings.Cut(step, " ")
+			k.say(device, text, false)
+		}
+		k.meet("ada", "bo")
+		k.age = func(s *spoken, it *schema.Item) { it.AgeGuessed, it.AgeMs = true, it.AgeMs+ms(s.by == "bo", c.jumpMs) }
+		if got := k.shown("ada"); got != c.want {
+			t.Errorf("%+v: %q", c, got)
+		}
 	}
 }

@@ -91,25 +91,3 @@ const (
 	// mostNames fit in the type of an urgent text, beside the longest status to take back.
 	mostNames = 15
 )
-
-// Reply returns the parameters for the type of a device's follow-up with this label, whose writer takes back the status over, or "".
-//
-// It names the words of the thread as seen. But where the writer has read some that give one status, it leaves out the others that do:
-// whoever cancels their own "found" does not speak of one that has just come from another crew.
-func Reply(kind schema.Kind, thread []schema.FollowUp, device, label, over string, hasRead func(schema.Item) bool) string {
-	words := wordsOf(kind, thread)
-	isRead := func(w word) bool { return w.By == device || hasRead(*w.follow.Item) }
-	read, overRank := map[string]bool{}, slices.Index(kind.Statuses, over)
-	for _, w := range words {
-		read[w.Status] = read[w.Status] || isRead(w)
-		if w.By == device && w.follow.Label == label { // it is about to be replaced, and the disputes that it settled would come back
-			overRank = max(overRank, w.over)
-		}
-	}
-	words = slices.DeleteFunc(words, func(w word) bool { return read[w.Status] && !isRead(w) })
-	saw := "; saw=" + newOrder(words).names()
-	if overRank < 0 {
-		return saw
-	}
-	return "; over=" + kind.Statuses[overRank] + saw
-}

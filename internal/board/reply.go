@@ -1,0 +1,81 @@
+package board
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/item"
+)
+
+// Reply is a follow-up with a status that somebody is about to write, with no screen to tell what they have seen.
+type Reply struct {
+	Kind   schema.Kind
+	Thread []schema.FollowUp // of the record, as the writer's device has it
+	Device string
+	Status string
+	Over   string // the status that it takes back, or ""
+
+	// Read gives the version of a follow-up that the writer last read or wrote, or 0.
+	Read func(schema.Item) uint64
+	// ReadOwn is the status in the record's body, if the writer has read that.
+	ReadOwn string
+}
+
+// Label returns the first for its status that the device can write without erasing what another follow-up does:
+// that may be about an earlier record of this name, or take back more than this one does.
+func (r Reply) Label() string {
+	over := slices.Index(r.Kind.Statuses, r.Over)
+	for n, label := 2, r.Status; ; n, label = n+1, fmt.Sprintf("%s (%d)", r.Status, n) {
+		if !slices.ContainsFunc(r.Thread, func(f schema.FollowUp) bool {
+			w, stands := wordOf(r.Kind, f)
+			return stands && w.By == r.Device && item.Look(f.Label) == item.Look(label) && !isReplaced(f, r.Thread) && (!f.Counts || w.over > over)
+		}) {
+			return label
+		}
+	}
+}
+
+// Parameters returns those for its type, and the words on the device that it does not name and that nothing has replaced.
+//
+// It names the words that its writer has read. It also names those that it is a plain step onward from, read or not,
+// since the device knows them to be earlier even where the ages do not tell.
+func (r Reply) Parameters() (_ string, unread []schema.Claim) {
+	o, rank := newOrder(wordsOf(r.Kind, r.Thread)), slices.Index(r.Kind.Statuses, r.Status)
+	meant := r.meantByOver(o)
+	isKnown := func(i int) bool {
+		w := o.words[i]
+		return w.Waiting || r.Read(*w.follow.Item) >= w.follow.Item.Version || i == meant || w.rank <= rank && r.Status != cancelled && !o.stepsBack[i]
+	}
+	known := make([]bool, len(o.words))
+	for i := range known {
+		known[i] = isKnown(i)
+	}
+	var named []word
+	for j, w := range o.words {
+		if known[j] || o.any(func(i int) bool { return known[i] && o.saw[i][j] }) {
+			named = append(named, w)
+		} else if w.rank != rank && !o.any(func(i int) bool { return o.replaces(i, j) }) {
+			unread = append(unread, w.Claim)
+		}
+	}
+	saw := "; saw=" + newOrder(named).names()
+	if r.Over == "" {
+		return saw, unread
+	}
+	return "; over=" + r.Over + saw, unread
+}
+
+// meantByOver returns the word that the writer says they have seen, as on the page or in a list, or -1.
+// That is plain only if one alone gives the status, and they have read nothing else that did.
+func (r Reply) meantByOver(o order) int {
+	hasReadOne := r.ReadOwn == r.Over || slices.ContainsFunc(r.Thread, func(f schema.FollowUp) bool {
+		return schema.StatusWord(f.Label) == r.Over && f.Item != nil && r.Read(*f.Item) != 0
+	})
+	gives := func(w word) bool { return w.Status == r.Over }
+	first := slices.IndexFunc(o.words, gives)
+	if hasReadOne || slices.ContainsFunc(o.words[first+1:], gives) {
+		return -1
+	}
+	return first
+}
