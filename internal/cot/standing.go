@@ -2,6 +2,7 @@ package cot
 
 import (
 	"cmp"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -25,7 +26,7 @@ func Standing(words []Word) []Word {
 	slices.SortStableFunc(rest, func(a, b Word) int { return b.safety() - a.safety() })
 	var standing []Word
 	for _, w := range open {
-		if !slices.ContainsFunc(standing, w.addsNothingTo) {
+		if !slices.ContainsFunc(standing, w.AddsNothingTo) {
 			standing = append(standing, w)
 		}
 	}
@@ -34,7 +35,7 @@ func Standing(words []Word) []Word {
 
 // OnMap is Standing for one who sees what is sent to anybody. A deletion for some takes away only what no other client was sent.
 func OnMap(words []Word) []Word {
-	endsForSome := func(w Word) bool { return w.Kind == Ending && len(schema.EventAudience(w.Name)) > 0 }
+	endsForSome := func(w Word) bool { return w.Kind == Ending && len(w.audience()) > 0 }
 	return slices.DeleteFunc(Standing(slices.DeleteFunc(slices.Clone(words), endsForSome)), func(w Word) bool {
 		return slices.ContainsFunc(words, func(ending Word) bool { return endsForSome(ending) && ending.replaces(w) && ending.reachesAllOf(w) })
 	})
@@ -45,18 +46,27 @@ func IsReplaced(w Word, words []Word) bool {
 	return slices.ContainsFunc(words, func(other Word) bool { return other.replaces(w) })
 }
 
+// IsSettled reports whether w has been replaced for every client that it was for.
+func IsSettled(w Word, words []Word) bool {
+	return slices.ContainsFunc(words, func(other Word) bool {
+		return other.replaces(w) && (len(other.audience()) == 0 || other.reachesAllOf(w))
+	})
+}
+
 func (w Word) replaces(old Word) bool {
 	switch {
 	case w.fate == withdrawn || w.Owner == old.Owner && w.Name == old.Name:
 		return false
 	case slices.Contains(w.seen, old.id):
 		return true
-	case !w.aware && !old.aware: // as the release that wrote them had it. One of unknown time may be the later
+	case !w.aware: // a program or an earlier release has only the time to say so. One of unknown time may be the later
 		return !old.At.IsZero() && compareTimes(w, old) > 0
-	case !w.At.After(old.At) || !w.aware || !old.aware:
+	case !w.At.After(old.At) || !old.aware:
 		return false
-	default: // a device dates each of its words after the last, and a client that ends its own knows of it
-		return w.Owner == old.Owner || w.Kind == Ending && w.client != "" && w.client == old.client
+	case old.Kind == Track: // it may have waited for its turn, where nobody could name it
+		return w.Owner == old.Owner || w.Kind == Ending && w.fate == stored
+	default: // each version of an item is dated after the last, and a client knows what it has said itself
+		return w.home != "" && w.home == old.home || w.latest && w.client == old.client
 	}
 }
 
@@ -66,13 +76,21 @@ func compareTimes(a, b Word) int {
 
 func (w Word) safety() int { return strings.IndexByte(bySafety, byte(w.Kind)) }
 
-// addsNothingTo holds for a word that is no disagreement with a safer or later one. Tracks and receipts come from many sides at once.
-func (w Word) addsNothingTo(shown Word) bool {
+// AddsNothingTo holds for a word that is no disagreement with a safer or later one. Tracks and receipts come from many sides at once.
+func (w Word) AddsNothingTo(shown Word) bool {
 	passes := func(w Word) bool { return w.Kind == Track || w.Kind == Message }
 	return w.IsRemoved() || passes(w) || w.Says != "" && w.Says == shown.Says || w.Kind == Ending && (shown.Kind == Ending || passes(shown))
 }
 
 func (w Word) reachesAllOf(other Word) bool {
-	reached, wanted := schema.EventAudience(w.Name), schema.EventAudience(other.Name)
+	reached, wanted := w.audience(), other.audience()
 	return len(wanted) > 0 && !slices.ContainsFunc(wanted, func(name string) bool { return !slices.Contains(reached, name) })
+}
+
+// audience is empty for a word to all. An earlier release took TAK's name for everybody for an addressee.
+func (w Word) audience() []string {
+	if names := schema.EventAudience(w.Name); !slices.Contains(names, url.PathEscape(everybody)) {
+		return names
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package cot
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
@@ -33,13 +34,14 @@ const (
 const (
 	codeBytes    = 5
 	maxTypeBytes = 127
+	latestMark   = "!"
 )
 
 // Word is what one item says of its subject. The item's type has all of it, so the catalog shows what stands even while bodies are out of reach:
 //
-//	application/cot+xml;t=TIME;w=KIND.SAYS.CLIENT.SEEN;l=HOLDS.WAITED
+//	application/cot+xml;t=TIME;w=KIND.SAYS.HOME.CLIENT.SEEN;l=HOLDS.WAITED
 //
-// Numbers are milliseconds in base 36. SAYS and CLIENT are codes, and SEEN is a run of them.
+// Numbers are milliseconds in base 36. SAYS, HOME and CLIENT are codes, and SEEN is a run of them. A "!" after CLIENT marks that client's latest.
 // An item of an earlier release has only its time there, and one that another program has written may have nothing.
 type Word struct {
 	Owner, Name string
@@ -51,7 +53,9 @@ type Word struct {
 
 	id      string
 	version uint64
-	client  string   // the code of the one whose clock gave At, if known
+	home    string   // the code of the item that it was first written as, which a restored copy keeps
+	client  string   // the code of the one who has sent it, if known
+	latest  bool     // it is what that client meant at At, by its own clock
 	seen    []string // the ids of the words that it replaces
 	aware   bool     // it has such a list
 	fate    fate
@@ -77,8 +81,28 @@ func WordOf(e Event, owner, client string) Word {
 		w.client = code(client)
 	}
 	w.describe(e)
+	return w.Named(w.Name)
+}
+
+// Named returns a new word as that of another of its owner's items.
+func (w Word) Named(name string) Word {
+	w.Name, w.home = name, code(w.Owner, name)
 	return w
 }
+
+// AsLatest returns a new word as one that replaces its client's earlier ones, at whichever device those were said.
+func (w Word) AsLatest() Word {
+	w.latest = w.client != ""
+	return w
+}
+
+func (w Word) IsLatest() bool { return w.latest }
+
+// SharesClientWith holds too if neither client is known.
+func (w Word) SharesClientWith(other Word) bool { return w.client == other.client }
+
+// Content is the same for a word and its repeats.
+func (w Word) Content() string { return cmp.Or(w.Says, w.id) }
 
 func (w *Word) describe(e Event) {
 	w.At, w.Says, w.Holds = e.Moment("time"), code(string(e.bare())), 0
@@ -120,7 +144,11 @@ func (w Word) Replacing(all []Word, knew func(Word) bool) Word {
 
 // Type is the content type of its item.
 func (w Word) Type() string {
-	text := fmt.Sprintf("%s;w=%c.%s.%s.%s", schema.EventTypeAt(w.At), w.Kind, w.Says, w.client, strings.Join(w.seen, ""))
+	client := w.client
+	if w.latest {
+		client += latestMark
+	}
+	text := fmt.Sprintf("%s;w=%c.%s.%s.%s.%s", schema.EventTypeAt(w.At), w.Kind, w.Says, w.home, client, strings.Join(w.seen, ""))
 	if holds := max(w.Holds, 0); w.Kind == Track {
 		text += ";l=" + strconv.FormatInt(holds.Milliseconds(), 36) + "." + strconv.FormatInt(min(w.Waited, holds).Milliseconds(), 36)
 	}
@@ -129,18 +157,19 @@ func (w Word) Type() string {
 
 // Listed returns what the catalog or the outbox says of an item. A queued write has the version 0.
 func Listed(owner, name, contentType string, bytes int, version uint64) Word {
-	// A version that is restored or signed again keeps its id.
-	w := Word{Owner: owner, Name: name, Kind: Marker, id: code(owner, name, contentType, bytes), version: version}
+	// A version that is signed again or restored, even as another device's, keeps its id.
+	w := Word{Owner: owner, Name: name, Kind: Marker, id: code(name, contentType, bytes), version: version}
 	number := func(text string) int64 { n, _ := strconv.ParseInt(text, 36, 64); return n }
 	media, params, _ := mime.ParseMediaType(contentType)
 	if media != schema.EventType || params["t"] == "" {
-		w.id = code(w.id, version)
+		w.id = code(w.id, owner, version)
 		return w
 	}
 	w.At = time.UnixMilli(number(params["t"]))
-	if parts := strings.Split(params["w"], "."); len(parts) == 4 && len(parts[0]) == 1 {
-		w.Kind, w.Says, w.client, w.aware = Kind(parts[0][0]), parts[1], parts[2], true
-		for id := range slices.Chunk([]byte(parts[3]), codeBytes) {
+	if parts := strings.Split(params["w"], "."); len(parts) == 5 && len(parts[0]) == 1 {
+		w.Kind, w.Says, w.home, w.aware = Kind(parts[0][0]), parts[1], parts[2], true
+		w.client, w.latest = strings.CutSuffix(parts[3], latestMark)
+		for id := range slices.Chunk([]byte(parts[4]), codeBytes) {
 			w.seen = append(w.seen, string(id))
 		}
 		holds, waited, _ := strings.Cut(params["l"], ".")
@@ -156,14 +185,14 @@ func (w Word) IsDescribed() bool { return w.aware }
 func (w Word) With(e Event) Word {
 	listed := w
 	if w.describe(e); listed.aware && (w.Says != listed.Says || !w.At.Equal(listed.At)) {
-		w.id, w.client, w.Waited = code(w.id, w.version), "", 0
+		w.id, w.home, w.client, w.latest, w.Waited = code(w.id, w.Owner, w.version), "", "", false, 0
 	}
 	return w
 }
 
 // Is reports whether both are the same word of the same item. A queued one has no version yet.
 func (w Word) Is(other Word) bool {
-	return w.id == other.id && w.Says == other.Says && (w.version == other.version || w.version == 0 || other.version == 0)
+	return w.id == other.id && w.Owner == other.Owner && w.Says == other.Says && (w.version == other.version || w.version == 0 || other.version == 0)
 }
 
 // Removed returns what is left of a word whose item is deleted. What it has replaced stays replaced, unless it was never saved.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -72,7 +71,13 @@ func (s *Server) hear(ctx context.Context, listed client.Item) error {
 			return nil
 		}
 	}
-	if err := s.load(ctx, listed); err != nil {
+	id := itemID{listed.Owner, listed.Name}
+	isNews := !s.loadedAt.IsZero() && listed.Version > s.versions[id].known
+	err := s.load(ctx, listed)
+	if isNews {
+		err = errors.Join(err, s.spareUnseen(ctx, s.shared.item(id)))
+	}
+	if err != nil {
 		return err
 	}
 	return s.contestRepeats(ctx, listed)
@@ -153,18 +158,14 @@ func (s *Server) takeAway(ctx context.Context, id itemID, wasSaved bool) error {
 	rest.word = r.word.Removed(wasSaved)
 	s.shared.put(recordOf(rest))
 
-	// A deleted item no longer says what it has replaced. So where that would come back, its owner stores the deletion.
-	all := s.shared.records(r.key())
-	others := slices.DeleteFunc(slices.Clone(all), func(r record) bool { return r.word.IsRemoved() })
-	comesBack := slices.ContainsFunc(others.standing(), func(r record) bool { return r.word.Kind != cot.Ending && cot.IsReplaced(r.word, []cot.Word{rest.word}) })
-	if _, queued := s.unsaved[id.name]; id.owner != s.self || queued || !comesBack {
+	if id.owner != s.self { // whose own server, if it has one, is given time to do it
+		s.removed[id] = time.Now()
 		return nil
 	}
-	deletion := rest.Clone()
-	deletion.SetMoment("time", all.lastTime().Add(time.Millisecond))
-	word := cot.WordOf(deletion, s.self, "")
-	word.Name = id.name
-	return s.write(ctx, entryOf(deletion, word.Replacing(all.words(), func(old cot.Word) bool { return cot.IsReplaced(old, all.words()) }), 0))
+	if _, queued := s.unsaved[id.name]; queued {
+		return nil
+	}
+	return s.keepReplaced(ctx, s.shared.item(id))
 }
 
 func deletionOf(e *entry) *entry {

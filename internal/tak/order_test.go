@@ -257,6 +257,24 @@ func TestAnEditThatIsRemovedWithoutItsServerBringsBackNoOlderWord(t *testing.T) 
 	s[0].stop()
 	must(s[0].api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
 	eventually(t, "bo has the news", func() bool { return must(s[1].api.Entry(t.Context(), "ada", "tak/house")).Deleted })
+	eventually(t, "the older word is off the map", func() bool { return !strings.Contains(s[1].features(""), "all clear") })
+	s[1].restart()
+	s[1].connect().see("house", "t-x-d-d")
+}
+
+// What is left of bug 1238.
+func TestAnEditThatIsRemovedWhileNoServerRunsBringsBackNoOlderWord(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	ada := s[0].connect()
+	s[1].connect().send(marker("house", "all clear", time.Now()))
+	ada.see("house", "all clear")
+	ada.send(marker("house", "gas", time.Now()))
+	ada.settle()
+	merge(0, s...)
+	s[0].stop()
+	s[1].stop()
+	must(s[0].api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
+	eventually(t, "bo has the news", func() bool { return must(s[1].api.Entry(t.Context(), "ada", "tak/house")).Deleted })
 	if strings.Contains(s[1].features(""), "all clear") {
 		knownbug.Expect(t, 1238, "^the older word is back$").Error("the older word is back")
 	}

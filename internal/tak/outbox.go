@@ -76,6 +76,7 @@ func (s *Server) dropOvertaken(ctx context.Context, name string) error {
 func (s *Server) watchOutbox(ctx context.Context) {
 	for <-s.loaded; nap.For(ctx, retryAfter); {
 		s.report(ctx, s.followOutbox(ctx))
+		s.report(ctx, s.keepOthersReplaced(ctx))
 	}
 }
 

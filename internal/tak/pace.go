@@ -55,23 +55,31 @@ func (s *Server) yieldTo(name string, age time.Duration, deletes bool) {
 }
 
 func (s *Server) mayRepeatNow(repeated *entry) bool {
-	if s.repeatsAhead == repeatsAtOnce || time.Since(s.repeatedAt[repeated.word.Name]) < pace {
+	switch isDue := time.Since(s.repeatedAt[repeated.word.Name]) >= pace; {
+	case repeated.IsEmergency() && isDue:
+	case repeated.IsEmergency() && s.urgentAhead < repeatsAtOnce:
+		s.urgentAhead++
+	case !repeated.IsEmergency() && isDue && s.repeatsAhead < repeatsAtOnce:
+		s.repeatsAhead++
+	default:
 		return false
 	}
-	s.repeatsAhead++
 	s.repeatedAt[repeated.word.Name] = time.Now()
 	return true
 }
 
 // contestRepeats stores a waiting repeat at once if it changes what stands, since another device has spoken of its subject.
-// A word that has surely come after it makes it needless.
+// A word that has surely come after it makes it needless, as such a deletion does a waiting track.
 func (s *Server) contestRepeats(ctx context.Context, other client.Item) (failed error) {
 	heard := s.shared.item(itemID{other.Owner, other.Name})
-	for _, e := range slices.Clone(s.repeats) {
+	for _, e := range slices.Concat(s.repeats, s.tracks) {
 		if other.Owner == s.self || keyOf(e.subject) != heard.key() || e.word.Says == heard.word.Says || cot.IsReplaced(heard.word, []cot.Word{e.word}) {
 			continue
 		}
 		isLater := !other.AgeAtLeast && !other.AgeGuessed && millis(other.AgeMs) < time.Since(e.made)
+		if e.word.Kind == cot.Track && (!isLater || heard.word.Kind != cot.Ending || heard.word.IsRemoved() || len(schema.EventAudience(other.Name)) > 0) {
+			continue
+		}
 		if !isLater {
 			failed = errors.Join(failed, s.write(ctx, e))
 			continue
@@ -93,6 +101,15 @@ func (s *Server) sharePaced(ctx context.Context) {
 func (s *Server) writeNextPaced(ctx context.Context) error {
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
+	s.urgentAhead = max(s.urgentAhead-1, 0)
+	for _, e := range slices.Clone(s.repeats) {
+		if e.IsEmergency() { // which waits behind no feed
+			if err := s.write(ctx, e); err != nil {
+				return err
+			}
+			s.repeatedAt[e.word.Name] = time.Now()
+		}
+	}
 	if len(s.repeats) == 0 {
 		s.repeatsAhead = max(s.repeatsAhead-1, 0)
 	}

@@ -20,6 +20,7 @@ type entry struct {
 	subject    string
 	addressees []string
 	made       time.Time // by this device's clock
+	came       time.Time // to this server
 	ageUnknown bool      // it may have been made at any time before
 	isCard     bool      // it only says who a client is, and is shown at its device's position
 	isDevices  bool      // it has its times from this device's clock, and not from a client's
@@ -30,7 +31,7 @@ func newEntry(e event, owner string, age time.Duration) *entry {
 }
 
 func entryOf(e event, word cot.Word, age time.Duration) *entry {
-	return &entry{event: e, word: word, subject: e.Subject(), addressees: e.Addressees(), made: time.Now().Add(-age - word.Waited), isCard: e.FindElement("detail/"+cardTag) != nil}
+	return &entry{event: e, word: word, subject: e.Subject(), addressees: e.Addressees(), made: time.Now().Add(-age - word.Waited), came: time.Now(), isCard: e.FindElement("detail/"+cardTag) != nil}
 }
 
 // devicesEntry is for an event that this device has made.

@@ -15,6 +15,7 @@ import (
 type said struct {
 	uid, text string
 	ends      bool
+	by        *phone
 	doubtful  bool // a later writer's device had it, so it may be replaced
 	replaced  bool // a later writer was shown it, or has written it
 }
@@ -94,11 +95,17 @@ func (s *story) step(i int) {
 	if s.random.IntN(8) == 0 {
 		station.restart()
 		s.phones[i] = station.connect()
+		<-station.server.loaded
+		for _, uid := range storyUIDs { // the account takes a phone to have what its device has
+			if station.server.shared.stands(uid) != nil {
+				s.phones[i].see(uid, "")
+			}
+		}
 		return
 	}
 	<-station.server.loaded
 	s.level(s.island[i])
-	word := &said{uid: storyUIDs[s.random.IntN(len(storyUIDs))], text: fmt.Sprintf("word-%d.", len(s.words)), ends: s.random.IntN(4) == 0}
+	word := &said{uid: storyUIDs[s.random.IntN(len(storyUIDs))], text: fmt.Sprintf("word-%d.", len(s.words)), ends: s.random.IntN(4) == 0, by: s.phones[i]}
 	shown := ""
 	if e := station.server.shared.stands(word.uid); e != nil {
 		shown = storyText.FindString(string(e.Bytes()))
@@ -107,9 +114,9 @@ func (s *story) step(i int) {
 		word.text = shown
 	}
 	for old := range s.knows[i] {
-		if old.uid == word.uid {
+		if old.uid == word.uid && (word.text != shown || old.text == shown) { // a repeat replaces nothing else
 			old.doubtful = true
-			old.replaced = old.replaced || old == s.own[i][word.uid] || old.text == shown && s.isOnly(old)
+			old.replaced = old.replaced || old.by == word.by || old.text == shown && s.isOnly(old)
 		}
 	}
 	s.words, s.knows[i][word], s.own[i][word.uid] = append(s.words, word), true, word

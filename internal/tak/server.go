@@ -38,12 +38,14 @@ type Server struct {
 	sessions atomic.Int32
 	joined   chan struct{} // a client has come that needs positions
 	attached sync.Map      // the uid of each session that has reported itself
+	memories memories
 
 	clientsAhead atomic.Int64 // the last client's clock, as a time.Duration
 	behindSince  time.Time    // when the catalog began to lack news, for followDevices
 
 	loaded     chan struct{} // closed once the items have been gone through
 	markLoaded func()
+	loadedAt   time.Time
 	started    time.Time
 
 	fetching *semaphore.Weighted // packages for offers
@@ -51,10 +53,12 @@ type Server struct {
 
 	sharing         sync.Mutex // held while the shared picture is changed, and guards the rest
 	versions        map[itemID]loaded
-	unsaved         map[string]uint64 // own items that are ahead of the catalog, with their last write's ID in the outbox
+	unsaved         map[string]uint64    // own items that are ahead of the catalog, with their last write's ID in the outbox
+	removed         map[itemID]time.Time // other devices' items that have just been deleted
 	pace            time.Duration
 	tracks, repeats line                 // wait for their turn on the air
 	repeatsAhead    int                  // have been written out of turn
+	urgentAhead     int                  // likewise, of emergencies
 	repeatedAt      map[string]time.Time // when each item last was
 }
 
@@ -63,7 +67,8 @@ func NewServer(device *client.Client, name string, log io.Writer) *Server {
 	s := &Server{device: device, self: name, log: log, shared: newPicture(), passing: newPicture(), joined: make(chan struct{}, 1), loaded: make(chan struct{})}
 	s.fetching, s.patience, s.pace = semaphore.NewWeighted(packagesAtOnce), stallTimeout, pace
 	s.versions, s.unsaved, s.repeatedAt = map[itemID]loaded{}, map[string]uint64{}, map[string]time.Time{}
-	s.markLoaded = sync.OnceFunc(func() { close(s.loaded) })
+	s.memories.of, s.removed = map[string]*memory{}, map[itemID]time.Time{}
+	s.markLoaded = sync.OnceFunc(func() { s.loadedAt = time.Now(); close(s.loaded) })
 	return s
 }
 

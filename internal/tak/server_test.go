@@ -209,25 +209,42 @@ func TestADeletionForAllEndsWhatWasSentToSome(t *testing.T) {
 	}
 }
 
-func TestEmergenciesOnTheMoveTakeTurns(t *testing.T) {
+func TestEmergenciesOnTheMoveWaitForNoTurnAndTheirRepeatsForOne(t *testing.T) {
 	s := newStations(t, "ada", "bo")
-	ada, bo := s[0].connect(), s[1].connect()
-	call := func(remarks string) {
-		for _, uid := range []string{"first", "second"} {
-			ada.send(eventText(uid, "b-a-o-tbl", time.Now(), "<remarks>"+remarks+"</remarks>"))
-		}
-		ada.settle()
+	s[0].holdTurns()
+	ada, bo, uids := s[0].connect(), s[1].connect(), []string{"first", "second"}
+	for _, remarks := range []string{"here", "moved", "moved on"} {
+		ada.send(emergency(uids[0], remarks, time.Now()), emergency(uids[1], remarks, time.Now()))
+		bo.see(uids[0], remarks)
+		bo.see(uids[1], remarks)
 	}
-	call("here")
-	round := 0
-	eventually(t, "both have been followed", func() bool {
-		round++
-		call(fmt.Sprint("moved ", round))
-		if err := s[0].server.writeNextPaced(t.Context()); err != nil {
-			t.Fatal(err)
+	stored := func(uid string) (at time.Time) {
+		listed := must(s[0].api.Entry(t.Context(), "ada", "tak/"+uid))
+		for _, w := range must(s[0].api.Outbox(t.Context())) {
+			if w.Name == listed.Name {
+				listed.Type = w.Type
+			}
 		}
-		return len(bo.about("first")) > 1 && len(bo.about("second")) > 1
-	})
+		return cot.Listed("ada", listed.Name, listed.Type, 0, 0).At
+	}
+	merge(0, s...)
+	s[0].MoveTo(1)
+	began, writes := time.Now(), 0
+	var at time.Time
+	for i := range 100 {
+		at = began.Add(time.Duration(i+1) * time.Second).Truncate(time.Millisecond)
+		ada.send(emergency(uids[i%2], "moved on", at))
+		if ada.settle(); stored(uids[i%2]).Equal(at) {
+			writes++
+		}
+	}
+	if writes < repeatsAtOnce || writes > repeatsAtOnce+2*int(time.Since(began)/pace+1) {
+		t.Errorf("100 repeats made %d writes", writes)
+	}
+	must(0, s[0].server.writeNextPaced(t.Context()))
+	if !stored(uids[0]).Equal(at.Add(-time.Second)) || !stored(uids[1]).Equal(at) {
+		t.Error("one turn has not stored the last repeats of both")
+	}
 }
 
 func TestAPhoneThatHasLeftIsNotShownWithItsDevice(t *testing.T) {

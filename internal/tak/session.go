@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cairn/internal/cot"
@@ -16,11 +17,15 @@ const stallTimeout = 30 * time.Second
 
 // session is one client's connection.
 type session struct {
-	server *Server
-	conn   net.Conn
-	card   event         // as this session has last shared it
-	offer  func(*entry)  // sends it when its package has come; nil if none are served
-	wake   chan struct{} // its names or its clock have changed
+	server   *Server
+	conn     net.Conn
+	card     event         // as this session has last shared it
+	offer    func(*entry)  // sends it when its package has come; nil if none are served
+	wake     chan struct{} // its names or its clock have changed
+	began    time.Time
+	memory   *memory
+	isBusy   atomic.Bool // with an event
+	reported time.Time   // first, by its own clock
 
 	mu        sync.Mutex
 	names     []string // its uid and callsign, once it has reported itself
@@ -35,6 +40,7 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 	defer stop()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	c := &session{server: s, conn: conn, wake: make(chan struct{}, 1), shown: map[shownKey]shown{}}
+	c.began, c.memory = time.Now(), &memory{subjects: map[string]map[string]lesson{}}
 	defer context.AfterFunc(stopping, func() { c.socket().CloseRead() })()
 	s.sessions.Add(1)
 	defer s.sessions.Add(-1)
@@ -56,9 +62,11 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 		}
 	}
 	senders.Go(func() { c.follow(ctx) })
-	for e, err := range cot.Events(conn) {
+	for e, err := range cot.Events(c) {
 		if err == nil {
+			c.isBusy.Store(true)
 			err = s.take(ctx, c, e)
+			c.isBusy.Store(false)
 		}
 		if ctx.Err() != nil {
 			return
@@ -91,6 +99,7 @@ func (c *session) send(e event) error {
 	c.conn.SetWriteDeadline(time.Now().Add(stallTimeout))
 	_, err := c.conn.Write(e.Bytes())
 	if err != nil {
+		c.memory.noteLife(false)
 		c.socket().CloseWrite()
 		c.socket().CloseRead()
 	}
@@ -98,6 +107,9 @@ func (c *session) send(e event) error {
 }
 
 func (c *session) knownAs() []string {
+	if c == nil {
+		return nil
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.names
@@ -123,6 +135,10 @@ func (c *session) introduce(contact event) bool {
 	if c.names != nil && c.names[0] != contact.Get("uid") {
 		c.isGateway = true
 		return false
+	}
+	if c.names == nil {
+		c.reported = contact.Moment("time")
+		c.server.memories.resume(contact.Get("uid"), c.memory)
 	}
 	c.names = []string{contact.Get("uid"), contact.Find("detail/contact", "callsign")}
 	nudge(c.wake)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/cot"
 )
 
@@ -34,35 +35,24 @@ func (s *Server) share(ctx context.Context, c *session, e event) error {
 	<-s.loaded // or an edit would not know what it edits
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
-	subject := keyOf(e.Subject())
-	all, client := s.shared.records(subject), c.writer()
-	// An edit is dated after all that its writer could have seen, whatever the clocks say, since clients go by that.
-	at, least := e.Moment("time"), all.lastTime().Add(time.Millisecond)
-	isRedated := at.Before(least)
-	if isRedated {
-		e.SetTimes(least, least.Add(max(e.Moment("stale").Sub(at), 0)))
-		client = ""
-	}
-	word, standing, words := cot.WordOf(e, s.self, client), all.standing(), all.words()
-	repeats := len(standing) > 0 && standing[0].isHere() && standing[0].word.Name == word.Name && standing[0].entry.Says(e)
-	// It replaces only what its writer knew of. A repeat may be sent by itself, and so settles no disagreement.
-	next := entryOf(e, word.Replacing(words, func(old cot.Word) bool {
-		switch at := slices.IndexFunc(standing, func(r record) bool { return idOf(r.word) == idOf(old) }); {
-		case at < 0:
-			return true
-		case repeats:
-			return old.Says == word.Says
-		default:
-			return at == 0 && standing[0].isHere() || c.wasToldOf(subject, old)
+	d := s.draftOf(c, e)
+	// A word cannot name a repeat that is not stored yet.
+	for _, waiting := range slices.Clone(s.repeats) {
+		if waiting.subject == d.subject && waiting.word.Name != d.word.Name {
+			if err := s.write(ctx, waiting); err != nil {
+				return err
+			}
+			d = s.draftOf(c, e)
 		}
-	}), 0)
+	}
+	next, word := d.entry, d.word
 	// Its writer gets a new date back, since it would take an event that has crossed it for the later.
-	note := func() { c.has(next, isRedated && !repeats) }
+	note := func() { c.has(next, d.isRedated && d.repeated == nil) }
 	switch {
-	case word.Kind == cot.Track && !next.isCard && (len(all) > 0 || word.Holds < cot.StandsFor):
+	case word.Kind == cot.Track && !next.isCard && (!d.isFirst || word.Holds < cot.StandsFor):
 		s.tracks.join(next, maxWaitingTracks)
 		s.repeats.leave(word.Name)
-	case repeats && !next.isCard && !e.IsEmergency() && !s.mayRepeatNow(standing[0].entry):
+	case d.repeated != nil && slices.Equal(d.repeated.addressees, next.addressees) && !next.isCard && !s.mayRepeatNow(next):
 		s.repeats.join(next, len(s.repeats)+1)
 		s.tracks.leave(word.Name)
 	default:
@@ -72,4 +62,55 @@ func (s *Server) share(ctx context.Context, c *session, e event) error {
 	note()
 	s.shared.put(recordOf(next))
 	return nil
+}
+
+// draft is an event as it is to be stored.
+type draft struct {
+	*entry
+	repeated  *entry // what stands for its writer, if it says just that
+	isRedated bool
+	isFirst   bool // of its subject
+}
+
+// draftOf makes a word that replaces only what its writer knew of, by naming it or by taking its item.
+func (s *Server) draftOf(c *session, e event) (d draft) {
+	subject, client := keyOf(e.Subject()), c.writer()
+	all, v, word := s.shared.records(subject), s.shared.view(subject, c.knownAs()), cot.WordOf(e, s.self, client)
+	if !v.isOutdated() && v.shown != nil && v.shown.Says(e) {
+		d.repeated = v.shown
+	}
+	var had []cot.Word
+	for _, r := range all {
+		// A repeat may be sent by itself, and so settles no disagreement.
+		if r.word.Says == word.Says || d.repeated == nil && c.had(r, v, word) {
+			had = append(had, r.word)
+		}
+	}
+	words := all.words()
+	knew := func(old cot.Word) bool {
+		return old.AddsNothingTo(word) || slices.ContainsFunc(had, old.Is) || cot.IsReplaced(old, had) || cot.IsSettled(old, words)
+	}
+
+	// Clients go by the time, whatever the clocks say, and so does a word that names none.
+	at, below := e.Moment("time"), slices.DeleteFunc(slices.Clone(all), func(r record) bool { return d.repeated == nil && r.word.IsDescribed() && !knew(r.word) })
+	least := below.lastTime().Add(time.Millisecond)
+	if d.isRedated = at.Before(least); d.isRedated {
+		e = e.Clone()
+		e.SetTimes(least, least.Add(max(e.Moment("stale").Sub(at), 0)))
+	}
+	next := cot.WordOf(e, s.self, client)
+	if !d.isRedated && (d.repeated == nil || d.repeated.word.IsLatest() && d.repeated.word.SharesClientWith(next)) {
+		next = next.AsLatest()
+	}
+	d.entry, d.isFirst = entryOf(e, inFreeItem(next, words, knew).Replacing(words, knew), 0), len(all) == 0
+	return d
+}
+
+// inFreeItem names a word so that it is written over none that has to stay.
+func inFreeItem(word cot.Word, words []cot.Word, mayGo func(cot.Word) bool) cot.Word {
+	first := word.Name
+	for number := 2; slices.ContainsFunc(words, func(old cot.Word) bool { return idOf(old) == idOf(word) && !mayGo(old) }); number++ {
+		word = word.Named(schema.SpareEventName(first, number))
+	}
+	return word
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/cot"
+	"example.com/cairn/internal/nap"
 )
 
 // grace is the time in which a body follows its news, and news follows other news. Only what lasts longer is worth a person's look.
@@ -27,11 +28,12 @@ type shown struct {
 
 	troubled time.Time // since when it has been outdated or disputed
 	told     string    // the uid of the notice of that
-	toldOf   []cot.Word
 }
 
 // follow sends all that is for this client, and then what changes.
 func (c *session) follow(ctx context.Context) {
+	for nap.For(ctx, firstWord) && c.isBusy.Load() && time.Since(c.began) < grace {
+	}
 	select {
 	case <-c.server.loaded: // or it would be sent words that others have replaced
 	case <-ctx.Done():
@@ -105,7 +107,7 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 	v, was := key.picture.view(key.subject, names), c.shown[key]
 	trouble, isTroubled := noticeOf(v)
 	if !isTroubled && !v.isOutdated() {
-		was.troubled, was.told, was.toldOf = time.Time{}, "", nil
+		was.troubled, was.told = time.Time{}, ""
 	} else if was.troubled.IsZero() {
 		was.troubled = v.changed
 	}
@@ -117,7 +119,11 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 	}
 	isTold := isTroubled && lasts && was.told != trouble.Get("uid")
 	if isTold {
-		was.told, was.toldOf = trouble.Get("uid"), v.standing.words()
+		was.told = trouble.Get("uid")
+		c.learn(key, lesson{time.Now(), clock}, v.standing.words()...)
+	}
+	if isSent {
+		c.learn(key, lesson{time.Now(), clock}, e.word)
 	}
 	c.shown[key] = was
 	c.mu.Unlock()
@@ -132,6 +138,12 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 		err = c.tell(trouble)
 	}
 	return err
+}
+
+func (c *session) learn(key shownKey, l lesson, words ...cot.Word) {
+	if key.picture == c.server.shared {
+		c.memory.learn(key.subject, l, key.picture.records(key.subject).words(), words...)
+	}
 }
 
 // update returns the event to send, if the client needs one.
@@ -183,6 +195,7 @@ func (c *session) has(e *entry, needsItBack bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	key := shownKey{c.server.shared, keyOf(e.subject)}
+	c.learn(key, lesson{}, e.word)
 	was := c.shown[key]
 	switch {
 	case !e.isFor(c.names):
@@ -193,13 +206,4 @@ func (c *session) has(e *entry, needsItBack bool) {
 		was.entry, was.at, was.clock, was.caveat, was.differs, was.renew = e, later(was.at, e.word.At), clock, caveat{}, false, time.Time{}
 	}
 	c.shown[key] = was
-}
-
-func (c *session) wasToldOf(subject string, word cot.Word) bool {
-	if c == nil {
-		return false
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.ContainsFunc(c.shown[shownKey{c.server.shared, subject}].toldOf, word.Is)
 }

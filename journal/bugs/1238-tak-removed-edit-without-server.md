@@ -1,6 +1,6 @@
 # 1238. Removing a TAK edit on a device without `--tak` brings back another device's older word
 
-Open.
+Fixed where any TAK server that has seen the edit runs. Open where none does.
 
 **Found** by the model that fixed bug 1107, by reading its fix.
 
@@ -8,6 +8,8 @@ Open.
 
 **Cause.** What a word has replaced is in its item's type, and a deleted item has none. Only the owner's TAK server stores a deletion in its place.
 
-**Not yet tried.** Any device's server that has seen the word could store that deletion after a pause. Ages cannot do it: the removal of a replaced word is also younger than the word that stands.
+**Fix.** Any server that has seen the edit stores that deletion after 3 to 5 s, unless the owner's has come. The older word is on the map until then.
 
-**Test.** `TestAnEditThatIsRemovedWithoutItsServerBringsBackNoOlderWord` in `internal/tak`, expected to fail.
+**Left.** A server that starts later sees only a deleted item. Ages cannot say what it had replaced: the removal of a replaced word is also younger than the word that stands. A deletion that keeps its type would need a change to the core, and was not tried.
+
+**Test.** `TestAnEditThatIsRemovedWithoutItsServerBringsBackNoOlderWord` in `internal/tak`. `TestAnEditThatIsRemovedWhileNoServerRunsBringsBackNoOlderWord` is expected to fail.

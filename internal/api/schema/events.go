@@ -14,8 +14,8 @@ const EventType = "application/cot+xml"
 
 const eventTimeMark = EventType + ";t="
 
-// addresseesMark is an escaped line end.
-const addresseesMark = "%0A"
+// These are escaped line ends.
+const addresseesMark, spareMark = "%0A", "%0D"
 
 // EventName ends the name of a device's word on a subject, to some or else to all. A long part is hashed, to fit an item's name.
 func EventName(subject string, addressees []string) string {
@@ -32,14 +32,24 @@ func EventName(subject string, addressees []string) string {
 	return name
 }
 
+// SpareEventName names a device's further words on one subject to the same clients, from 2 on.
+func SpareEventName(name string, number int) string { return name + spareMark + strconv.Itoa(number) }
+
+func withoutSpareMark(name string) string {
+	first, _, _ := strings.Cut(name, spareMark)
+	return first
+}
+
 // EventForAll returns the name of the items that speak to all about the same subject as this one.
 func EventForAll(name string) string {
-	forAll, _, _ := strings.Cut(name, addresseesMark)
+	forAll, _, _ := strings.Cut(withoutSpareMark(name), addresseesMark)
 	return forAll
 }
 
 // EventAudience returns the addressees in such a name, as they stand there, or none if it speaks to all.
-func EventAudience(name string) []string { return strings.Split(name, addresseesMark)[1:] }
+func EventAudience(name string) []string {
+	return strings.Split(withoutSpareMark(name), addresseesMark)[1:]
+}
 
 // EventTypeAt adds the event's time. Package cot adds the rest by which the catalog shows which of several devices' items stands.
 func EventTypeAt(at time.Time) string { return eventTimeMark + strconv.FormatInt(at.UnixMilli(), 36) }
