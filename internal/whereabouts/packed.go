@@ -120,7 +120,7 @@ func (l *layer) mayUnpack(size uint64) bool {
 func (l *layer) readUnpacked(content io.Reader) (isLayer bool, _ error) {
 	text := bufio.NewReader(content)
 	start, _ := text.Peek(text.Size()) // the next read meets any error again
-	if start, _ = io.ReadAll(l.asDeclared(bytes.NewReader(start))); isMarkup(start) {
+	if start, _ = io.ReadAll(new(layer).asDeclared(bytes.NewReader(start))); isMarkup(start) {
 		return l.readMarkup(l.asDeclared(text))
 	}
 	file, err := io.ReadAll(io.LimitReader(text, maxWholeBytes+1))

@@ -16,6 +16,8 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"example.com/cairn/internal/item"
 )
 
 var declaration = regexp.MustCompile(`^\s*<\?xml[^>]*?\sencoding\s*=\s*["']([^"']+)`)
@@ -24,15 +26,39 @@ var declaration = regexp.MustCompile(`^\s*<\?xml[^>]*?\sencoding\s*=\s*["']([^"'
 func (l *layer) asDeclared(file io.Reader) io.Reader {
 	text, declared := bufio.NewReader(file), encoding.Nop
 	start, _ := text.Peek(text.Size()) // the next read meets any error again
+	file = text
 	if found := declaration.FindSubmatch(start); found != nil {
 		switch named, name := charset.Lookup(string(found[1])); {
 		case named == nil:
 			l.misread = fmt.Errorf("its encoding %.40q is not known", found[1])
 		case !strings.HasPrefix(name, "utf-"): // a declaration that can be read as it stands is not in UTF-16
 			declared = named
+			file = &declarationCheck{file: text, layer: l, label: string(found[1]), validator: transform.NewWriter(io.Discard, encoding.UTF8Validator)}
 		}
 	}
-	return transform.NewReader(text, unicode.BOMOverride(declared.NewDecoder()))
+	return transform.NewReader(file, unicode.BOMOverride(declared.NewDecoder()))
+}
+
+// declarationCheck makes a layer partly broken if it declares another encoding and all of it is UTF-8, as after an editor has saved it.
+// It is still read as declared.
+type declarationCheck struct {
+	file                 io.Reader
+	layer                *layer
+	label                string
+	validator            io.WriteCloser
+	invalid, beyondASCII bool
+}
+
+func (c *declarationCheck) Read(p []byte) (int, error) {
+	n, err := c.file.Read(p)
+	if !c.invalid {
+		_, invalid := c.validator.Write(p[:n])
+		c.invalid, c.beyondASCII = invalid != nil, c.beyondASCII || !item.IsASCII(string(p[:n]))
+	}
+	if err == io.EOF && c.beyondASCII && !c.invalid && c.validator.Close() == nil {
+		c.layer.garbled = fmt.Errorf("it declares the encoding %.40q, but seems to be in UTF-8", c.label)
+	}
+	return n, err
 }
 
 // words returns a feature's text. Bytes that are no text stand out, and make the layer partly broken.

@@ -49,7 +49,7 @@ func TestALayerIsReadInTheEncodingThatItDeclares(t *testing.T) {
 	declared := func(label, name string) string {
 		return `<?xml version="1.0" encoding="` + label + `"?>` + placemarkWith("<name>"+name+"</name>")
 	}
-	for label, name := range map[string]string{"ISO-8859-9": "Ağır hasarlı", "windows-1251": "Витік газу", "Shift_JIS": "避難所ソ", "latin1": "Köln", "UTF-8": "Σχολείο"} {
+	for label, name := range map[string]string{"ISO-8859-9": "Ağır hasarlı", "windows-1251": "Витік газу", "Shift_JIS": "避難所ソ", "latin1": "Köln", "US-ASCII": "Bonn", "UTF-8": "Σχολείο"} {
 		encoding, _ := charset.Lookup(label)
 		file, _ := encoding.NewEncoder().Bytes([]byte(declared(label, name)))
 		var packed bytes.Buffer
@@ -65,6 +65,7 @@ func TestALayerIsReadInTheEncodingThatItDeclares(t *testing.T) {
 	}
 	for file, want := range map[string]string{
 		declared("UTF-8", "K\xf6ln"): "not in UTF-8", placemarkWith("<name>K\xf6ln</name>"): "not in UTF-8", declared("cp-999", "K\xf6ln"): `"cp-999" is not known`,
+		declared("US-ASCII", "Köln"): `"US-ASCII", but seems to be in UTF-8`, declared("ISO-8859-1", strings.Repeat(" ", 9000)+"Köln"): "seems to be in UTF-8",
 		`{"type":"Feature","properties":{"name":"K` + "\xf6" + `ln"},"geometry":{"type":"Point","coordinates":[9.98,53.54]}}`: "not in UTF-8",
 	} {
 		if _, remark := saidOf(t, []byte(file), "name"); !strings.Contains(remark, want) || !Of([]byte(file)).Place.Known {
