@@ -219,6 +219,19 @@ func TestAHazardHasItsBannerWhileItIsOpenAndAnewWhenItIsActiveAgain(t *testing.T
 	opened.seeGone("#banner a")
 }
 
+func TestTheUrgentBannerShowsThoughTheBoardFails(t *testing.T) {
+	ada, bo := newPair(t)
+	ada.save("records/hazard/gas", "{}", client.WriteOptions{Urgent: true})
+	b := openBrowser(t, bo.behindProxy(func(w http.ResponseWriter, r *http.Request, device http.Handler) {
+		if r.URL.Path == "/v1/board" {
+			http.Error(w, "Bad gateway", http.StatusBadGateway)
+		} else {
+			device.ServeHTTP(w, r)
+		}
+	})+"/#/device")
+	b.see("Urgent: ")
+}
+
 func TestASectorThatHasEmptiedCanBeLeft(t *testing.T) {
 	ada, _ := newPair(t)
 	ada.save("records/victim/1", "{\"sector\": \"\u00d6\"}", client.WriteOptions{})

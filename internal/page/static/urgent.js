@@ -1,7 +1,7 @@
 // @ts-check
 // The banner that stays above every view until others' urgent items have been opened. A record has it only while it is open, and anew when it is opened again.
 
-import { listAll } from "./api.js";
+import { expected, listAll } from "./api.js";
 import { el } from "./dom.js";
 import { raiseOpened } from "./floors.js";
 import { age, itemLink, link, nameText, wayTo } from "./format.js";
@@ -31,7 +31,8 @@ function reopeners({ kind, item, fields, present }, { kinds }) {
 export async function urgentBanner({ device, incident_id, place }) {
   const urgent = (await listAll({ urgent: "true" })).filter((item) => !item.revoked && !isOnScreen(item));
   const kinds = new Set(urgent.flatMap(({ name }) => kindIn(name) ?? []));
-  const boards = await Promise.all([...kinds].map((kind) => new Records({}).get({ prefix: `records/${kind}/` })));
+  const answers = await Promise.all([...kinds].map((kind) => new Records({}).get({ prefix: `records/${kind}/` }).catch(expected)));
+  const boards = answers.flatMap((answer) => (answer instanceof Error ? [] : [answer])); // a record whose status is not known may be open
   const records = new Map(boards.flatMap((board) => board.records.filter((record) => !isDeleted(record)).map((record) => [keyOf(record), { record, board }])));
   const isNews = (/** @type {Item} */ { owner, name, version }) => owner !== device && raiseOpened({ incident: incident_id, owner, name }) < version;
   const [alarm, ...others] = urgent.flatMap((item) => {
