@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/noise"
 )
 
 // catalog returns the owner's items, by name.
@@ -144,7 +145,7 @@ func TestItemsAreRestoredAfterTheLossOfOwnerAndBackup(t *testing.T) {
 	})
 	ada.cairn("export", f.path("shift.cairn"))
 	ada.unpacks("shift.cairn", "shift")
-	ada.saves("edited", "second")
+	ada.saves("edited", string(noise.Bytes(30_000))) // beyond the budget of cy, which could otherwise be the one to keep it
 	before, listedAt := ada.catalog("ada"), time.Now()
 	ada.killNode()
 	cy := f.enroll("cy", "flood")

@@ -18,6 +18,8 @@ const (
 	// mostDebt is the air that the repair of one disk may take, but for large versions. A survivor beside two busy senders
 	// that it cannot hear gets a third of the channel.
 	mostDebt = RepairWithin / 3
+	// Beyond crowd neighbours, that debt waits until their crews part.
+	crowd = 64
 	// burdenUnit is the step in which beacons tell a burden.
 	burdenUnit = 100_000
 	// One beacon in slowEvery tells what changes slowly.

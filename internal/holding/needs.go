@@ -26,6 +26,7 @@ type Placing struct {
 	Write     bool          // its owner has signed it, or may have to sign it again
 	Awaited   bool          // by a client
 	Idle      bool          // it is to take only air that nobody else wants
+	Yields    bool          // it pauses for a read that may wait long
 	Reads     float32       // unless 0, it ranks among copies as if it saved so many
 	Queued    bool          // its request stands, though it is not repeated
 	Since, By time.Duration // By is wire.Never if nothing is promised
@@ -41,7 +42,7 @@ func (h *Holder) Placings() iter.Seq[Placing] {
 			}
 		}
 		for _, p := range h.spread.underWay {
-			placing := Placing{Key: p.Staged.Key(), Bytes: p.Size, Queued: h.Placer.WaitsForAir(p), By: wire.Never}
+			placing := Placing{Key: p.Staged.Key(), Bytes: p.Size, Queued: h.Placer.WaitsForAir(p), Yields: p.need.Debt, By: wire.Never}
 			if b := h.Shelf.Find(h.idOf(p.body)); b.Partner == 0 {
 				placing.Since, placing.By = b.Since, b.Since+RepairWithin
 			} else if p.Motive == forDisplaced { // its owner may be waiting to put it back on top

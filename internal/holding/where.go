@@ -89,7 +89,7 @@ func (s *spread) need(b store.Body) aim.Need {
 	if s.surveys.findings[s.idOf(b)].holder != 0 {
 		v.Air = 0
 	}
-	scene := aim.Scene{Wary: s.burdens.wary(), Heaviest: s.airtime(s.burdens.heaviest)}
+	scene := aim.Scene{Wary: s.burdens.wary(), Crowd: len(s.peers) > crowd, Heaviest: s.airtime(s.burdens.heaviest)}
 	need := aim.Of(v, scene)
 	if need.Step == aim.Third && s.shelf.current(b) && (s.wasOverheard(b) || s.isCopied(b)) {
 		v.Air = 0

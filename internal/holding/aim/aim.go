@@ -5,6 +5,7 @@ package aim
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -70,6 +71,7 @@ type Version struct {
 type Scene struct {
 	Wary     bool          // a disk has lately been lost nearby
 	Heaviest time.Duration // the highest Burden in earshot
+	Crowd    bool          // many crews are in earshot
 }
 
 // Step is what brings a version nearer to where it should be.
@@ -104,6 +106,7 @@ type Need struct {
 	Burden time.Duration // of the holder that sets the pace
 	AtRisk bool          // it has two holders, but they are not both sound
 	Short  bool          // nor are two known to last
+	Debt   bool          // it is Ahead only because a holder is Overdrawn
 	Abroad bool          // the Third is to be in another crew
 
 	since       time.Duration // 0 unless it is Due
@@ -132,13 +135,13 @@ func Of(v Version, s Scene) Need {
 			if v.Air == 0 && h.Standing == Sound || count > saved && !n.AtRisk {
 				continue // it is no part of that burden
 			}
-			pace := h.pace(s, likely)
-			if h.Overdrawn && !v.Large && !n.AtRisk { // no schedule can make up for that once its disk has gone
-				pace = max(pace, Ahead)
-			}
-			if pace > n.Pace || pace == n.Pace && h.Burden > n.Burden {
+			if pace := h.pace(s, likely); pace > n.Pace || pace == n.Pace && h.Burden > n.Burden {
 				n.Pace, n.Burden = pace, h.Burden
 			}
+		}
+		// No schedule can make up for such a disk once it has gone. A crowd's would take its one channel for so long that readers starved.
+		if n.Pace == Idle && !s.Crowd && !n.AtRisk && !v.Large && v.Air > 0 && count == saved && slices.ContainsFunc(v.Holders, func(h Holder) bool { return h.Overdrawn }) {
+			n.Pace, n.Debt = Ahead, true
 		}
 		if likely == 0 && v.count(Fading) > 0 {
 			n.Burden = race(n.riskPerByte)

@@ -47,9 +47,9 @@ func TestOf(t *testing.T) {
 		"its crew is long gone":    {Version{Holders: []Holder{sound, {Standing: Unheard}, {Standing: Unheard}}, Air: 1, Leads: true}, Scene{}, Third, Fair},
 		"a split with no loss":     {own(1, heavy, heavySilent), Scene{}, Third, Idle},
 		"heavy after a loss":       {own(1, sound, heavy), wary, Third, Ahead},
-		"another is heavier":       {own(1, sound, heavy), Scene{true, time.Minute}, Third, Idle},
+		"another is heavier":       {own(1, sound, heavy), Scene{Wary: true, Heaviest: time.Minute}, Third, Idle},
 		"heavy, with a copy near":  {own(0, sound, heavy), wary, Third, Idle},
-		"heavy, silent after loss": {own(1, heavy, heavySilent), Scene{true, time.Minute}, Third, Soon},
+		"heavy, silent after loss": {own(1, heavy, heavySilent), Scene{Wary: true, Heaviest: time.Minute}, Third, Soon},
 	} {
 		if n := Of(c.Version, c.Scene); n.Step != c.step || n.Pace != c.pace {
 			t.Errorf("%s: step %d at pace %d, want %d at %d", name, n.Step, n.Pace, c.step, c.pace)

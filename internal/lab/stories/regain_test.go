@@ -51,17 +51,23 @@ func crewWithMaps() (sc *scenario.Scenario, hazard int) {
 func TestANoteThatIsReadAgainGoesAheadOfThirdsForSilentDevices(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
-	const reader = 0
-	sc, hazard := crewWithMaps()
-	s := beginUnder(t, "lru", sc) // or all would fetch the note ahead
+	sc, _ := crewWithMaps()
+	notes := addItems(sc, 7, "notes/", 4, 4000)
+	s := beginUnder(t, "lru", sc) // or all would fetch the notes ahead
 	s.Play(13, scenario.Kill)
 	s.Play(10, scenario.Kill)
-	s.RunFor(40 * time.Second)
-	if s.Await(s.Read(reader, reader, hazard)).Outcome == record.OK {
-		t.Fatal("the first read was answered, so the thirds do not fill the air")
+	s.RunFor(38 * time.Second)
+	refused := 0
+	for reader, note := range notes {
+		if s.Await(s.Read(reader, reader, note)).Outcome != record.OK { // one may meet the copies' floor
+			refused++
+			s.RunFor(2 * time.Second)
+			s.Get(reader, note)
+		}
 	}
-	s.RunFor(2 * time.Second)
-	s.Get(reader, hazard)
+	if refused == 0 {
+		t.Fatal("every first read was answered, so the thirds do not fill the air")
+	}
 	before := s.Counters()["thirds_made"]
 	if s.RunFor(5 * time.Second); s.Counters()["thirds_made"] == before {
 		t.Error("no thirds are being made")
