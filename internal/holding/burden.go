@@ -40,12 +40,13 @@ type burdens struct {
 	beacons      int                   // sent
 	heaviest     int                   // that a neighbour has lately told
 	heaviestAt   time.Duration
-	endsAt       time.Duration // this device's, see Holder.EndsAt
-	lowSince     time.Duration // when it last counted as sound
-	leaving      func() bool   // it may soon be switched off, or cannot keep what it is given
-	lostNearbyAt time.Duration // when a neighbour or partner was last found to have lost a disk
-	shiftEnds    bool          // see shift.go
-	reliefFrom   time.Duration // those that have started later will outlast it
+	endsAt       time.Duration                   // this device's, see Holder.EndsAt
+	placedAt     map[item.DeviceID]time.Duration // when each was last overheard to find a holder for a version that is here
+	lowSince     time.Duration                   // when it last counted as sound
+	leaving      func() bool                     // it may soon be switched off, or cannot keep what it is given
+	lostNearbyAt time.Duration                   // when a neighbour or partner was last found to have lost a disk
+	shiftEnds    bool                            // see shift.go
+	reliefFrom   time.Duration                   // those that have started later will outlast it
 }
 
 // burden is what a neighbour's latest beacon said of its disk.
@@ -70,7 +71,7 @@ type burden struct {
 }
 
 func newBurdens(s *Shelf) *burdens {
-	return &burdens{Device: s.Device, shelf: s, told: map[item.DeviceID]burden{}, exposed: map[item.DeviceID]int{}, lostNearbyAt: wire.LongAgo, endsAt: wire.Never, lowSince: s.Now}
+	return &burdens{Device: s.Device, shelf: s, told: map[item.DeviceID]burden{}, exposed: map[item.DeviceID]int{}, lostNearbyAt: wire.LongAgo, endsAt: wire.Never, lowSince: s.Now, placedAt: map[item.DeviceID]time.Duration{}}
 }
 
 // AppendBeacon tells how much would have to be sent if this disk were lost, and how much is pinned on it for good.

@@ -23,6 +23,9 @@ const (
 	maxFindings = 4096
 )
 
+// The terms for each body: a mere copy is of use; a pin counts only if its bytes are sound.
+const termAnyCopy, termProve = 1, 2
+
 // surveys ask the neighbours which of some bodies they have. Such a copy becomes a backup without a transfer.
 type surveys struct {
 	*Device
@@ -98,7 +101,14 @@ func (ss *surveys) ask(bodies []store.Body) {
 				f.holder = holder
 			}
 			ss.idOf(b).Write(&w)
-			WriteFlag(&w, f.holder == 0) // or only a pin is news
+			var terms byte
+			if f.holder == 0 { // or only a pin is news
+				terms |= termAnyCopy
+			}
+			if f.countedOn && b.Partner != 0 { // or a handshake follows, which reads it
+				terms |= termProve
+			}
+			w.Byte(terms)
 			ss.findings[ss.idOf(b)] = f
 		}
 		ss.broadcast(w)
@@ -111,12 +121,14 @@ func (ss *surveys) ask(bodies []store.Body) {
 func (ss *surveys) hearSurvey(m *Heard) {
 	var here, bound uint64
 	for n := 0; m.More() && n < bodiesPerSurvey; n++ {
-		if b, anyCopy := ss.shelf.Find(readVersionID(&m.Reader)), ReadFlag(&m.Reader); ss.Chunks.Lacks(b) {
+		if b, terms := ss.shelf.Find(readVersionID(&m.Reader)), m.Byte(); ss.Chunks.Lacks(b) {
 			continue
 		} else if ss.shelf.Bound(b) {
-			here, bound = here|1<<n, bound|1<<n
 			ss.shelf.record(b).askedAt = ss.Now
-		} else if anyCopy && b.Version != 0 && b.Role == store.Copy {
+			if here |= 1 << n; terms&termProve == 0 || ss.shelf.proves(b, ss.Now-latestSurvey) { // or else it is offered, and a handshake checks or mends it
+				bound |= 1 << n
+			}
+		} else if terms&termAnyCopy != 0 && b.Version != 0 && b.Role == store.Copy {
 			here |= 1 << n
 		}
 	}

@@ -78,7 +78,7 @@ func (s *spread) need(b store.Body) aim.Need {
 			if h.Standing == aim.Sound && s.isUnproven(b, f) {
 				h.Standing = aim.Unproven
 			} else {
-				v.Leads = v.Leads && s.goesBefore(f.id, e.OwnerID)
+				v.Leads = v.Leads && (s.goesBefore(f.id, e.OwnerID) || s.cannotLeaveTo(f.id))
 			}
 			v.Holders = append(v.Holders, h)
 		}
@@ -99,11 +99,18 @@ func (s *spread) need(b store.Body) aim.Need {
 }
 
 // goesBefore reports whether this device rather than another holder finds the next: the owner does, or else the lowest ID in reach.
-// Nobody waits for one whose time is up. One that is about to end waits for no other that is low, since that may be gone already.
+// Nobody waits for one whose time is up.
 func (s *spread) goesBefore(other, owner item.DeviceID) bool {
 	h := s.burdens.holder(other)
 	return owner == s.Self || other != owner && s.Self < other || findPeer(s.peers, other).Quality < usableLink || s.burdens.silent(other) ||
-		h.Standing == aim.Fading && (h.Left < 0 || s.burdens.holder(s.Self).IsEnding())
+		h.Standing == aim.Fading && h.Left < 0
+}
+
+// cannotLeaveTo reports whether this device is low, and another holder has not lately been heard to place their versions. That one
+// may have no taker in reach, or see no need: after a restart it counts dead holders. In the last minute nobody is waited for.
+func (s *spread) cannotLeaveTo(other item.DeviceID) bool {
+	self := s.burdens.holder(s.Self)
+	return self.Standing == aim.Fading && (self.IsEnding() || s.Now > max(s.burdens.lowSince, s.burdens.placedAt[other])+queuedRetry)
 }
 
 // partner also counts as silent one that would have been given up by now, had this device run all the time.

@@ -37,7 +37,7 @@ func TestBundledThirdsGiveWayOnAFullCard(t *testing.T) {
 		sc.Items[n].Exists = false
 	}
 	s := begin(t, sc)
-	s.Within(10*time.Minute, "the colleague is the third holder", func() bool { return s.Now()%time.Second == 0 && s.backupsOn(colleague) == thirds })
+	s.Within(10*time.Minute, "the colleague is the third holder", func() bool { return s.backupsOn(colleague) == thirds })
 	s.RunFor(time.Minute)
 	s.Disk(colleague).Fill()
 	for _, n := range records {

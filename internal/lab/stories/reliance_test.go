@@ -10,6 +10,8 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/store"
 )
 
 // These stories ask whether a device counts as a holder. Most are told under lru, which makes no thirds on idle air.
@@ -213,4 +215,70 @@ func TestAStopWaitsForAHandoverThatCannotBeginYet(t *testing.T) {
 		t.Error("it stopped with the version on no running device")
 	}
 	s.End()
+}
+
+// Bug 1250.
+func TestALowHolderDoesNotWaitForOneThatHasRestarted(t *testing.T) {
+	t.Parallel()
+	const last = 4
+	for _, cast := range [][2]int{{colleague, newcomer}, {newcomer, colleague}} { // their IDs decide who leads
+		low, restarted := cast[0], cast[1]
+		sc := crew(4, 20_000)
+		addCrew(sc, 1, hill)
+		s := beginUnder(t, "lru", sc)
+		s.warn(time.Minute, owner, backup)
+		s.Within(time.Minute, "both with charge have it", func() bool { return s.backupsOn(low, restarted) == 2 })
+		s.Play(owner, scenario.Kill)
+		s.Play(backup, scenario.Kill)
+		s.RunFor(2 * time.Minute) // the notes reach the disk
+		s.Play(restarted, scenario.Kill, scenario.Start)
+		s.walk(camp, last)
+		s.warn(10*time.Minute, low)
+		s.Within(time.Minute, "the last has it", func() bool { return s.backupsOn(last) == 1 })
+		s.End()
+	}
+}
+
+// Bug 1251.
+func TestALowBatteryCountsAThirdOnlyForSoundBytes(t *testing.T) {
+	t.Parallel()
+	const notes = 200 // so many that no scrub comes first
+	for name, large := range map[string]bool{"small": false, "large": true} {
+		t.Run(name, func(t *testing.T) {
+			s, photo := begin(t, addNotes(crew(3, 200_000), notes, 50)), noise.Bytes(900_000)
+			if large {
+				s.walk(hill, colleague)
+				s.saveLarge(photo)
+				s.walk(camp, colleague)
+				s.expectLarge(photo, colleague)
+			}
+			s.Within(5*time.Minute, "each has a third", func() bool { return s.backupsOn(colleague) > notes })
+			s.RunFor(2 * time.Minute)
+			files, _ := store.BodyFiles(s.Disk(colleague))
+			s.Spoil(colleague, slices.MaxFunc(files, func(a, b store.BodyFile) int { return a.Bytes - b.Bytes }).Name, false)
+			s.warn(20*time.Second, owner, backup)
+			s.RunFor(20 * time.Second)
+			s.Play(owner, scenario.Kill)
+			s.Play(backup, scenario.Kill)
+			if s.Expect(s.Get(colleague, note), record.OK); large {
+				s.expectLarge(photo, colleague)
+			}
+		})
+	}
+}
+
+// Bug 1253.
+func TestALowBackupDoesNotWaitForAnOwnerThatHearsNobodyElse(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ left, within time.Duration }{"a low battery": {10 * time.Minute, time.Minute}, "a stop": {5 * time.Second, 5 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			s := beginUnder(t, "lru", crew(3, 20_000))
+			s.Place(backup, mobility.Point{X: 100})
+			s.Place(colleague, mobility.Point{X: 200})
+			s.RunFor(time.Minute)
+			s.Node(backup).SwitchOffIn(s.Clock(backup), c.left)
+			s.Within(c.within, "the colleague has it", func() bool { return s.backupsOn(colleague) == 1 })
+			s.End()
+		})
+	}
 }
