@@ -222,7 +222,7 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 		s = n.store.Tombstone(i)
 	case passing != nil:
 		s = passing
-	case holds && (held.Version == version || older && held.Version < version):
+	case holds && (held.Version == version || older && held.Version < version && !n.store.WasDeleted(i, held.Version)):
 		if held.Version < version {
 			version, savedAt = held.Version, held.SavedAt
 		}

@@ -6,8 +6,8 @@
 
 **Cause.** Only an item whose latest version is a deletion counted as deleted. The catalog already says where the present record began, but only bundles and chunks asked.
 
-**Fix.** One function, `Store.WasDeleted`, now also decides for a backup that is let go, for a copy, and at a start.
+**Fix.** One function, `Store.WasDeleted`, now also decides for a backup that is let go, for a copy, at a start, and for a read with `older=ok`.
 
 **Cost.** Such a copy is no base for a delta. The same goes for the older version of an edited follow-up, and one that `restore --overwrite` has replaced, since the catalog cannot tell those from a new record.
 
-**Test.** `TestADeletionErasesThoughItsNameIsUsedAgain`. The fault script `reused_name_keeps_deleted_bytes` holds.
+**Tests.** `TestADeletionErasesThoughItsNameIsUsedAgain` and `TestADeletedRecordIsNotServedAsAnOlderVersion`. The fault script `reused_name_keeps_deleted_bytes` holds.
