@@ -84,8 +84,7 @@ func attending(serving context.Context, handler http.Handler) http.HandlerFunc {
 		conn.handled.Store(true)
 		if r.ProtoMajor > 1 {
 			conn.multiplexed.Store(true)
-			r.Body = streamBody{r.Body, http.NewResponseController(w)}
-			handler.ServeHTTP(streamWriter{w}, r)
+			serveStream(handler, w, r)
 			return
 		}
 		_ = conn.SetWriteDeadline(time.Now().Add(stallTimeout)) // which the socket counts from each write

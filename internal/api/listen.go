@@ -17,10 +17,9 @@ const (
 	maxConnections = 2048 // above the sum of the request limits, so that those refuse first
 	maxHeaderBytes = 16 << 10
 	// stallTimeout bounds how long a client may make no progress with a request or an answer.
-	stallTimeout  = 30 * time.Second
-	answerTimeout = schema.MaxWait + stallTimeout // from a request's end to its answer's start
-	idleTimeout   = 5 * time.Minute
-	stopTimeout   = time.Second
+	stallTimeout = 30 * time.Second
+	idleTimeout  = 5 * time.Minute
+	stopTimeout  = time.Second
 )
 
 // ErrBadAddress means that an address is malformed, or too open for its Access.
@@ -52,35 +51,25 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return err
 	}
-	server := &http.Server{
-		Handler:     attending(ctx, s.answering(connections)),
-		BaseContext: func(net.Listener) context.Context { return ctx },
-		ConnContext: withConn,
-		ConnState: func(conn net.Conn, state http.ConnState) {
-			if state == http.StateIdle {
-				conn.(*clientConn).handled.Store(false)
-			}
-			connections.track(conn, state)
-		},
-		MaxHeaderBytes:               2 * maxHeaderBytes, // the API measures them more exactly
-		ReadTimeout:                  stallTimeout,
-		WriteTimeout:                 answerTimeout,
-		IdleTimeout:                  idleTimeout,
-		DisableGeneralOptionsHandler: true,
+	server := newHTTPServer(ctx, s.answering(connections))
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateIdle {
+			conn.(*clientConn).handled.Store(false)
+		}
+		connections.track(conn, state)
 	}
-	// With HTTP/2, a client that has many reads waiting needs only one connection.
-	server.Protocols = new(http.Protocols)
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetUnencryptedHTTP2(true) // also within TLS, see clientConn
-	server.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxConnections, MaxReadFrameSize: maxHeaderBytes}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(clientListener{listener, s.device.Identity().IncidentID}) }()
-	for pulse := time.Tick(pulseEvery); ctx.Err() == nil; {
+	for pulse, rollCall := time.Tick(pulseEvery), time.Tick(stalledAfter); ctx.Err() == nil; {
 		select {
 		case err := <-failed:
 			return errors.Join(err, server.Close())
 		case <-pulse:
 			s.standstill.running(radio.Uptime())
+		case <-rollCall:
+			for _, conn := range connections.all() {
+				conn.(*clientConn).socket.checkPresence()
+			}
 		case <-ctx.Done():
 		}
 	}
@@ -90,4 +79,23 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return server.Close()
 	}
 	return nil
+}
+
+func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
+	server := &http.Server{
+		Handler:                      attending(ctx, handler),
+		BaseContext:                  func(net.Listener) context.Context { return ctx },
+		ConnContext:                  withConn,
+		MaxHeaderBytes:               2 * maxHeaderBytes, // the API measures them more exactly
+		ReadTimeout:                  stallTimeout,
+		WriteTimeout:                 schema.MaxWait, // until attending has the request. A pause of the process counts too
+		IdleTimeout:                  idleTimeout,
+		DisableGeneralOptionsHandler: true,
+	}
+	// With HTTP/2, a client that has many reads waiting needs only one connection.
+	server.Protocols = new(http.Protocols)
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true) // also within TLS, see clientConn
+	server.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxConnections, MaxReadFrameSize: maxHeaderBytes, WriteByteTimeout: stallTimeout}
+	return server
 }

@@ -11,7 +11,9 @@ import (
 	"example.com/cairn/internal/item"
 )
 
-const tooManyReads = "Too many reads are already waiting on this device."
+func tooManyReads(w http.ResponseWriter, _ request) error {
+	return unreachable(w, core.ChannelBusy, 0, "Too many reads are already waiting on this device.")
+}
 
 var unreachableDetails = map[string]string{
 	core.NoHolder:    "No device in reach answered with a copy.",
@@ -39,20 +41,16 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	if read.WhileMoving = !r.query.Has("wait"); !a.isPlain() {
 		read.Span = a
 	}
-	if !s.reads.take() {
-		return unreachable(w, core.ChannelBusy, 0, tooManyReads)
-	}
-	defer s.reads.free()
 	// However many wait for the radio, what is on this device can still be read.
 	mayWait := s.waits.take()
-	if mayWait {
-		defer s.waits.free()
-	} else {
+	if !mayWait {
 		read.Wait = 0
 	}
 	result, err := s.readAnySpelling(w, r, read)
-	if !mayWait && result.Sealed == nil {
-		return unreachable(w, core.ChannelBusy, 0, tooManyReads)
+	if mayWait {
+		s.waits.free() // now, since its client may be slow to take the body
+	} else if result.Sealed == nil {
+		return tooManyReads(w, r)
 	}
 	if err != nil {
 		return unreachable(w, core.CatchingUp, 0, "This device is stopping.")

@@ -76,9 +76,10 @@ type Server struct {
 	access Access
 	routes map[string]methods // a path that ends in a slash takes everything below it
 	page   http.Handler       // answers every other path
-	reads  *slots
-	waits  *slots // for the reads that may wait for the radio
 	texts  texts
+
+	reads, watches, others *slots
+	waits                  *slots // for the reads that may wait for the radio
 
 	openMap    openMap
 	locating   sync.Mutex // see placeIn
@@ -99,16 +100,17 @@ type methods map[string]endpoint
 
 // New returns the API of a device.
 func New(device Device, queued *outbox.Outbox, access Access) *Server {
-	s := &Server{device: device, outbox: queued, access: access, reads: newSlots(maxReads), waits: newSlots(maxWaitingReads)}
+	s := &Server{device: device, outbox: queued, access: access}
+	s.reads, s.waits, s.watches, s.others = newSlots(maxReads), newSlots(maxWaitingReads), newSlots(maxWatches), newSlots(maxOthers)
 	s.standstill.ranAt = radio.Uptime()
 	s.page = page.Handler(noSuchPath)
-	writes, gatherings, others := newSlots(maxWrites), newSlots(maxGatherings), newSlots(maxOthers)
-	read, write := takes("wait min older preview", s.read), takes("wait queue seen wrote", writes.limitNoting(s.write, s.noteWithoutSlot))
-	other := func(params string, handle handler) endpoint { return takes(params, others.limit(handle)) }
+	writes, gatherings := newSlots(maxWrites), newSlots(maxGatherings)
+	read, write := takes("wait min older preview", s.reads.limitOr(s.read, tooManyReads)), takes("wait queue seen wrote", writes.limitNoting(s.write, s.noteWithoutSlot))
+	other := func(params string, handle handler) endpoint { return takes(params, s.others.limit(handle)) }
 	s.routes = map[string]methods{
 		"/v1/items/": {"GET": read, "PUT": write, "DELETE": write},
 		"/v1/items":  {"GET": other(selectionParams+" name search text held urgent deleted reach order limit page", s.list)},
-		"/v1/watch":  {"GET": takes("prefix owner since", newSlots(maxWatches).limit(s.watch))},
+		"/v1/watch":  {"GET": takes("prefix owner since", s.watches.limit(s.watch))},
 		"/v1/crew":   {"GET": other("", s.crew), "PUT": other("member", s.nameCrew), "DELETE": other("", s.endCrew)},
 		"/v1/ready":  {"GET": other(selectionParams, s.ready)},
 		"/v1/keep": {

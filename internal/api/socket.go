@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,7 @@ type socket struct {
 	*net.TCPConn
 	arrival
 	reading, writing patience
+	silent           atomic.Bool // its machine has stopped answering, as of the last checkPresence
 }
 
 type socketListener struct{ *net.TCPListener }
@@ -79,6 +81,32 @@ func (s *socket) Write(p []byte) (written int, _ error) {
 			return written, err
 		}
 	}
+}
+
+// checkPresence drops a client whose machine has gone without a word. No write shows that while the kernel has room for it, and
+// TCP goes on trying for a quarter of an hour. TCP_USER_TIMEOUT would also drop one that is slow to take an answer's buffered end.
+func (s *socket) checkPresence() {
+	info := s.info()
+	silent := info != nil && (info.Retransmits > 2 || info.Probes > 1) // the third resending comes after stalledAfter
+	if s.silent.Store(silent); silent && time.Duration(info.Last_ack_recv)*time.Millisecond >= stallTimeout {
+		s.drop()
+	}
+}
+
+// drop ends every request of the connection, and leaves nothing for the kernel to deliver.
+func (s *socket) drop() {
+	_ = s.SetLinger(0) // both fail only if it is closed already
+	_ = s.Close()
+}
+
+// dropIfFrozen drops a client that has bytes waiting, and takes none of them for so long.
+func (s *socket) dropIfFrozen(lasting time.Duration) {
+	before := s.info()
+	time.AfterFunc(lasting, func() {
+		if now := s.info(); before != nil && now != nil && now.Bytes_acked == before.Bytes_acked && before.Notsent_bytes > 0 {
+			s.drop()
+		}
+	})
 }
 
 // queued returns how many bytes are unread (SIOCINQ), or not yet taken by the client's machine (SIOCOUTQ).
