@@ -220,8 +220,7 @@ func (u *Uplinks) place(w Want) (placed bool) {
 	if c.reads >= leastReads {
 		c.until = max(c.until, u.now+askLife)
 	}
-	// Backups may take three quarters of the budget, and a body must fit beside them while it arrives.
-	if !c.stands(u.now) || u.Transfers.Has(c.Ref) || u.bytesOf(w.Index) > u.BudgetBytes/4 {
+	if !c.stands(u.now) || u.Transfers.Has(c.Ref) || !u.fits(u.bytesOf(w.Index)) {
 		return true
 	}
 	likely := u.sources(w, &c)

@@ -44,6 +44,12 @@ func (u *Uplinks) PartialBytes() (bytes int) {
 	return bytes
 }
 
+// fits reports whether a body has room beside the backups and kept copies while it arrives. Any other would be asked for and given up for ever.
+func (u *Uplinks) fits(bytes int64) bool {
+	spare := int64(u.Transfers.ScratchBytes) - bytes
+	return spare >= 0 || u.Transfers.Host.FixedBytes() <= u.BudgetBytes+spare // which takes a pass over all bodies
+}
+
 // Confine gives up the oldest unfinished bodies until they take at most so much.
 func (u *Uplinks) Confine(bytes int) {
 	for u.PartialBytes() > max(bytes, 0) {

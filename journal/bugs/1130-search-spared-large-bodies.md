@@ -1,6 +1,6 @@
 # 1130. The wide search left out the case of bug 1011
 
-**Fixed for large bodies.** **Found** by a model reading the checks: `spareForgottenLarge` dropped every write over a large body that its owner may have lost. `drawLinks` still raises the budget.
+**Fixed.** **Found** by a model reading the checks: `spareForgottenLarge` dropped every write over a large body that its owner may have lost. [The other cut](1130-search-raised-linked-budgets.md) has its own file.
 
 The function is gone. Of the first 1,500 seeds from 70000000, three then failed on a large item, each by a mistake of the search:
 

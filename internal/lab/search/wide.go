@@ -29,9 +29,6 @@ func (p *planner) drawLinks() {
 			path[n].Y += siteGapM
 		}
 	}
-	for _, it := range p.Items { // a link's end fetches nothing that is over a quarter of its room for copies
-		p.CopyBudgetBytes = max(p.CopyBudgetBytes, 8*int64(it.Bytes+item.MaxHeadBytes))
-	}
 	link := func(a, b int) {
 		p.Links = append(p.Links, scenario.Link{A: a, B: b, BitsPerS: int(p.logUniform(256e3, 4e6)), RoundTrip: p.between(20*time.Millisecond, 1500*time.Millisecond)})
 	}
