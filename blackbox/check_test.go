@@ -309,6 +309,7 @@ var doctorings = map[string]func(s *sample){
 	"catalog-behind": func(s *sample) { x := s.named["catalog"]; x.Entries = x.Entries[1:] },
 
 	"unreadable-at-end": func(s *sample) { x := s.named["final"]; x.Status, x.Version = http.StatusServiceUnavailable, 0 },
+	"wrong-at-end":      func(s *sample) { s.named["final"].Version = 10 },
 	"one-holder-at-end": func(s *sample) { s.named["bob's last"].Gone = []int{hazard} },
 	"unpinned-at-end":   func(s *sample) { s.Files[0].Role = "copy" },
 	"backup-dropped":    func(s *sample) { s.poll("", 150, bob, nil, Entry{Item: hazard, Version: 20}) },

@@ -31,6 +31,7 @@ func (c *checker) checkEnding(s *story) {
 	gone := c.mayBeLost(s, s.top)
 	for _, x := range last {
 		c.holdUnless("unreadable-at-end", x.Version == s.top.number, gone, x, "though", s.top)
+		c.holdUnless("wrong-at-end", x.Version == s.top.number || !x.servedVersion(), gone, x, "though", s.top) // so that no mark for refusals hides it
 	}
 	c.checkTop(s)
 	if !s.top.deleted {

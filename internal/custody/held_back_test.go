@@ -40,7 +40,8 @@ func TestHoldersThatMeetTellOfTwoBodiesUnderOneNumber(t *testing.T) {
 	c.expectHolders(store.Pinned, "2 trapped", 0, 2)
 	owner.kill()
 	backup.island = 0
+	judge := knownbug.Always(t, 1217, "not told")
 	if c.run(time.Minute); backup.Displaced(tied.Key()) == 0 {
-		knownbug.Expect(t, 1217, "not told").Error("readers are not told that the number has another body")
+		judge.Error("readers are not told that the number has another body")
 	}
 }

@@ -15,6 +15,22 @@ import (
 // Expect returns a stand-in for t. Failures reported through it that match the regular expression are the bug's,
 // and a fatal one ends it as skipped. Any other fails it. A test that passes is only listed, since many bugs are races.
 func Expect(t testing.TB, bug int, symptom string) testing.TB {
+	return mark(t, bug, symptom)
+}
+
+// Always is Expect for a test that shows its bug on every run and seed. It fails once the bug does not show, so that the mark
+// cannot outlast the fix and then hide the bug's return.
+func Always(t testing.TB, bug int, symptom string) testing.TB {
+	m := mark(t, bug, symptom)
+	t.Cleanup(func() {
+		if !m.showed.Load() && !t.Failed() && !t.Skipped() {
+			t.Errorf("bug %d no longer shows; remove its mark", bug)
+		}
+	})
+	return m
+}
+
+func mark(t testing.TB, bug int, symptom string) *marked {
 	m := &marked{TB: t, bug: bug, symptom: regexp.MustCompile(symptom)}
 	t.Cleanup(m.list)
 	return m

@@ -13,10 +13,11 @@ type spy struct {
 	failed, skipped bool
 }
 
-func (s *spy) Error(...any) { s.failed = true }
-func (s *spy) FailNow()     { s.failed = true; runtime.Goexit() }
-func (s *spy) SkipNow()     { s.skipped = true; runtime.Goexit() }
-func (s *spy) Name() string { return "TestRepair" }
+func (s *spy) Error(...any)          { s.failed = true }
+func (s *spy) Errorf(string, ...any) { s.failed = true }
+func (s *spy) FailNow()              { s.failed = true; runtime.Goexit() }
+func (s *spy) SkipNow()              { s.skipped = true; runtime.Goexit() }
+func (s *spy) Name() string          { return "TestRepair" }
 
 func TestOnlyTheBugsOwnSymptomIsLetPass(t *testing.T) {
 	const showed, hid = "bug 3 failed as expected: TestRepair\n", "bug 3 did not show this time: TestRepair\n"
@@ -46,6 +47,22 @@ func TestOnlyTheBugsOwnSymptomIsLetPass(t *testing.T) {
 		})
 		if listed, err := os.ReadFile(list); s.failed != c.failed || s.skipped != c.skipped || string(listed) != c.listed {
 			t.Errorf("%s: failed %v, skipped %v, and listed %q (%v)", name, s.failed, s.skipped, listed, err)
+		}
+	}
+}
+
+func TestAMarkThatAlwaysHoldsFailsOnceItsBugHasGone(t *testing.T) {
+	t.Setenv("CAIRN_KNOWN_BUGS", "")
+	for _, shows := range []bool{true, false} {
+		var s spy
+		t.Run("", func(t *testing.T) {
+			s.TB = t
+			if judge := Always(&s, 3, "^late"); shows {
+				judge.Error("late")
+			}
+		})
+		if s.failed == shows {
+			t.Errorf("the bug showed: %v, and the test failed: %v", shows, s.failed)
 		}
 	}
 }

@@ -91,7 +91,7 @@ func alarmsAcrossAPoorLink(t *testing.T, seed uint64, editedAfter int, mateIsTol
 
 // The reader cannot tell fresh news from news as old as the holder's first frame.
 func TestFreshNewsOfALongSilentNeighbourRaisesNoAlarm(t *testing.T) {
-	judge := knownbug.Expect(t, 861, "fresh news has raised the alarm$")
+	judge := knownbug.Always(t, 861, "fresh news has raised the alarm$")
 	for seed := range uint64(10) {
 		if alarmsAcrossAPoorLink(t, seed, 30, true, true) {
 			judge.Errorf("seed %d: fresh news has raised the alarm", seed)

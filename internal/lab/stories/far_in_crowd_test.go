@@ -34,8 +34,8 @@ func TestEverybodyInACrowdGetsANoteFromTwoHopsAway(t *testing.T) {
 		s.RunFor(5 * time.Second)
 		readers = slices.DeleteFunc(readers, func(device int) bool { return s.Await(reads[device]).Outcome == record.OK })
 	}
-	if len(readers) > 0 {
-		knownbug.Expect(t, 161, `^\d\d? readers`).Errorf("%d readers were refused %d times", len(readers), tries)
+	if judge := knownbug.Always(t, 161, `^([1-6]?\d|7[0-8]) readers`); len(readers) > 0 { // up to a quarter
+		judge.Errorf("%d readers were refused %d times", len(readers), tries)
 	}
 	s.End()
 }

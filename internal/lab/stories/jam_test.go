@@ -66,7 +66,7 @@ func TestAJamEndsWithItsLoad(t *testing.T) {
 		}
 		singles += s.singles(device)
 	}
-	if judge := knownbug.Expect(t, 42, "^a minute after the load"); behind+singles > 0 {
+	if judge := knownbug.Always(t, 42, "^a minute after the load"); behind+singles > 0 {
 		judge.Errorf("a minute after the load, %d devices are behind, and %d versions have one holder", behind, singles)
 	}
 }

@@ -129,24 +129,28 @@ func TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites(t *testing.T)
 			s.Play(straggler, scenario.Kill)
 			s.Play(eastMate, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
 			s.RunFor(time.Minute)
+			metAt := s.Now()
 			s.walk(siteAt(1), eastMate)
-			refused := 0
+			var judge testing.TB = t
+			if editsPerSecond == edited {
+				judge = knownbug.Always(t, 773, "ended catching-up, once the edit had been stuck for 40 s$")
+			}
+			readOwnItem := func() {
+				switch read := s.Await(s.Read(colleague, colleague, westMap)); {
+				case read.Served():
+				case s.Now() < metAt+40*time.Second:
+					t.Errorf("the other site's read of its own item ended %v after only %v", read.Outcome, s.Now()-metAt)
+				default:
+					judge.Errorf("the other site's read of its own item ended %v, once the edit had been stuck for 40 s", read.Outcome)
+				}
+			}
 			for end := s.Now() + time.Minute; s.Now() < end; s.RunFor(time.Second) {
 				for number := range editsPerSecond {
 					s.Edit(backup, number)
 				}
-				if !s.Await(s.Read(colleague, colleague, westMap)).Served() {
-					refused++
-				}
+				readOwnItem()
 			}
 			s.Expect(s.Read(colleague, colleague, eastNote), record.CatchingUp)
-			var judge testing.TB = t
-			if editsPerSecond == edited {
-				judge = knownbug.Expect(t, 773, "were refused")
-			}
-			if refused > 0 {
-				judge.Errorf("%d of the other site's reads of its own item were refused", refused)
-			}
 		})
 	}
 }
