@@ -342,7 +342,7 @@ The same model fixed bugs 550, 551, 552 and 554, and no other has checked those 
 
 | Test or rule | What now passes | Why it stays |
 | --- | --- | --- |
-| `not-erased` in `lab/check` | After a lost disk, a write with no base over more than 15 versions leaves the body as a conflict, even under a deletion. d3c70b5 erased it. **Eased after seed 1890 had failed** | It may be a resent first try. It is counted, and every final reader must be told |
+| `not-erased` in `lab/check` | After a lost disk, a write with no base over more than 15 versions leaves the body as a conflict, even under a deletion. d3c70b5 erased it. **Eased after seed 1890 had failed** | It no longer does: [bug 1133](bugs/1133-excuse-for-bytes-under-a-deletion.md) |
 | `needless-bound` in the black box | A lower bound for a write that waited out a pause, which used to get 429: 14 and 44 reads in the two runs. Also for an undated key with a condition | No device can know those ages. `bound-too-high` still holds them |
 | `unconfirmed-dropped` | The undated repeat of a refused write, sent to a lone owner after a restart, gets 504 and is not saved: 2 cases in those runs. d3c70b5 gave 504 too, but then saved it by itself | Only a signed write is promised to go on |
 | `saved-twice`, `repeat-forgotten` | A second save, below any edit, within 10 s of a holder's joining the island | The inquiry is gone. Neither run needed it |

@@ -64,7 +64,7 @@ func TestADeletionIsDamagedWhileItIsPinned(t *testing.T) {
 	})
 }
 
-func TestADeletionThatMayHaveBeenResentLeavesAConflict(t *testing.T) {
+func TestADeletionThatMayHaveBeenResentMustEraseToo(t *testing.T) {
 	// After so many edits a device is wiped. It gets the last one back, which is then deleted and stays on the backup's disk.
 	leaves := func(edits uint64, wiped int32, base uint64, told record.Told) func(*script) {
 		return func(s *script) {
@@ -83,10 +83,10 @@ func TestADeletionThatMayHaveBeenResentLeavesAConflict(t *testing.T) {
 	}
 	stays := breaks(notErased)
 	tell(t, []story{
-		{name: "of which readers are told", excused: stays, play: leaves(15, owner, 0, record.OfConflict)},
-		{name: "not in silence", broken: stays, play: leaves(15, owner, 0, 0)},
-		{name: "not if it has a base", broken: stays, play: leaves(15, owner, 25, record.OfConflict)},
-		{name: "not if every write is named", broken: stays, play: leaves(14, owner, 0, record.OfConflict)},
-		{name: "not on a whole disk", broken: breaks(notErased, needlessConflict), play: leaves(15, backup, 0, record.OfConflict)},
+		{name: "though readers are told", broken: stays, play: leaves(15, owner, 0, record.OfConflict)},
+		{name: "in silence", broken: stays, play: leaves(15, owner, 0, 0)},
+		{name: "if it has a base", broken: stays, play: leaves(15, owner, 25, record.OfConflict)},
+		{name: "if every write is named", broken: stays, play: leaves(14, owner, 0, record.OfConflict)},
+		{name: "on a whole disk", broken: breaks(notErased, needlessConflict), play: leaves(15, backup, 0, record.OfConflict)},
 	})
 }
