@@ -88,10 +88,10 @@ func TestLargePlans(t *testing.T) {
 		t.Skip("takes 30 minutes and 25 GB of disk; add -args -large")
 	}
 	t.Run("harbor", func(t *testing.T) {
-		judge(knownbug.Expect(t, 161, "^broken: (unreadable-at-end.*|not-kept)$"), record(t, harbor(t)), nil)
+		judge(knownbug.Expect(t, 161, "^broken: (unreadable-at-end|not-kept)$"), record(t, harbor(t)), nil)
 	})
 	t.Run("overload", func(t *testing.T) {
-		judge(knownbug.Expect(t, 42, "^broken: (slow-repair, .*|still-serving|phantom-version|displaced-lost|latest-not-on-top|wrong-age)$"), record(t, overload(t)), nil)
+		judge(knownbug.Expect(t, 42, "^broken: (slow-repair, .*|still-serving|displaced-lost)$"), record(t, overload(t)), nil)
 	})
 }
 
@@ -100,7 +100,9 @@ func TestInVirtualTime(t *testing.T) {
 		t.Skip("takes 25 minutes of 8 cores; add -args -large")
 	}
 	t.Run("harbor", func(t *testing.T) { simulate(t, harbor(t)) })
-	t.Run("overload", func(t *testing.T) { simulate(knownbug.Expect(t, 42, "^broken: (converged|survives),"), overload(t)) })
+	t.Run("overload", func(t *testing.T) {
+		simulate(knownbug.Always(t, 42, "^broken: (survives/(version-lost|late-repair|displaced-lost)|converged/(not-erased|still-serving)),"), overload(t))
+	})
 }
 
 func simulate(t testing.TB, c Config) {
@@ -108,13 +110,11 @@ func simulate(t testing.TB, c Config) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if t.Log(s.Output); s.Reads == 0 || s.Writes == 0 || len(s.Violations) == 0 {
+	if t.Log(s.Output); s.Reads == 0 || s.Writes == 0 || s.Violations == nil {
 		t.Error("nothing was played or judged")
 	}
-	for _, promise := range slices.Sorted(maps.Keys(s.Violations)) {
-		if times := s.Violations[promise]; times > 0 {
-			t.Errorf("broken: %s, %d times", promise, times)
-		}
+	for _, rule := range slices.Sorted(maps.Keys(s.Violations)) {
+		t.Errorf("broken: %s, %d times", rule, s.Violations[rule])
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 // Simulated is what the lab's own checker makes of a plan.
 type Simulated struct {
 	Reads, Writes int
-	Violations    map[string]int `json:"violations_by_promise"`
+	Violations    map[string]int `json:"violations_by_rule"` // nil if nothing was judged
 	Output        string         `json:"-"`
 }
 

@@ -93,7 +93,7 @@ const (
 	Retired                          // it knows of a newer one
 	Evicted                          // the bytes made room for others
 	Dropped                          // the bytes were deleted, displaced or damaged
-	Withheld                         // it keeps them pinned, but neither serves nor sends them while it lacks news
+	Withheld                         // it keeps them pinned, but neither serves nor sends them while it lacks news. Nor does it serve such a deletion
 )
 
 // Holding reports a change in what the device holds. After a start, every body is reported once.

@@ -86,6 +86,7 @@ func (n *Node) followDoubt() {
 			n.dropTornCopies()
 		}
 	}
+	n.holdings.touchDeletions()
 	n.signedAt = map[store.Index]time.Duration{}
 	for b := range n.store.Bodies() {
 		if n.holdings.touch(b.Index); b.Role == store.Pending && b.Version > n.store.Entry(b.Index).Version {

@@ -15,9 +15,13 @@ type holdings struct {
 	unwritten []store.Index // to be looked at again in the next step
 	listed    bool          // the first report of this run has been made
 	unchecked []store.Index // planned copies that have yet to be read since the start
+	deletions []store.Index // of which one has been reported, in order
 }
 
 func (h *holdings) touch(i store.Index) { h.touched = append(h.touched, i) }
+
+// touchDeletions is for a change of doubt. Most deletions have no body, by which they would be found.
+func (h *holdings) touchDeletions() { h.touched = append(h.touched, h.deletions...) }
 
 func (n *Node) watchHoldings() {
 	h := &n.holdings
@@ -47,6 +51,9 @@ func (n *Node) holding(i store.Index) Holding {
 		return Holding{}
 	case e.Deleted:
 		h.Version, h.Pinned = e.Version, h.Pinned && held.Version == e.Version
+		if h.Pinned && n.keeper.Withholds(held) || !h.Pinned && n.doubts(i) { // a read of it is refused, as of any version
+			h.State = Withheld
+		}
 	case !holds, n.chunks.Lacks(held):
 		return Holding{}
 	case held.Version < e.Version:
@@ -76,6 +83,9 @@ func (n *Node) reportHoldings() {
 			}
 		default:
 			h.reported[i] = is
+			if at, listed := slices.BinarySearch(h.deletions, i); !listed && n.store.Entry(i).Deleted {
+				h.deletions = slices.Insert(h.deletions, at, i)
+			}
 			is.Fetched = is.Version != was.Version && slices.Contains(h.fetched, i)
 		}
 		n.output.Holdings = append(n.output.Holdings, is)

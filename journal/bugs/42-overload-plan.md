@@ -18,7 +18,7 @@ The whole plan in virtual time, seed 4601, at dfcfad52. On real processes [the m
 
 We first took the last row for an alarm that a device with other news does not take. Two replays that made it take more alarms still broke *converged* 49 and 68 times by 346 s, and showed that the device had been in doubt from before the meeting.
 Earlier replays had edits in place of deletions, which is probably why they never showed the 1,050 [that were looked for](42-converged-in-a-jam.md).
-**Next:** report such a deletion as withheld, and replay. What is then left of *converged* is real.
+Such a deletion [is now reported as withheld](1131-findings-were-buried.md). **Next:** replay. What is then left of *converged* is real.
 
 **The five pinned copies** were on devices 145, 181, 410, 415 and 459. A replay at dfcfad52 printed at each tick whether the device doubted the item.
 Each did from about 40 s or more before it was flagged until it learned of the newer version, so it would have refused a read without `older=ok`. Nobody read them in those last spans.

@@ -71,11 +71,15 @@ func (c *Checker) Result() Result {
 	}
 	c.judgeRoom(&broken, &excused)
 	c.judgeRepairs(&broken, &excused)
-	r := Result{ByPromise: map[Promise]int{}, Details: broken.earliest(), ExcusedDetails: excused.earliest()}
+	r := Result{ByPromise: map[Promise]int{}, ByRule: map[string]int{}, Details: broken.earliest(), ExcusedDetails: excused.earliest()}
 	for _, p := range Promises {
-		r.ByPromise[p] = broken.count[p]
-		r.Violations += broken.count[p]
-		r.Excused += excused.count[p]
+		r.ByPromise[p] = 0
+	}
+	for rule, n := range broken.count {
+		r.count(rule, n)
+	}
+	for _, n := range excused.count {
+		r.Excused += n
 	}
 	return r
 }
@@ -105,6 +109,8 @@ type rule struct {
 	name    string
 }
 
+func (r rule) String() string { return string(r.promise) + "/" + r.name }
+
 func (j *judge) finding(r rule, at record.Ms, device int32, format string, args ...any) Finding {
 	return Finding{r.promise, r.name, at, device, j.it.Number, fmt.Sprintf(format, args...)}
 }
@@ -119,27 +125,27 @@ func (j *judge) excuse(r rule, at record.Ms, device int32, format string, args .
 
 // findings counts all findings and keeps the earliest.
 type findings struct {
-	count map[Promise]int
+	count map[rule]int
 	kept  []Finding
 }
 
 func (f *findings) add(finding Finding) {
-	f.tally(finding.Promise, 1)
+	f.tally(finding.rule(), 1)
 	if f.kept = append(f.kept, finding); len(f.kept) > 100*detailsPerRule {
 		f.kept = f.earliest()
 	}
 }
 
-func (f *findings) tally(p Promise, n int) {
+func (f *findings) tally(r rule, n int) {
 	if f.count == nil {
-		f.count = map[Promise]int{}
+		f.count = map[rule]int{}
 	}
-	f.count[p] += n
+	f.count[r] += n
 }
 
 func (f *findings) merge(other findings) {
-	for p, n := range other.count {
-		f.tally(p, n)
+	for r, n := range other.count {
+		f.tally(r, n)
 	}
 	f.kept = append(f.kept, other.kept...)
 }

@@ -24,7 +24,7 @@ func (j *judge) checkConverged() {
 	var flagged *timeline.Span
 	for _, e := range j.it.Exposures {
 		s := e.Span
-		if s == flagged || !s.OnOffer() && !deleted {
+		if s == flagged || !s.OnOffer() && (!deleted || s.Withheld && j.isDeletion(s.Version)) { // which has no bytes to erase
 			continue
 		}
 		first := e.From + convergeMs/1000 - 1
@@ -43,6 +43,11 @@ func (j *judge) checkConverged() {
 			}
 		}
 	}
+}
+
+func (j *judge) isDeletion(version uint64) bool {
+	v := j.it.Version(version)
+	return v != nil && v.Deletion
 }
 
 // checkArrivals holds what devices took in against what the others said they withheld.

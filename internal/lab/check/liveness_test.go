@@ -12,6 +12,11 @@ func TestConverged(t *testing.T) {
 		s.save(10_000, 11)
 		s.report(65_000, reader, 10, record.Withheld)
 	}
+	outdateDeletion := func(s *script) {
+		s.delete(5000, 11)
+		s.hold(5500, reader, 11)
+		s.delete(10_000, 12)
+	}
 	// The reader has version 10 when version 11 is saved, at 10.1 s.
 	staleUntil := func(s *script, at record.Ms) {
 		s.hold(500, reader, 10)
@@ -103,6 +108,17 @@ func TestConverged(t *testing.T) {
 			s.hold(500, reader, 10)
 			s.delete(10_000, 11)
 			s.report(60_000, reader, 10, record.Withheld)
+		}},
+		{name: "an outdated deletion is on offer", broken: breaks(stillServing), play: outdateDeletion},
+		{name: "an outdated deletion is withheld", play: func(s *script) {
+			outdateDeletion(s)
+			s.report(60_000, reader, 11, record.Withheld)
+		}},
+		{name: "a withheld deletion is served", broken: breaks(stillServing, unreportedCopy), play: func(s *script) {
+			outdateDeletion(s)
+			s.report(60_000, reader, 11, record.Withheld)
+			read := s.read(100_000, reader, 11, 5000)
+			read.Outcome, read.Digest = record.Deleted, 0
 		}},
 		{name: "an old version is taken in long after", broken: breaks(stillServing), play: func(s *script) {
 			s.save(10_000, 11)

@@ -142,3 +142,22 @@ func TestDoubtEndsAHandoverThatIsUnderWay(t *testing.T) {
 		t.Errorf("pieces left for %.1f s after the backup had begun to refuse reads", longest.Seconds())
 	}
 }
+
+// Bug 1131. The checker takes the node's word for what it would serve.
+func TestADeletionInDoubtIsNotServedAndBreaksNoPromise(t *testing.T) {
+	t.Parallel()
+	s := begin(t, crew(4, 3000))
+	s.Expect(s.Delete(owner, owner, note), record.Saved)
+	s.RunFor(10 * time.Second)
+	s.walk(hill, backup, newcomer)
+	s.expectToRead(s.Save(owner, note), colleague)
+	s.Play(colleague, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
+	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == colleague && s.bringsNews(frame) }
+	s.Place(colleague, beside(hill, colleague))
+	s.RunFor(90 * time.Second)
+	for _, device := range []int{backup, newcomer} {
+		s.Expect(s.Read(device, device, note), record.CatchingUp)
+	}
+	s.Drop = nil
+	s.EndTogether()
+}
