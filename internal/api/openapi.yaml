@@ -5,7 +5,7 @@ info:
   description: >-
     One device's view of the incident's items. Every answer has Cairn-Incident, the incident's ID.
     Every answer from 400 up has an Error body. Any request may get 400, 401, 403 or 429.
-    An unknown or repeated query parameter gets 400. Every path that takes GET takes HEAD.
+    An unknown query parameter gets 400. So does a repeated one, but for min, to, member, seen and wrote. Every path that takes GET takes HEAD.
 servers:
   - url: http://127.0.0.1:7440
 security: [{}, {bearer: []}, {basic: []}]
@@ -16,7 +16,7 @@ paths:
       - $ref: "#/components/parameters/ItemName"
       - name: wait
         in: query
-        description: The longest wait, up to 5m. With 0 the device answers alone.
+        description: The longest wait, up to 5m. With 0 the device answers alone. Without it, a large body's write also gets twice its airtime, and its read lasts while chunks keep coming.
         schema: {type: string, default: 5s}
     get: &read
       summary: Read one whole version
