@@ -84,6 +84,16 @@ func runDevice(t *testing.T, name string, link *cable) (rig, string) {
 	return rig{t, server}, "http://" + listener.Addr().String()
 }
 
+// awaitNeighbour is for a cable that was plugged in late. A device that has yet to hear anybody refuses a read at once, whatever its wait.
+func (r rig) awaitNeighbour() {
+	r.Helper()
+	for began := time.Now(); len(r.server.device.Status().Neighbours) == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			r.Fatal("it hears no neighbour")
+		}
+	}
+}
+
 func loneDevice(t *testing.T) rig {
 	end, _ := newCable()
 	r, _ := runDevice(t, "ada", end)
@@ -223,6 +233,7 @@ func TestAQueuedNoteReadsAsOldAsItIsAndPlansAnswerAsDescribed(t *testing.T) {
 		t.Errorf("queued %+v", queued)
 	}
 	adaEnd.plugged.Store(true)
+	bo.awaitNeighbour()
 	header := bo.want(200, "GET /v1/items/ada/note?wait=1m&min=1", "").Header()
 	if must(strconv.Atoi(header.Get(schema.HeaderAge))) < fiveMinutes || header.Get(schema.HeaderUrgent) != "true" || header.Get("Content-Type") != "text/plain" {
 		t.Errorf("bo read it with %v", header)
@@ -251,6 +262,7 @@ func TestANoteDiscardedDuringATryIsNeverPublished(t *testing.T) {
 	ada.want(202, "DELETE /v1/items/me/deleted?queue=ok&wait=0", "")
 	ada.want(202, "PUT /v1/items/me/last?queue=ok&wait=0", "fact")
 	adaEnd.plugged.Store(true)
+	bo.awaitNeighbour()
 	bo.want(200, "GET /v1/items/ada/last?wait=1m&min=1", "")
 	if e := decode[schema.Error](ada.want(503, "GET /v1/items/me/discarded?wait=0&min=0", "")); e.Reason != core.UnknownItem {
 		t.Errorf("%+v", e)
