@@ -130,12 +130,15 @@ and its versions get thirds ahead of copies until it would not. Large versions d
 | `harbor`, 8 crews, seed 11, all items starting on two holders | 0 | 2 | 4 | 6 | 8 | 10 minutes |
 | --- | --- | --- | --- | --- | --- | --- |
 | Disks of 128 with over 4.5 MB that only one other has, before | 35 | 29 | 11 | 10 | 10 | 5 |
-| after | 35 | 28 | 5 | 3 | 0 | 0 |
+| after | 35 | 28 | 6 | 3 | 0 | 0 |
 | Miss in the next minute, before, % | 65.6 | 33.1 | 28.8 | 27.2 | 18.7 | 16.1 |
-| after | 69.9 | 42.6 | 34.9 | 29.4 | 19.1 | 16.2 |
+| after | 69.9 | 42.5 | 34.2 | 29.0 | 19.6 | 16.6 |
 
 So reads pay for about eight minutes after such a start. [The round's price](../bug-round-price.md) has the whole runs.
 `TestAHeavyDiskGetsThirdsBeforeItIsLost` left 10 or 11 maps on one device without this, on three seeds of three.
+
+The first form starved 15 readers in the story of a crowd, whose debt takes far longer to pay than a reader waits. So it does not apply among over 64 neighbours, and it pauses for a read with a long wait.
+Ranking the debt among the copies instead, at 4 or 16 reads for 100 KB, left six disks over the bound.
 
 **It does not mend the black box's plans**, which lose a disk every 25 s from their 22nd second. Here are eight hard ones in the simulator (1, 2, 3, 8, 19, 42, 4671, 5202), one draw each:
 

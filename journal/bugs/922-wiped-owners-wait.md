@@ -19,7 +19,7 @@ Plans 4671 and 31 then showed the refusal, which no run on real processes had re
 **Fix.**
 - A lost item of over 20 KB with a holder in reach is only pulled. A pull stands while it waits, and a holder that lacks the item says so at once. An owner asks for 1.5 s of air at a time.
 - Those pulls have a grade of their own, `Regain`, which leaves copies only their floor. Their wants had taken the reads' period anyway.
-- A note that is read again after a refusal starves at once, and starving reads go ahead of all placing that has no deadline. Such notes get a 32nd of the channel.
+- While backups take the air, a note that is read again after a refusal starves at once, and starving reads go ahead of all placing that has no deadline. Such notes get a 32nd of the channel.
 - A precaution that has ended withdraws its need.
 
 | In the simulator | Before | After |
@@ -40,6 +40,7 @@ Plans 4671 and 31 then showed the refusal, which no run on real processes had re
 | No want until the inventories have come | An owner began 5 s later |
 | A note's share paid afterwards | One note of 20 KB left its reader in debt for minutes, and a short one was refused four times |
 | After a pull in vain, leave the item to a want for 20 s | The want waited for its allowance, and single items came over 20 s late |
+| Let such a note starve on any busy air | It passed copies that were worth more. `crowd --crews 24 --seconds 150` missed 62.6%, against 58.2 without the rule |
 
 **Cost.** While an owner fetches, a first read of an item that is not on the device is refused as `channel-busy`, as it mostly was. Notes that are read again can take 3% of the air from thirds. Grades on the air have moved, within frame format 10.
 [The round's price](../bug-round-price.md) has the whole runs.

@@ -58,7 +58,10 @@ func TestANoteThatIsReadAgainGoesAheadOfThirdsForSilentDevices(t *testing.T) {
 	s.Play(10, scenario.Kill)
 	s.RunFor(38 * time.Second)
 	refused := 0
-	for reader, note := range notes {
+	reader := -1
+	for _, note := range notes {
+		for reader++; reader == 10 || reader == 13 || s.filesOf()[note][reader]; reader++ { // a holder needs no air
+		}
 		if s.Await(s.Read(reader, reader, note)).Outcome != record.OK { // one may meet the copies' floor
 			refused++
 			s.RunFor(2 * time.Second)
