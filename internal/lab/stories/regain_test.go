@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -52,16 +53,24 @@ func TestANoteThatIsReadAgainGoesAheadOfThirdsForSilentDevices(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	sc, _ := crewWithMaps()
-	notes := addItems(sc, 7, "notes/", 4, 4000)
+	var notes []int
+	for owner := 4; owner < 10; owner++ {
+		notes = append(notes, addItems(sc, owner, "notes/", 1, 4000)...)
+	}
 	s := beginUnder(t, "lru", sc) // or all would fetch the notes ahead
 	s.Play(13, scenario.Kill)
 	s.Play(10, scenario.Kill)
 	s.RunFor(38 * time.Second)
 	refused := 0
-	reader := -1
+	readers := []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 11, 12, 14, 15}
 	for _, note := range notes {
-		for reader++; reader == 10 || reader == 13 || s.filesOf()[note][reader]; reader++ { // a holder needs no air
+		holders := s.filesOf()[note] // many have overheard it if it has got a third
+		next := slices.IndexFunc(readers, func(device int) bool { return !holders[device] })
+		if next < 0 {
+			continue
 		}
+		reader := readers[next]
+		readers = slices.Delete(readers, next, next+1)
 		if s.Await(s.Read(reader, reader, note)).Outcome != record.OK { // one may meet the copies' floor
 			refused++
 			s.RunFor(2 * time.Second)
