@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"image"
+	"image/png"
 	"os"
 	"os/exec"
 	"regexp"
@@ -110,7 +113,12 @@ func scriptFill(ts *testscript.TestScript, _ bool, args []string) {
 // scriptNoise is "noise FILE BYTES", which no delta or compression shortens.
 func scriptNoise(ts *testscript.TestScript, _ bool, args []string) {
 	content := make([]byte, scriptNumber(ts, args[1]))
-	rand.Read(content)
+	if rand.Read(content); strings.HasSuffix(args[0], ".png") {
+		const width = 500
+		var photo bytes.Buffer
+		ts.Check(png.Encode(&photo, &image.Gray{Pix: content, Stride: width, Rect: image.Rect(0, 0, width, len(content)/width)}))
+		content = photo.Bytes()
+	}
 	ts.Check(os.WriteFile(ts.MkAbs(args[0]), content, 0o600))
 }
 

@@ -103,7 +103,7 @@ func (s *session) Delete(ctx context.Context, name string, options client.WriteO
 	return s.write(ctx, name, content{deleted: true}, options)
 }
 
-// write gives a large photo a preview, unless it has one. The write stands whatever becomes of its notes: without them, it only passes for somebody else's.
+// write gives a large photo a preview, unless it has one or is restored as it was. The write stands whatever becomes of its notes: without them, it only passes for somebody else's.
 func (s *session) write(ctx context.Context, name string, c content, options client.WriteOptions) (written client.Written, _ error) {
 	id, err := s.itemID(ctx, client.Me, name)
 	if err != nil {
@@ -117,7 +117,7 @@ func (s *session) write(ctx context.Context, name string, c content, options cli
 		}
 		own.addTo(options.Seen) // as late as can be, since another of the user's commands may be writing too
 	}
-	if len(c.body) > item.MaxBodyBytes && options.Preview == nil {
+	if len(c.body) > item.MaxBodyBytes && options.Preview == nil && options.Restores == 0 {
 		options.Preview = preview.Of(c.body)
 	}
 	if c.deleted {

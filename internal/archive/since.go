@@ -16,8 +16,14 @@ var ErrOtherIncident = errors.New("the earlier exports are from another incident
 // a version that was written long ago may have reached this device only now.
 type Carried struct {
 	incidentID string
-	highest    map[item.Key]item.Version
-	accepted   map[item.Key]item.Version // the highest that has its exporter's acceptance
+	highest    map[signedItem]item.Version
+	accepted   map[string]bool // by the acceptance, which stands for one version and one exporter
+}
+
+// signedItem is an item under one key. The far site refuses a revoked key's version, so that outdates no other key's.
+type signedItem struct {
+	item.Key
+	signer [32]byte
 }
 
 // incidentOf returns the incident that an export claims to be from, and leaves the file unread.
@@ -31,35 +37,35 @@ func incidentOf(file *bufio.Reader) string {
 func (c *Carried) Add(export io.Reader) error {
 	file := bufio.NewReader(export)
 	if c.highest == nil {
-		c.incidentID, c.highest, c.accepted = incidentOf(file), map[item.Key]item.Version{}, map[item.Key]item.Version{}
+		c.incidentID, c.highest, c.accepted = incidentOf(file), map[signedItem]item.Version{}, map[string]bool{}
 	}
 	var last *item.Sealed
 	var lacking []item.Chunk // of last
-	accepted := false
+	var acceptance []byte
 	_, err := readVersions(file, c.incidentID, func(_ int, head versionHead, sealed []byte, intact bool) error {
 		switch s, err := item.Parse(sealed); {
 		case !intact || err != nil:
 			return nil
 		case !s.IsChunk():
-			last, lacking, accepted = s, s.List().Chunks, head.acceptance != nil
+			last, lacking, acceptance = s, s.List().Chunks, head.acceptance
 		case len(lacking) > 0 && item.ChunkOf(s.Body()) == lacking[0]:
 			lacking = lacking[1:]
 		}
 		if last != nil && len(lacking) == 0 {
-			c.highest[last.Key()] = max(c.highest[last.Key()], last.Version)
-			if accepted {
-				c.accepted[last.Key()] = max(c.accepted[last.Key()], last.Version)
-			}
+			id := signedItem{last.Key(), last.PublicKey}
+			c.highest[id], c.accepted[string(acceptance)] = max(c.highest[id], last.Version), true
 		}
 		return nil
 	})
 	return err
 }
 
-// has is false for a version that was carried before its key was revoked, since the far site may have heard of that first.
+// has takes a revoked key's version for carried only with this very exporter's acceptance. The far site may know that another is revoked.
 func (c *Carried) has(commit *item.Commit, head versionHead) bool {
-	key := commit.Key()
-	return commit.Version < c.highest[key] || commit.Version == c.highest[key] && (head.acceptance == nil || commit.Version == c.accepted[key])
+	if head.acceptance != nil {
+		return c.accepted[string(head.acceptance)]
+	}
+	return commit.Version <= c.highest[signedItem{commit.Key(), commit.PublicKey}]
 }
 
 // Omit copies one export without the versions that are carried, or outdated by one that is. It notes in the copy how many those are.

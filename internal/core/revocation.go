@@ -114,9 +114,10 @@ func (n *Node) checkImport(s *item.Sealed) error {
 	return ErrRevoked
 }
 
-// Acceptance returns this device's signed word that it has taken a version under a revoked key, for an export. It is nil for any other.
+// Acceptance returns this device's signed word that it has taken a version under a revoked key, for an export. It is nil for any other,
+// and on a device that is revoked itself: the importer may not know that yet.
 func (n *Node) Acceptance(s *item.Sealed) []byte {
-	if !n.revocations.List().Revokes(s.Owner, s.PublicKey) {
+	if list := n.revocations.List(); !list.Revokes(s.Owner, s.PublicKey) || n.config.Identity.RevokedBy(list) {
 		return nil
 	}
 	var w wire.Writer
