@@ -15,7 +15,8 @@ import (
 // item, so that an item's changes reach the disk in order.
 type Batch struct {
 	changes    []*change
-	fileSyncs  int // that those take
+	backups    newBackups // of those
+	fileSyncs  int        // that the others take
 	litter     []string
 	misnamed   []renaming
 	logWork    *logWork // nil if the log is left alone
@@ -128,7 +129,7 @@ func (b *Batch) settle(folder disk.FS) error {
 
 // write puts new files first, then the log, and old files last. So the log never
 // names a file that a crash can undo, and a crash leaves the old body or the new.
-func (b *Batch) write(folder disk.FS) error {
+func (b *Batch) write(folder bundle.Folder) error {
 	b.drop(folder, func(c *change) bool { return c.removes() && !c.durable() })
 	if b.newFormat != nil {
 		if err := writeFormat(folder, b.newFormat); err != nil {
@@ -141,6 +142,7 @@ func (b *Batch) write(folder disk.FS) error {
 			return err
 		}
 	}
+	b.backups.write(folder)
 	b.draft(folder)
 	placed := false
 	for _, c := range b.changes {
@@ -152,7 +154,7 @@ func (b *Batch) write(folder disk.FS) error {
 				_ = folder.Remove(c.draft) // the next use replaces it otherwise
 			}
 			b.wrote = b.wrote || c.err == nil && c.data != nil
-			placed = placed || c.err == nil && c.durable() && (c.data != nil || c.touched || b.looseNames)
+			placed = placed || c.err == nil && c.durable() && (!c.bundled && (c.data != nil || c.touched) || b.looseNames)
 		}
 	}
 	if placed {
@@ -178,7 +180,7 @@ func (b *Batch) draft(folder disk.FS) {
 	var written []*change
 	var names []string
 	for n, c := range b.changes {
-		if c.data == nil || c.isNewCopy() {
+		if c.data == nil || c.isNewCopy() || c.bundled {
 			continue
 		}
 		c.draft = draftName(n)
@@ -197,6 +199,8 @@ func (c *change) isNewCopy() bool { return c.from == "" && c.is.Role == Copy }
 // place gives a change's body its file.
 func (c *change) place(folder disk.FS) (err error) {
 	switch {
+	case c.bundled:
+		return nil
 	case c.isNewCopy():
 		err = folder.WriteFile(c.is.file, c.data)
 		c.touched = !disk.IsReadOnly(err)

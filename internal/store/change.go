@@ -22,6 +22,7 @@ type change struct {
 	// A batch owns these from Work until Finish.
 	started bool
 	draft   string // where data is, until it takes its name
+	bundled bool   // data has gone into a bundle instead
 	touched bool   // is.file may exist
 	dropped bool   // the files of was are gone
 	err     error

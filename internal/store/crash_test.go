@@ -36,6 +36,15 @@ func TestCrashAmongBundlesAfterAFailedSyncOfTheFolder(t *testing.T) {
 	crashAtEveryOperation(t, true, eagerRules, 3)
 }
 
+// Both again on a slow card, whose new backups go straight into bundles.
+func TestCrashOnASlowCard(t *testing.T) { crashAtEveryOperation(t, false, slowRules, 10) }
+func TestCrashOnASlowCardAfterAFailedSyncOfTheFolder(t *testing.T) {
+	crashAtEveryOperation(t, true, slowRules, 10)
+}
+
+// slowRules make the card of a play count as slow. No body is small, so each member is one that Tidy would have left loose.
+var slowRules = bundle.Rules{Kinds: []*bundle.Kind{{Suffix: ".pinned", Loose: 256, Erase: true}}, Small: func(string) bool { return false }}
+
 // Each of these seeds once found a bug.
 var foundBugs = []uint64{80, 153, 187, 297, 355, 2266, 3620}
 
@@ -155,6 +164,7 @@ func (f interrupted) Remove(name string) error      { f.before(); return f.FS.Re
 func (f interrupted) Rename(from, to string) error  { f.before(); return f.FS.Rename(from, to) }
 
 func (p *play) runBatch() {
+	p.store.slow = p.rules.Kinds[0] == slowRules.Kinds[0]
 	b := p.store.Work()
 	if b == nil {
 		return

@@ -60,7 +60,8 @@ type Store struct {
 	driven       bool
 	running      *Batch
 	runningSince time.Duration
-	fileSyncs    int // that the next batch has the time for
+	fileSyncs    int  // that the next batch has the time for
+	slow         bool // see slowBatch
 
 	epoch      time.Duration
 	clock      checkpoint // as of the last Tick

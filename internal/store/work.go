@@ -77,7 +77,7 @@ func (s *Store) takeChanges(b *Batch) (durable bool) {
 	b.upTo = s.flushes.issued
 	bytes := 0
 	for _, c := range s.queue {
-		if len(b.changes) == maxBatchChanges || b.fileSyncs == max(s.fileSyncs, minBatchFileSyncs) || bytes >= maxBatchWriteBytes {
+		if len(b.changes) == maxBatchChanges || b.bodySyncs() >= max(s.fileSyncs, minBatchFileSyncs) || bytes >= maxBatchWriteBytes {
 			b.upTo = min(b.upTo, c.after)
 			break
 		}
@@ -91,7 +91,9 @@ func (s *Store) takeChanges(b *Batch) (durable bool) {
 		if !c.durable() {
 			continue
 		}
-		if durable = true; c.data != nil || c.recasts() && s.bundles.Has(c.from) {
+		if durable = true; s.slow && c.fitsBundle() {
+			b.backups.add(c)
+		} else if c.data != nil || c.recasts() && s.bundles.Has(c.from) {
 			b.fileSyncs++
 		} else if c.removes() {
 			s.markBodyUnlogged(c.was[0].id())
@@ -115,9 +117,9 @@ func (s *Store) finish(b *Batch) error {
 	}
 	s.running, s.settled, s.looseNames = nil, b.settled, b.looseNames
 	s.litter, s.misnamed = append(b.litter, s.litter...), b.misnamed
-	if s.newFormat = b.newFormat; b.fileSyncs > 0 {
+	if s.newFormat = b.newFormat; b.bodySyncs() > 0 {
 		took := max(s.clock.now-s.runningSince, time.Millisecond)
-		s.fileSyncs = min(int(time.Duration(b.fileSyncs)*batchTime/took), maxBatchFileSyncs)
+		s.fileSyncs, s.slow = min(int(time.Duration(b.bodySyncs())*batchTime/took), maxBatchFileSyncs), took >= slowBatch
 	}
 	s.finishWitness(b.witness)
 	s.finishLog(b)

@@ -4,7 +4,7 @@
 
 | What | State |
 | --- | --- |
-| [Bug 286](286-slow-cards-repair-late.md)'s story passes because the simulated card charges three syncs for a batch | Not yet tried: a story on a card with no journal, which by that file takes over two minutes |
+| [Bug 286](286-slow-cards-repair-late.md)'s story passes because the simulated card charges three syncs for a batch | Fixed: a story on a card with no journal failed, and passes now that repairs are bundled |
 | [Bug 60](60-backlog-over-a-minute.md)'s test of the minute was deleted | No protocol could pass it. Its successor demands that no old copy is served meanwhile |
 | The saved seeds of fixed bugs play other stories once the node or the search changes | Not yet tried: writing each out as a story |
 | Seeds 89109458 and 89114794, `let-go-early` | They pass now, perhaps only by being drawn anew. The checker [still counts holders by machine](../order-model.md) |

@@ -15,7 +15,11 @@ That was measured on ext4 on a loop device, with ten rounds of 32 files of 500 b
 | written and synced one by one | 32 | 64 |
 | written, then synced from 32 threads | 2.5 | 5.3 |
 
-**The simulator therefore charges three syncs for such a call, and the stories pass only through that.** Where each costs a sync of its own, 400 notes still take over two minutes, unless they have thirds. [The promises](../../docs/promises.md#5-survives) state that limit.
+The simulator therefore charges three syncs for such a call. That left cards with no journal, where each costs a sync of its own (R1.11).
+
+**Second fix.** On a card whose last batch took 0.2 s or more, a batch's new pinned bodies of up to 32 KB go straight into bundles, which take one sync for 64 bodies or 64 KB. The folder's format is unchanged.
+
+**Cost.** On such a card, removing one of those bodies rewrites its bundle, and a bad sector in a bundle's table costs all its members, which are then fetched again. Fast cards keep a file for each.
 
 | Other options | Verdict |
 | --- | --- |
@@ -24,3 +28,5 @@ That was measured on ext4 on a loop device, with ten rounds of 32 files of 500 b
 | Bodies in the log, their files synced later | not built: after a power cut the folder alone would no longer say what is held |
 
 **Test.** `TestHundredsOfNotesAreRepairedOnOneSlowCard` is no longer marked, and the search excuses no late repair.
+`TestHundredsOfItemsAreRepairedOnACardWithNoJournal` charges a sync for each file. Without the second fix it fails for bodies of 200 and of 8,000 bytes. `TestCrashOnASlowCard` cuts the power before every operation.
+`TestABodyThatWaitsForItsCardIsNoSecondHolder` looked once, after 7 s, when the card is now done. It has a slower card and looks every 100 ms, and still fails without the fix of bug 351.

@@ -3,7 +3,6 @@ package bundle
 import (
 	"errors"
 	"io/fs"
-	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -154,7 +153,7 @@ func (f Folder) SyncEach(names []string) error {
 	return f.FS.SyncEach(slices.DeleteFunc(slices.Clone(names), f.set.Has))
 }
 
-// Rename implements disk.FS. A member that takes another suffix becomes a loose file, which costs a sync.
+// Rename implements disk.FS. A member that takes another suffix, or is not small, becomes a loose file, which costs a sync.
 func (f Folder) Rename(from, to string) error {
 	s, m := f.set, f.set.members[from]
 	switch {
@@ -167,7 +166,7 @@ func (f Folder) Rename(from, to string) error {
 		}
 		s.forgetLoose(from)
 		f.created(to)
-	case path.Ext(to) == m.in.kind.Suffix && !s.loose[m.in.kind][to] && !s.Has(to):
+	case s.kindOf(to) == m.in.kind && !s.loose[m.in.kind][to] && !s.Has(to):
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.members, from)

@@ -74,7 +74,8 @@ func Load(folder disk.FS, names *disk.Names, rules Rules) (*Set, error) {
 			}
 		} else if file.Name == reserveName {
 			s.reserved = file.Size == reserveBytes
-		} else if s.noteLoose(file.Name) {
+		} else {
+			s.noteLoose(file.Name)
 			sizes[file.Name] = file.Size
 		}
 	}
@@ -142,7 +143,7 @@ func (s *Set) reliesOn(file string) {
 	s.names.Changed(file)
 }
 
-// kindOf returns nil for a file that is never bundled.
+// kindOf returns nil for a file that Tidy leaves loose.
 func (s *Set) kindOf(name string) *Kind {
 	for _, kind := range s.rules.Kinds {
 		if strings.HasSuffix(name, kind.Suffix) && s.rules.Small(name) {
@@ -152,12 +153,10 @@ func (s *Set) kindOf(name string) *Kind {
 	return nil
 }
 
-func (s *Set) noteLoose(name string) bool {
-	kind := s.kindOf(name)
-	if kind != nil {
+func (s *Set) noteLoose(name string) {
+	if kind := s.kindOf(name); kind != nil {
 		s.loose[kind][name] = true
 	}
-	return kind != nil
 }
 
 func (s *Set) forgetLoose(name string) {

@@ -130,7 +130,7 @@ func (f Folder) gather(names []string, bytes int) (files []content, unreadable [
 	for _, name := range names {
 		data, err := f.ReadFile(name)
 		switch m := f.set.members[name]; {
-		case m == nil && (disk.IsGone(err) || len(data) > maxBytes/2):
+		case m == nil && (disk.IsGone(err) || len(data) > MaxMemberBytes):
 			f.set.forgetLoose(name)
 		case err != nil:
 			if failure = err; disk.IsGone(err) {

@@ -17,11 +17,12 @@ const sharedSyncs = 3
 // card runs a node's disk work in virtual time. Only syncs take time, and each
 // takes effect at its end, so a power loss meanwhile may lose what it covers.
 type card struct {
-	syncTime time.Duration
-	work     *core.DiskWork
-	due      time.Duration // of the sync that the work waits for
-	resume   func() (struct{}, bool)
-	stop     func()
+	syncTime  time.Duration
+	noJournal bool // so files that are synced at once cost a sync each
+	work      *core.DiskWork
+	due       time.Duration // of the sync that the work waits for
+	resume    func() (struct{}, bool)
+	stop      func()
 }
 
 // abandoned is what ends the work of a node that has stopped.
@@ -30,15 +31,18 @@ type abandoned struct{}
 // slowDisk hands control back to the simulator before each sync.
 type slowDisk struct {
 	disk.FS
-	yield func(struct{}) bool
+	yield     func(struct{}) bool
+	noJournal bool
 }
 
 func (s slowDisk) Sync(name string) error { s.wait(); return s.FS.Sync(name) }
 func (s slowDisk) SyncDir() error         { s.wait(); return s.FS.SyncDir() }
 
 func (s slowDisk) SyncEach(names []string) error {
-	for range min(len(names), sharedSyncs) {
-		s.wait()
+	for n := range names {
+		if s.noJournal || n < sharedSyncs {
+			s.wait()
+		}
 	}
 	return s.FS.SyncEach(names)
 }
@@ -60,7 +64,7 @@ func (c *card) begin(work *core.DiskWork, folder disk.FS, now time.Duration) {
 				panic(cause)
 			}
 		}()
-		work.Run(slowDisk{folder, yield})
+		work.Run(slowDisk{folder, yield, c.noJournal})
 	})
 }
 
@@ -85,8 +89,11 @@ func (c *card) abandon() {
 	if c.stop != nil {
 		c.stop()
 	}
-	*c = card{syncTime: c.syncTime}
+	*c = card{syncTime: c.syncTime, noJournal: c.noJournal}
 }
+
+// RemoveJournal makes a device's card take a sync's time for each file, as FAT may.
+func (s *Sim) RemoveJournal(device int) { s.devices[device].card.noJournal = true }
 
 // workDisk carries the node's disk work as far as it gets by now, and reports whether the node must be stepped.
 func (d *device) workDisk(now time.Duration) (step bool) {

@@ -20,9 +20,9 @@ func TestThousandsOfSmallNotesAreRepairedWithTimeToSpare(t *testing.T) {
 }
 
 // With a sync for each body, the owner's card would need 100 s. The checker times the repairs.
-func wipeAnOwnerWithSlowCards(t *testing.T, devices int) story {
+func wipeAnOwnerWithSlowCards(t *testing.T, devices, syncMs int) story {
 	sc := addNotes(crew(devices), 400, 200)
-	sc.SyncMs = 250
+	sc.SyncMs = syncMs
 	s := begin(t, sc)
 	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
 	return s
@@ -30,29 +30,54 @@ func wipeAnOwnerWithSlowCards(t *testing.T, devices int) story {
 
 func TestRepairsGoToOtherCardsWhileOneIsBackedUp(t *testing.T) {
 	t.Parallel()
-	s := wipeAnOwnerWithSlowCards(t, 6)
+	s := wipeAnOwnerWithSlowCards(t, 6, 250)
 	s.RunFor(2 * time.Minute)
 	s.EndTogether()
 }
 
 func TestHundredsOfNotesAreRepairedOnOneSlowCard(t *testing.T) {
 	t.Parallel()
-	s := wipeAnOwnerWithSlowCards(t, 2)
+	s := wipeAnOwnerWithSlowCards(t, 2, 250)
 	s.RunFor(2 * time.Minute)
 	s.EndTogether()
+}
+
+// Bug 286. The checker times the repairs too.
+func TestHundredsOfItemsAreRepairedOnACardWithNoJournal(t *testing.T) {
+	t.Parallel()
+	for _, bytes := range []int{200, 8000} {
+		t.Run(fmt.Sprint(bytes), func(t *testing.T) {
+			t.Parallel()
+			const items = 400
+			sc := addNotes(crew(2), items, bytes)
+			sc.SyncMs = 250
+			s := begin(t, sc)
+			s.RemoveJournal(backup)
+			s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+			s.Within(time.Minute, "every item has a backup again", func() bool { return s.Status(owner).Counters["backups_made"] >= items })
+			s.EndTogether()
+		})
+	}
 }
 
 // The owner has fetched every note long before its card has taken them.
 func TestABodyThatWaitsForItsCardIsNoSecondHolder(t *testing.T) {
 	t.Parallel()
-	s := wipeAnOwnerWithSlowCards(t, 2)
-	s.RunFor(7 * time.Second)
-	bodies, err := s.Inspect(owner, s.Disk(owner))
-	if err != nil || len(bodies) >= len(s.Items)/2 {
-		t.Fatalf("the card has taken %d notes (%v)", len(bodies), err)
+	s := wipeAnOwnerWithSlowCards(t, 2, 700)
+	s.Within(7*time.Second, "the backup knows of the loss", func() bool { return s.singles(backup) > 0 })
+	mostWaiting := 0
+	for end, single := s.Now()+time.Minute, len(s.Items); single > 0 && s.Now() < end; s.RunFor(100 * time.Millisecond) {
+		bodies, err := s.Inspect(owner, s.Disk(owner))
+		if err != nil {
+			t.Fatal(err)
+		}
+		single, mostWaiting = len(s.Items)-len(bodies), max(mostWaiting, int(s.Status(owner).Counters["items_recovered"])-len(bodies))
+		if listed := s.singles(backup); listed < single {
+			t.Fatalf("%d notes are on one disk, and its status lists %d", single, listed)
+		}
 	}
-	if single, listed := len(s.Items)-len(bodies), s.singles(backup); listed < single {
-		t.Errorf("%d notes are on one disk, and its status lists %d", single, listed)
+	if mostWaiting < len(s.Items)/4 {
+		t.Errorf("only %d notes ever waited for the card", mostWaiting)
 	}
 }
 
