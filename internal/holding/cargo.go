@@ -108,7 +108,7 @@ func (s *Shelf) lacksJudgement(b store.Body) bool {
 // The owner need not know of the handover, and may be counting on the device that has been switched off.
 
 func (s *Shelf) entrust(id VersionID) {
-	s.third.set(id, false)
+	s.markThird(id, false)
 	if id.Version == s.Highest(id.Key) && (!s.entrusted.has[id] || s.Now > s.entrusted.since(id)+leavesWithin) {
 		s.entrusted.setSince(id, s.Now)
 	}

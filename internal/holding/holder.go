@@ -32,6 +32,7 @@ type Holder struct {
 	learned   []store.Index   // items whose news awaits the next step
 	relayed   map[uint64]bool // the tokens of hops that have been taken
 	recheckAt time.Duration
+	restedAt  time.Duration // see carry_on.go
 	farWord   farWord
 }
 
@@ -44,7 +45,7 @@ func New(c Config, now time.Duration, newOwner func(*Holder) Owner) *Holder {
 		Now: now, StartedAt: now, wake: now, reviewAt: now, Counters: map[string]uint64{},
 	}
 	d.resume()
-	h := &Holder{Device: d, Notices: newNotices(d), relayed: map[uint64]bool{}, recheckAt: now}
+	h := &Holder{Device: d, Notices: newNotices(d), relayed: map[uint64]bool{}, recheckAt: now, restedAt: now}
 	h.Shelf = newShelf(d, h.Notices)
 	h.Partners = newPartners(h.Shelf)
 	h.Placer = newPlacer(h.Shelf, h.Partners)
@@ -73,7 +74,7 @@ func (h *Holder) Step(now time.Duration, wall time.Time) (wake time.Duration) {
 	h.followNews()
 	if now >= h.reviewAt {
 		h.reviewAt = now + ReviewEvery
-		h.review()
+		h.reviewOrCarryOn()
 	}
 	h.owner.Advance()
 	h.spread.handover.step()
@@ -96,6 +97,7 @@ func (h *Holder) Idle(now time.Duration, wall time.Time) (wake time.Duration) {
 }
 
 func (h *Holder) review() {
+	h.Counters["reviews"]++
 	h.keepRunning()
 	h.NoticeDamage()
 	if h.Shelf.wasUndone() {

@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxOpenPerSender is more than one device places at once. No sender's burst takes another's turn.
-	maxOpenPerSender = 64
+	maxOpenPerSender = 128
 	// A reservation lapses when its placement has been silent this long.
 	askLapse   = 2 * time.Second
 	offerLapse = 10 * time.Second
@@ -374,7 +374,7 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 	if held, _ := in.Store.Body(i, s.Version); (v.motive == forCopy || v.motive == forThird) && (in.Owns(i) || in.shelf.Bound(held)) {
 		b.Partner, b.PartnerDisk = held.Partner, held.PartnerDisk // the sender does not offer to be its partner
 	} else {
-		in.shelf.third.set(in.idOf(b), v.motive == forThird)
+		in.shelf.markThird(in.idOf(b), v.motive == forThird)
 	}
 	if v.motive == forThird && b.Partner == v.from {
 		in.shelf.fellows.set(b, slices.Clone(v.fellows))

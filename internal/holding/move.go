@@ -48,7 +48,7 @@ func (s *Shelf) Move(b store.Body, e life.Event, sealed *item.Sealed) error {
 		return s.Update(b)
 	}
 	if held, _ := s.Store.Held(b.Index); b.Role != store.Copy || held.Role == store.Pinned {
-		s.Changed()
+		s.itemChanged(b.Index)
 	}
 	if b.Role != store.Copy {
 		s.record(b).commit = CommitOf(sealed)
@@ -68,17 +68,19 @@ func (s *Shelf) Update(b store.Body) error {
 		s.setPartner(b)
 		return nil
 	}
-	s.Changed()
+	if s.itemChanged(b.Index); b.Role != store.Copy {
+		s.record(b)
+	}
 	return s.counted(s.Store.Update(b))
 }
 
 func (s *Shelf) setPartner(b store.Body) {
-	s.Changed()
+	s.itemChanged(b.Index)
 	s.Store.SetPartner(b.Index, b.Version, b.Partner, b.PartnerDisk, b.Since)
 }
 
 func (s *Shelf) remove(b store.Body) error {
-	s.Changed()
+	s.itemChanged(b.Index)
 	s.noteSetBack(b, false)
 	return s.counted(s.Store.Remove(b.Index, b.Version))
 }

@@ -26,18 +26,6 @@ func (s *Shelf) uncrowdedBytes() int64 {
 	return s.budget - min(int64(s.Store.LargestSize()+item.MaxHeadBytes), s.reserve)
 }
 
-// pinnedBytes returns what is kept for other owners. Thirds count against no share but their own, since they give way.
-func (s *Shelf) pinnedBytes() (backups, thirds int64) {
-	for _, b := range s.Bodies() {
-		if s.isThird(b) {
-			thirds += int64(b.Bytes)
-		} else if !s.Owns(b.Index) {
-			backups += int64(b.Bytes)
-		}
-	}
-	return backups, thirds
-}
-
 func (s *Shelf) backupBytes() int64 {
 	backups, _ := s.pinnedBytes()
 	return backups

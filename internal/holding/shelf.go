@@ -29,12 +29,12 @@ type Shelf struct {
 	mates           marks    // for each device, a time up to which it may have been of the group or the crew
 	fellows         *fellows // the holders beside the partners
 	burdens         *burdens // know what each disk's loss would cost
-	undone          uint64   // the store's count, when the records were made
+	tally           tally
+	undone          uint64 // the store's count, when the records were made
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.
 	fresh          bool
-	kept, replaced []store.Body          // only earlier releases have made replaced ones
-	shared         map[item.DeviceID]int // bytes among the kept, by partner
+	kept, replaced []store.Body // only earlier releases have made replaced ones
 
 	// For the next review of partners.
 	toCompare []item.DeviceID
@@ -73,7 +73,7 @@ func newShelf(d *Device, notices *notices) *Shelf {
 	return s
 }
 
-func (s *Shelf) Changed() { s.fresh = false }
+func (s *Shelf) Changed() { s.fresh, s.tally.counted = false, nil }
 
 // wasUndone reports whether a disk error has taken changes back since the last call.
 func (s *Shelf) wasUndone() bool {
@@ -87,7 +87,7 @@ func (s *Shelf) Bodies() []store.Body {
 	if s.fresh {
 		return s.kept
 	}
-	s.fresh, s.kept, s.replaced, s.shared = true, make([]store.Body, 0, len(s.kept)+1), nil, map[item.DeviceID]int{}
+	s.fresh, s.kept, s.replaced = true, make([]store.Body, 0, len(s.kept)+1), nil
 	for b := range s.Store.Bodies() {
 		if b.Role == store.Copy {
 			continue
@@ -96,16 +96,11 @@ func (s *Shelf) Bodies() []store.Body {
 		if s.record(b); b.Role == store.Replaced {
 			s.replaced = append(s.replaced, b)
 		} else {
-			s.kept, s.shared[b.Partner] = append(s.kept, b), s.shared[b.Partner]+b.Bytes
+			s.kept = append(s.kept, b)
 		}
 	}
 	slices.SortStableFunc(s.kept, func(a, b store.Body) int { return cmp.Compare(a.Bytes, b.Bytes) })
 	return s.kept
-}
-
-func (s *Shelf) sharedBytes() map[item.DeviceID]int {
-	s.Bodies()
-	return s.shared
 }
 
 func (s *Shelf) record(b store.Body) *record {

@@ -31,7 +31,7 @@ const (
 	// If so many peers have not overheard a body, the others are not asked.
 	triesForThird = 3
 	// smallPerRepair bodies that fit in a frame count as one: they wait for their handshakes, which share frames, and not for the air.
-	smallPerRepair = 3
+	smallPerRepair = 6
 	// repairRest keeps a body that nobody would take from holding up the others.
 	repairRest = 5 * time.Second
 	// RedirectAfter lets a transfer end that the neighbours have only just overheard.
@@ -55,6 +55,7 @@ type spread struct {
 	strangers  []item.DeviceID              // of those, see findStrangers
 	seenAbroad map[store.Index]item.Version // own ones that another crew has had a copy of
 	listed     []job
+	upcoming   []job // the first of those that need not wait
 	underWay   []*Placement
 	resting    map[attempt]time.Duration // that have just failed, and until when
 	backlog    int                       // see Holder.Backlog
@@ -123,6 +124,7 @@ func (s *spread) review() {
 	if jobs = slices.DeleteFunc(jobs, func(j job) bool { return s.waits(j, channel) }); len(jobs) > 0 {
 		s.begin(jobs)
 	}
+	s.upcoming = jobs[:min(len(jobs), maxUpcoming)]
 	if s.Now >= s.pinAt && !slices.ContainsFunc(s.underWay, func(p *Placement) bool { return p.ifHeard }) {
 		s.pinAt = s.After(pinEvery)
 	}
@@ -218,8 +220,11 @@ func (s *spread) survey(jobs []job, peers []Peer) {
 
 // load returns what share of the places for a step is taken. Slower ones take none, nor do those whose peer has stopped asking, up to a limit.
 func (s *spread) load(n aim.Need) float64 {
-	var large, small, bytes float64
+	var large, small, open, bytes float64
 	for _, p := range s.underWay {
+		if open++; p.Size > wire.MaxMessageBytes {
+			open++ // it is repeated for longer
+		}
 		if p.need.Pace < n.Pace || n.Free() && !p.need.Free() || s.Now >= p.Began+askLapse && !s.Host.Pulled(p.Staged.Key()) {
 			continue
 		}
@@ -232,7 +237,7 @@ func (s *spread) load(n aim.Need) float64 {
 			bytes += float64(min(p.Size, item.MaxSealedBytes)) // or a large one would hold up all that are small
 		}
 	}
-	switch load := max((large+small/smallPerRepair)/maxRepairsAtOnce, float64(len(s.underWay))/maxOpenPerSender); {
+	switch load := max((large+small/smallPerRepair)/maxRepairsAtOnce, open/maxOpenPerSender); {
 	case n.Free():
 		return load
 	case n.Pace >= aim.Soon || n.Step == aim.HandOver:
@@ -374,7 +379,7 @@ func (s *spread) start(b store.Body, p *Placement) {
 		p.Stored = func(by item.DeviceID, disk uint32) { s.stored(p, by, disk) }
 		if p.Motive != forThird {
 			p.need = s.need(b)
-			s.shelf.third.set(s.idOf(b), false) // whoever takes it counts on this device
+			s.shelf.markThird(s.idOf(b), false) // whoever takes it counts on this device
 		}
 		s.placer.Begin(p)
 		s.placer.Stage(p, b, sealed, nil)

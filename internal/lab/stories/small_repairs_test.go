@@ -19,6 +19,20 @@ func TestThousandsOfSmallNotesAreRepairedWithTimeToSpare(t *testing.T) {
 	s.Within(50*time.Second, "every note has a backup again", func() bool { return s.Status(backup).Backups == notes })
 }
 
+// Bug 1278. The simulator gives a device any processor time, so the reviews are counted too: each looks at every body.
+func TestSevenThousandNotesAreRepairedInTheMinuteWithFewReviews(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const notes = 7000
+	s := begin(t, addNotes(crew(2), notes, 100))
+	before, began := s.Status(owner).Counters["reviews"], s.Now()
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Within(time.Minute, "every note has a backup again", func() bool { return s.Status(backup).Backups == notes })
+	if each := (s.Now() - began) / time.Duration(s.Status(owner).Counters["reviews"]-before); each < 250*time.Millisecond {
+		t.Errorf("the owner looked at all its notes every %v", each)
+	}
+}
+
 // With a sync for each body, the owner's card would need 100 s. The checker times the repairs.
 func wipeAnOwnerWithSlowCards(t *testing.T, devices, syncMs int) story {
 	sc := addNotes(crew(devices), 400, 200)
