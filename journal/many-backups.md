@@ -12,5 +12,4 @@ Each figure is one run, with two cores a node on a busy machine.
 
 Neither is meant to change a decision, and a simulated district with faults gave the same history with and without them.
 
-**Left.** Every change still has the list rebuilt, and each review looks at all of it, so the repair remains bound by the processor. The air could carry most of those 9.6 MB in the minute.
-Keeping the list and its sums up to date, change by change, would end that. In `harbor` a device pins about a hundred versions.
+That left the list rebuilt at every change, and the repair bound by the processor: see [bug 1278](bugs/1278-thousands-of-notes-repair-late.md).

@@ -14,7 +14,7 @@ import (
 
 var notSavedDetails = map[string]string{
 	writing.Alone:       "No other device is in reach to hold the second copy.",
-	writing.NoRoom:      "No device in reach has room on a disk for the second copy. Deleting items or discarding displaced versions frees some.",
+	writing.NoRoom:      "No device in reach has room on a disk for the second copy, beyond what is kept for repairs. Deleting items or discarding displaced versions frees some.",
 	writing.CatchingUp:  "The wait ended before this device had caught up with its neighbours; try again, or wait longer.",
 	writing.NoTime:      "The wait ended before a neighbour could take the second copy; wait longer, or send queue=ok.",
 	writing.ChannelBusy: "The radio cannot carry it within the wait; try again, wait longer, or send queue=ok.",

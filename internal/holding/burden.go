@@ -59,6 +59,7 @@ type burden struct {
 
 	atHome     Amount // as in burdens
 	room       int64  // within the backups' share, rounded up; 0 until it has been told
+	free       int64  // for repairs, rounded down
 	roomAbroad int64  // for other crews' versions
 	low        bool
 	leaving    bool          // as in burdens
@@ -75,17 +76,12 @@ func newBurdens(s *Shelf) *burdens {
 }
 
 // AppendBeacon tells how much would have to be sent if this disk were lost, and how much is pinned on it for good.
-// Now and then, and always if either is near its end, it adds its battery's time, how long it has run and its room for backups, with what would be lost with its crew, and whether it is leaving.
+// Now and then, and always if either is near its end, it adds its battery's time, how long it has run and its room for backups and repairs, with what would be lost with its crew, and whether it is leaving.
 func (h *Holder) AppendBeacon(w *wire.Writer) {
-	backups, thirds := h.Shelf.pinnedBytes()
-	pinned := -int(thirds)
-	for _, shared := range h.Shelf.sharedBytes() {
-		pinned += shared
-	}
 	w.Uint(uint64(h.Shelf.burdens.total / burdenUnit))
-	w.Uint(uint64(pinned / burdenUnit))
+	w.Uint(uint64(h.Shelf.boundBytes() / burdenUnit))
 	WriteFlag(w, h.Shelf.burdens.overdrawn)
-	bs, room := h.Shelf.burdens, max(h.Shelf.backupAllowance()-backups, 0)
+	bs, room := h.Shelf.burdens, max(h.Shelf.backupAllowance()-h.Shelf.backupBytes(), 0)
 	if bs.beacons++; bs.beacons%slowEvery == 1 || bs.isLow() || bs.leaving() || room < h.reserve {
 		bs.writeEnd(w)
 		w.Uint(uint64(bs.atHome.Items))
@@ -94,6 +90,7 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 		w.Uint(uint64(min(max(h.Shelf.roomForThirds(true), 0)/roomUnit, maxTold)))
 		w.Uint(uint64(min((h.Now-h.StartedAt)/runningUnit, longestRun)))
 		WriteFlag(w, bs.leaving())
+		w.Uint(uint64(min(h.Shelf.roomForRepairs()/roomUnit, maxTold)))
 	}
 }
 
@@ -103,11 +100,11 @@ func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Dur
 	bytes, pinned := burdenUnit*int(r.Uint(1<<20)), burdenUnit*int(r.Uint(1<<20))
 	was, known := bs.told[from]
 	b := burden{bytes: bytes, overdrawn: ReadFlag(r), exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now, saidAt: h.Now}
-	if b.atHome, b.room, b.roomAbroad, b.startedAt = was.atHome, was.room, was.roomAbroad, was.startedAt; r.More() {
+	if b.atHome, b.room, b.free, b.roomAbroad, b.startedAt = was.atHome, was.room, was.free, was.roomAbroad, was.startedAt; r.More() {
 		b.readEnd(r, h.Now)
 		b.atHome, b.room = Amount{int(r.Uint(maxTold)), atHomeUnit * int64(r.Uint(maxTold))}, roomUnit*int64(r.Uint(maxTold))
 		b.roomAbroad, b.startedAt = roomUnit*int64(r.Uint(maxTold)), h.Now-runningUnit*time.Duration(r.Uint(longestRun))
-		b.leaving = ReadFlag(r)
+		b.leaving, b.free = ReadFlag(r), roomUnit*int64(r.Uint(maxTold))
 	}
 	if !r.OK() {
 		return

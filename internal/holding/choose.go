@@ -64,7 +64,7 @@ func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bo
 			rank = leaverRank
 		case pl.burdens.standing(peer.ID) == aim.Fading && (place < 0 || !p.isRepair()) && peer.Quality >= usableLink && !shunned:
 			rank = lowRank
-		case unwilling || shunned, p.Motive == ForWrite && place < 0 && pl.isPastShare(peer.ID, p.Size):
+		case unwilling || shunned, (p.Motive == ForWrite || p.isRepair()) && place < 0 && pl.isPastShare(peer.ID, p.Size):
 			rank = unwillingRank
 		case p.Awaited && peer.Shaky && (place < 0 || !pl.needsDelta(p, peers)):
 			rank, share = poorRank, 0 // so the best link is taken, which comes first

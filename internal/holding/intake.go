@@ -190,7 +190,8 @@ func (in *intake) makeRoom(v *reservation, bytes int) bool {
 func (in *intake) hasRoom(v *reservation, signed bool, backups int64) bool {
 	allowance := in.shelf.backupAllowance()
 	if signed {
-		return backups <= min(allowance, in.shelf.uncrowdedBytes()) || v.motive != forRelief && backups <= in.budget && in.lastResort(v.from)
+		noOther := v.motive != ForWrite && v.terms&termLastRoom != 0
+		return backups <= min(allowance, in.shelf.uncrowdedBytes()) || v.motive != forRelief && backups <= in.budget && (noOther || in.lastResort(v.from))
 	}
 	if v.terms&termLastRoom != 0 && v.size <= item.MaxHeadBytes+item.MaxUrgentBytes {
 		allowance = in.budget

@@ -281,7 +281,10 @@ func (pl *Placer) request(p *Placement) []byte {
 		if pl.partners.isLeaving(p.peer) && p.Motive != forThird || p.unsaved { // choose has then found no other
 			terms |= termInsists
 		}
-		if p.Motive == ForWrite && pl.isPastShare(p.peer, p.Size) { // likewise, or it has the version before
+		if p.Motive == ForWrite && pl.isPastShare(p.peer, p.Size) && pl.leavesRoomForRepairs(p) { // likewise, or it has the version before
+			terms |= termLastRoom
+		}
+		if p.isRepair() && pl.allPastShare(p.Size) {
 			terms |= termLastRoom
 		}
 		if p.need.Presses() {

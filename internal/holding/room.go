@@ -6,7 +6,7 @@ import (
 )
 
 // backupShare of the copy budget may go to backups. The rest keeps reads working. A write that finds no such room in reach may
-// fill lastShare, which leaves a crew enough to repair the loss of a member. A note or a version that is already signed may have more.
+// fill lastShare, while that leaves the crew enough to repair the loss of a member. A note or a version that is already signed may have more.
 const backupShare, lastShare = 0.75, 0.9
 
 // copyShare of the budget is as far as thirds, and copies that are handed over or adopted, may fill the backups' room, so that the crew can still save.

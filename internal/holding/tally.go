@@ -77,3 +77,13 @@ func (s *Shelf) pinnedBytes() (backups, thirds int64) {
 	t := s.sums()
 	return t.backups, t.thirds
 }
+
+// boundBytes is all that is kept but the thirds.
+func (s *Shelf) boundBytes() int {
+	t := s.sums()
+	bytes := -int(t.thirds)
+	for _, shared := range t.shared {
+		bytes += shared
+	}
+	return bytes
+}

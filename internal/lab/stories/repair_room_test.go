@@ -1,0 +1,64 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/longtest"
+)
+
+// fillAndLoseOne has a crew save photos until none is taken, and then lose a device for good.
+// It returns the share of the budgets that was filled, and how many photos have one holder a minute later.
+func fillAndLoseOne(t *testing.T, devices int) (filled float64, single int) {
+	const budget, bytes = 4_000_000, 100_000
+	sc := crew(devices)
+	for n := range devices * budget / bytes {
+		addItems(sc, n%devices, "photos/", 1, bytes)
+	}
+	note := addItems(sc, owner, "hazards/", 1, 200)[0]
+	sc.CopyBudgetBytes = budget
+	s := beginUnder(t, "lru", unwritten(sc))
+	versions := map[int]uint64{}
+	for n := range note {
+		write := s.Write(n%devices, n%devices, n, bytes)
+		if s.Await(write); write.Outcome == record.Saved {
+			versions[n] = slices.Max(s.Holds(n%devices, n))
+		}
+		s.RunFor(time.Second)
+	}
+	s.Expect(s.Write(owner, owner, note, 200), record.Saved)
+
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Disk(owner).SetFull(true) // so it only tells of its loss
+	s.RunFor(10 * time.Second)
+	s.Play(owner, scenario.Kill)
+	s.RunFor(50 * time.Second)
+	for n, version := range versions {
+		if len(s.Holders(n, version)) < 2 {
+			single++
+		}
+	}
+	return float64(len(versions)*bytes) / float64(devices*budget), single
+}
+
+// Bug 1277.
+func TestWritesLeaveACrewTheRoomToRepairALostMember(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	if filled, single := fillAndLoseOne(t, 12); filled <= 0.75 || single > 0 {
+		t.Errorf("writes filled %.2f of the budgets, and %d photos have one holder", filled, single)
+	}
+}
+
+func TestWritesLeaveASmallCrewThatRoomToo(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	judge := knownbug.Always(t, 1277, `^[12]?\d photos have one holder$`)
+	if _, single := fillAndLoseOne(t, 5); single > 0 {
+		judge.Errorf("%d photos have one holder", single)
+	}
+}
