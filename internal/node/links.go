@@ -55,7 +55,8 @@ type connection struct {
 	dialled *LinkStatus // nil if it came in
 	packets chan []byte
 	ended   error // why the core has closed it
-	refused bool
+	refused bool  // by either end
+	greeted bool  // a packet has been sent or heard
 }
 
 // Link keeps the device's links up until ctx ends, and closes the listener.
@@ -152,11 +153,15 @@ func (d *Device) converse(ctx context.Context, config Links, c *connection) (err
 		if err = failure; err != nil {
 			break
 		}
+		if len(packet) == 0 && !heard { // see turnAway
+			d.do(func(core.Clock) { c.refused = true })
+			break
+		}
 		if !heard {
 			fmt.Fprintf(config.Log, "Linked to %q at %s\n", c.Peer.Device, c.Address())
 		}
 		heard = true
-		d.do(func(clock core.Clock) { d.core.Receive(clock, id, packet) })
+		d.do(func(clock core.Clock) { c.greeted = true; d.core.Receive(clock, id, packet) })
 	}
 	if c.Close(); errors.Is(err, io.EOF) && heard {
 		err = errors.New("the far end has hung up")
@@ -182,13 +187,25 @@ func (ls *links) send(packets []core.Packet) {
 		case c == nil:
 		case p.End != nil:
 			c.ended, c.refused = errors.New(p.End.Reason), p.End.Refused
-			c.Close()
+			if c.refused && !c.greeted {
+				c.turnAway()
+			} else {
+				c.Close()
+			}
 		case len(c.packets) == cap(c.packets):
 			c.Close()
 		default:
+			c.greeted = true
 			c.packets <- p.Bytes
 		}
 	}
+}
+
+// turnAway sends an empty packet in place of the hello, and lets the far end hang up. To that one, a mere
+// close is like a broken path, which it must dial again at once.
+func (c *connection) turnAway() {
+	c.packets <- nil
+	time.AfterFunc(core.RedialWithin, c.Close)
 }
 
 // describe adds addresses to the core's links, and those that are dialled in vain.

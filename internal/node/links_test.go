@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -150,6 +151,29 @@ func TestALinkIsOnlyForSoundDevicesOfItsIncident(t *testing.T) {
 	awaitProblem(t, van, "hung up at once")
 	if status := base.Status(); len(van.Status().Revoked) > 0 || slices.ContainsFunc(status.Links, func(l LinkStatus) bool { return l.Working }) {
 		t.Errorf("the revoked device has the new key, or a link: %+v", status.Links)
+	}
+}
+
+type countingListener struct {
+	net.Listener
+	calls atomic.Int32
+}
+
+func (l *countingListener) Accept() (net.Conn, error) {
+	defer l.calls.Add(1)
+	return l.Listener.Accept()
+}
+
+func TestARevokedVanDoesNotKeepDialling(t *testing.T) { // bug 1280
+	t.Parallel()
+	incident, listener := must(identity.NewIncident("flood", rand.Reader)), &countingListener{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
+	base, van := runWith(t, incident, "base", nil), runWith(t, incident, "van", nil)
+	must(base.Revoke(must(incident.Revoke("van"))))
+	until(t, func(ctx context.Context) error { return base.Link(ctx, Links{Listener: listener, Log: io.Discard}) })
+	dial(t, van, listener.Addr().String())
+	awaitProblem(t, van, "hung up at once")
+	if time.Sleep(2 * core.RedialAfter); listener.calls.Load() != 1 {
+		t.Errorf("it has dialled %d times", listener.calls.Load())
 	}
 }
 

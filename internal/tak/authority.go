@@ -1,6 +1,7 @@
 package tak
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/rand"
 	"crypto/rsa"
@@ -12,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"time"
 )
 
@@ -19,7 +21,10 @@ import (
 const keyBits = 2048
 
 // Authority signs the certificates of the devices and phones that may talk to each other.
-type Authority struct{ pair tls.Certificate }
+type Authority struct {
+	pair    tls.Certificate
+	revoked []string
+}
 
 // WriteAuthority writes the file of a new authority.
 func WriteAuthority(to io.Writer) error {
@@ -37,11 +42,13 @@ func WriteAuthority(to io.Writer) error {
 
 // LoadAuthority reads such a file.
 func LoadAuthority(path string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(path, path)
-	if err != nil {
+	text, readErr := os.ReadFile(path)
+	pair, pairErr := tls.X509KeyPair(text, text)
+	revoked, err := revokedPhones(text)
+	if err := cmp.Or(readErr, pairErr, err); err != nil {
 		return nil, fmt.Errorf("%s is not an authority from \"cairn tak-package\": %w", path, err)
 	}
-	return &Authority{pair}, nil
+	return &Authority{pair, revoked}, nil
 }
 
 // blank never expires, since a device's clock may be unset.
@@ -80,6 +87,7 @@ func Listen(address string, a *Authority) (net.Listener, error) {
 	clients.AddCert(a.pair.Leaf)
 	listener, err := tls.Listen("tcp", address, &tls.Config{
 		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: clients,
+		VerifyConnection: func(state tls.ConnectionState) error { return a.admit(state.PeerCertificates[0].Subject.CommonName) },
 		// A device does not know beforehand by which name or address a phone reaches it.
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			template := blank("Cairn device")

@@ -19,6 +19,9 @@ const storePassword = "atakatak"
 
 // WriteSetup writes the data package that connects a phone to the device at HOST:PORT.
 func (a *Authority) WriteSetup(to io.Writer, phone, address string) error {
+	if err := a.admit(phone); err != nil {
+		return err
+	}
 	key, err := rsa.GenerateKey(rand.Reader, keyBits)
 	if err != nil {
 		return err

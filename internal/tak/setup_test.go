@@ -28,9 +28,11 @@ func newAuthority(t *testing.T) *Authority {
 }
 
 // setUp follows a package as a phone does.
-func setUp(a *Authority, address string) (string, *tls.Config) {
+func setUp(a *Authority, address string) (string, *tls.Config) { return setUpAs("medic", a, address) }
+
+func setUpAs(phone string, a *Authority, address string) (string, *tls.Config) {
 	var file bytes.Buffer
-	must(0, a.WriteSetup(&file, "medic", address))
+	must(0, a.WriteSetup(&file, phone, address))
 	files := must(zip.NewReader(bytes.NewReader(file.Bytes()), int64(file.Len())))
 	read := func(name string) *etree.Document {
 		document := etree.NewDocument()
@@ -56,11 +58,30 @@ func TestOnlyAPhoneWithItsPackageGetsAnything(t *testing.T) {
 
 	_, foreign := setUp(newAuthority(t), s.address)
 	for _, certificates := range [][]tls.Certificate{nil, foreign.Certificates} {
-		if conn, err := tls.Dial("tcp", address, &tls.Config{RootCAs: config.RootCAs, Certificates: certificates}); err == nil {
-			defer conn.Close()
-			if got, err := io.ReadAll(io.LimitReader(conn, 1)); err == nil || len(got) > 0 {
-				t.Errorf("a stranger read %q, %v", got, err)
-			}
+		expectShutOut(t, address, &tls.Config{RootCAs: config.RootCAs, Certificates: certificates})
+	}
+}
+
+// Bug 1281.
+func TestARevokedPhoneGetsNothingAndTheOthersKeepTheirPackages(t *testing.T) {
+	s, file := newStations(t, "ada")[0], filepath.Join(t.TempDir(), "authority")
+	must(0, disk.Create(file, WriteAuthority))
+	_, lost := setUpAs("medic", must(LoadAuthority(file)), "")
+	_, sound := setUpAs("lead", must(LoadAuthority(file)), "")
+	must(0, RevokePhone(file, "Medic"))
+	s.stop()
+	s.serve(must(LoadAuthority(file)))
+	newPhone(t, must(tls.Dial("tcp", s.address, sound))).send(marker("gate", "blocked", time.Now()))
+	newPhone(t, must(tls.Dial("tcp", s.address, sound))).see("gate", "blocked")
+	expectShutOut(t, s.address, lost)
+}
+
+func expectShutOut(t *testing.T, address string, config *tls.Config) {
+	t.Helper()
+	if conn, err := tls.Dial("tcp", address, config); err == nil {
+		defer conn.Close()
+		if got, err := io.ReadAll(io.LimitReader(conn, 1)); err == nil || len(got) > 0 {
+			t.Errorf("a stranger read %q, %v", got, err)
 		}
 	}
 }
