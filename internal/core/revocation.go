@@ -169,3 +169,5 @@ func (n custodyHost) Revoked(i store.Index) bool { return n.mayBeRevoked(i) }
 func (n custodyHost) Flags(c *item.Commit) bool { return n.revocations.List().Flags(c) }
 
 func (n custodyHost) RevokedAt(id item.DeviceID) time.Duration { return n.revocations.RevokedAt(id) }
+
+func (n custodyHost) RevokedKeys() int { return n.revocations.List().Keys() }

@@ -99,6 +99,7 @@ func (h *Holder) Idle(now time.Duration, wall time.Time) (wake time.Duration) {
 func (h *Holder) review() {
 	h.Counters["reviews"]++
 	h.keepRunning()
+	h.heedRevocation()
 	h.NoticeDamage()
 	if h.Shelf.wasUndone() {
 		h.Partners.doubtAll()

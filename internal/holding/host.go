@@ -32,6 +32,8 @@ type Host interface {
 	Starts(id item.DeviceID) (count uint16, lostAt time.Duration)
 	// RevokedAt gives the time up to which a revoked device's disk counts as lost, or wire.LongAgo.
 	RevokedAt(id item.DeviceID) time.Duration
+	// RevokedKeys counts the keys that are known to be revoked.
+	RevokedKeys() int
 	// Revoked reports whether the catalog's version may have been signed under a key that is now revoked.
 	Revoked(i store.Index) bool
 	// Flags reports whether a version is the write of such a key.

@@ -31,7 +31,7 @@ const (
 	opAskWitness                // key, version, line and mark of each old write: who has a commit that follows it?
 	opWitness                   // such a commit, or nothing
 	opSummary                   // a checksum of each share of the notices. One that is addressed gets one back
-	opNotices                   // a page of one share: the numbers of both, then each key, version and state
+	opNotices                   // a page of one share: the numbers of both, then each key, version and state. Its token counts the revoked keys
 	opRelayed                   // an opRelay has come this far
 	opStock                     // key and version of each body: which have you pinned, and do you stay?
 	opInStock                   // whether it stays, its room for copies, a bit for each that is pinned and for each that is a copy
@@ -94,7 +94,9 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 	case opSummary:
 		h.Notices.hearSummary(&m)
 	case opNotices:
-		h.Notices.hearShare(&m)
+		if h.heedRevocation(); m.Token == h.Notices.revokedKeys { // a link may still bring one from before
+			h.Notices.hearShare(&m)
+		}
 	case opFellow:
 		h.Shelf.hearFellow(&m)
 	case opFarWord:

@@ -37,6 +37,9 @@ const (
 // noted gives the state that each number in a note stands for.
 var noted = []notice{0, Kept, cleared, Discarded, hidden, Settled}
 
+// notedAsHeard is added to that number for hearsay.
+const notedAsHeard = 128
+
 func (s notice) isTold() bool { return s == Kept || s == Settled }
 
 // notices are a set on which all devices come to agree. While it is empty, it takes no air.
@@ -50,6 +53,9 @@ type notices struct {
 	shares  [noticeShares]share
 	sum     uint32 // of the shares' sums
 	start   levelling
+
+	hearsay     map[VersionID]bool // its state is above Kept only on another device's word
+	revokedKeys uint64             // see heedRevocation
 
 	summaryAt, summaryEvery time.Duration
 	agreeing                int           // neighbours' summaries since the last was due
@@ -65,11 +71,15 @@ type share struct {
 
 func newNotices(d *Device) *notices {
 	n := &notices{Device: d, States: map[VersionID]notice{}, KeptOf: map[item.Key][]item.Version{}, highest: map[item.Key]item.Version{}, summaryAt: wire.Never, askAt: wire.Never}
-	n.keptAt = map[VersionID]time.Duration{}
+	n.keptAt, n.hearsay, n.revokedKeys = map[VersionID]time.Duration{}, map[VersionID]bool{}, d.heededKeys()
 	n.start = levelling{askAt: wire.Never, early: map[item.Key][]earlyNotice{}}
 	for note, value := range d.Store.Notes(NoticeNotes) {
-		if id, ok := parseNoteName(NoticeNotes, note); ok && len(value) == 1 && int(value[0]) < len(noted) {
-			n.Set(id, noted[value[0]])
+		if id, ok := parseNoteName(NoticeNotes, note); ok && len(value) == 1 && int(value[0]%notedAsHeard) < len(noted) {
+			if state := noted[value[0]%notedAsHeard]; value[0] >= notedAsHeard || state == hidden {
+				n.take(id, state)
+			} else {
+				n.Set(id, state)
+			}
 		}
 	}
 	for at := range n.shares {
@@ -140,11 +150,20 @@ func (n *notices) record(id VersionID, state notice) {
 	}
 	if state == 0 {
 		delete(n.States, id)
+		delete(n.hearsay, id)
 		n.Store.SetNote(NoteName(NoticeNotes, id), nil)
 	} else {
 		n.States[id] = state
-		n.Store.SetNote(NoteName(NoticeNotes, id), []byte{byte(slices.Index(noted, state))})
+		n.note(id)
 	}
+}
+
+func (n *notices) note(id VersionID) {
+	number := byte(slices.Index(noted, n.States[id]))
+	if n.hearsay[id] {
+		number += notedAsHeard
+	}
+	n.Store.SetNote(NoteName(NoticeNotes, id), []byte{number})
 }
 
 // Clear ends the telling of a version that a saved commit descends from.
@@ -154,8 +173,24 @@ func (n *notices) Clear(id VersionID) {
 	}
 }
 
-// Set raises a notice's state, and passes that on.
+// Set raises a notice's state on this device's own knowledge, and passes that on.
 func (n *notices) Set(id VersionID, state notice) {
+	if n.raise(id, state); n.hearsay[id] && n.States[id] == state {
+		delete(n.hearsay, id)
+		n.note(id)
+	}
+}
+
+// take does so on another's word.
+func (n *notices) take(id VersionID, state notice) {
+	was := n.States[id]
+	if n.raise(id, state); n.States[id] > max(was, Kept) {
+		n.hearsay[id] = true
+		n.note(id)
+	}
+}
+
+func (n *notices) raise(id VersionID, state notice) {
 	s := n.shareOf(id)
 	at, found := slices.BinarySearchFunc(s.ids, id, func(a, b VersionID) int {
 		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(a.Key, b.Key))
@@ -217,7 +252,9 @@ func (n *notices) sums() (sums shareSums) {
 }
 
 func (n *notices) passOn(s *share) {
-	s.sum = sumOfNotices(n.encode(s.ids))
+	if s.sum = 0; len(s.ids) > 0 {
+		s.sum = sumOfNotices(n.encode(s.ids))
+	}
 	sums := n.sums()
 	n.sum = sums.sum()
 	n.sendSoon(s)
@@ -255,7 +292,7 @@ func (n *notices) step() {
 		if n.Now >= s.sendAt {
 			s.sendAt = wire.Never
 			for page := range len(s.ids)/noticesPerPage + 1 {
-				w := append(Message(opNotices, Anyone, 0), byte(at))
+				w := append(Message(opNotices, Anyone, n.revokedKeys), byte(at))
 				w.Uint(uint64(page))
 				n.broadcast(append(w, n.encode(s.page(page))...))
 			}
@@ -317,7 +354,7 @@ func (n *notices) hearShare(m *Heard) {
 		case !r.OK() || n.shareOf(id) != s:
 			tookAll = false
 		case n.Highest(id.Key) != 0:
-			n.Set(id, state)
+			n.take(id, state)
 		default:
 			tookAll = n.keepEarly(id, state) && tookAll
 		}

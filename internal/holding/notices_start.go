@@ -175,7 +175,7 @@ func (n *notices) keepEarly(id VersionID, state notice) bool {
 func (n *notices) takeEarly(now time.Duration, key item.Key) {
 	for _, e := range n.start.early[key] {
 		n.Now, n.start.earlyCount = now, n.start.earlyCount-1
-		n.Set(VersionID{key, e.version}, e.state)
+		n.take(VersionID{key, e.version}, e.state)
 	}
 	delete(n.start.early, key)
 }

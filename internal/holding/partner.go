@@ -43,6 +43,7 @@ type partner struct {
 	heard, noted time.Duration // the last word of that one, and the last on disk
 	runs         []run         // its latest few, oldest first
 	restart      restart
+	proof        proof
 	short        bool // its last claim said that it would be no third holder
 	noteIsOld    bool // it is known only from this device's disk, which may be old
 
@@ -74,7 +75,9 @@ func newPartners(s *Shelf) *Partners {
 		r := wire.NewReader(value)
 		if known, heard := readIncarnation(&r), min(time.Duration(r.Int()), ps.Now); err == nil && r.OK() {
 			p := &partner{id: item.DeviceID(id), known: known, noteIsOld: true, heard: heard, noted: heard, runs: readRuns(&r), askedAt: wire.LongAgo}
-			ps.list = append(ps.list, p)
+			if ps.list = append(ps.list, p); ps.Store.Note(unprovenNotes+note) != nil {
+				ps.demandProof(p)
+			}
 		}
 	}
 	slices.SortFunc(ps.list, func(a, b *partner) int { return cmp.Compare(a.id, b.id) })
@@ -181,6 +184,7 @@ func (ps *Partners) review() {
 		ps.takeWord(p)
 		ps.watchForRollback(p)
 		ps.awaitAnswer(p)
+		ps.awaitProof(p)
 	}
 }
 

@@ -1,0 +1,88 @@
+package holding
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// Receipts and notices are unsigned, so a finder may have given them in any name. A device that learns of a revocation hears
+// only sound ones from then on. So it drops what it had from others, and lets those who know say it again.
+
+const heededNote, unprovenNotes = "heeded revocations", "unproven "
+
+// heedRevocation does that once for each new list.
+func (h *Holder) heedRevocation() {
+	if keys := uint64(h.Host.RevokedKeys()); keys != h.Notices.revokedKeys {
+		h.Notices.revokedKeys = keys
+		h.Notices.dropHearsay()
+		for _, p := range h.Partners.list {
+			if slices.ContainsFunc(h.Shelf.Bodies(), func(b store.Body) bool { return b.Partner == p.id && h.Shelf.restsOnReceipt(b) }) {
+				h.Partners.demandProof(p)
+			}
+		}
+		h.Store.SetNote(heededNote, strconv.AppendUint(nil, keys, 10))
+	}
+}
+
+func (d *Device) heededKeys() uint64 {
+	keys, _ := strconv.ParseUint(string(d.Store.Note(heededNote)), 10, 64) // 0 if there is no note
+	return keys
+}
+
+// dropHearsay takes a version that was said to be settled for a conflict again. One that was said to be gone is left to its holders to tell of.
+func (n *notices) dropHearsay() {
+	clear(n.highest)
+	for at := range n.shares {
+		s := &n.shares[at]
+		for _, id := range slices.Clone(s.ids) {
+			if n.hearsay[id] {
+				if delete(n.hearsay, id); n.States[id] == Settled {
+					n.record(id, Kept)
+				} else {
+					n.record(id, 0)
+					s.ids = Without(s.ids, id)
+				}
+				n.passOn(s)
+			}
+			if n.States[id] != 0 {
+				n.highest[id.Key] = max(n.highest[id.Key], id.Version)
+			}
+		}
+	}
+	for key, early := range n.start.early {
+		n.start.early[key] = slices.DeleteFunc(early, func(e earlyNotice) bool { return e.state > Kept })
+	}
+}
+
+// restsOnReceipt is false where the partner is the owner, or has itself sent the body here.
+func (s *Shelf) restsOnReceipt(b store.Body) bool {
+	return b.Partner != s.Store.Entry(b.Index).OwnerID && !s.isThird(b)
+}
+
+// proof is a partner's audit after a revocation.
+type proof struct {
+	owed              bool
+	since, answeredAt time.Duration
+}
+
+func (ps *Partners) demandProof(p *partner) {
+	p.proof, p.auditAt = proof{true, ps.Now, ps.Now}, min(p.auditAt, ps.Now+wire.Between(ps.Rand, 0, auditRest))
+	p.doubt(ps.Now)
+	ps.Store.SetNote(unprovenNotes+partnerNote(p.id), []byte{1})
+}
+
+// awaitProof gives up a partner that leaves that audit unanswered. The rest of the minute is for the repair.
+func (ps *Partners) awaitProof(p *partner) {
+	if !p.proof.owed || !p.audited && ps.Now <= p.proof.answeredAt+answerWithin {
+		return
+	}
+	if !p.audited {
+		ps.giveUp(p, func(b store.Body) bool { return b.Since <= p.proof.since && ps.shelf.restsOnReceipt(b) })
+	}
+	p.proof = proof{}
+	ps.Store.SetNote(unprovenNotes+partnerNote(p.id), nil)
+}
