@@ -4,7 +4,7 @@
 set -eEu
 export HOME=/root
 cd
-trap 'echo "FAILED at line $LINENO"; cairn status; bob cairn status; journalctl -b -n 60 -u "cairn*" --no-pager; systemctl poweroff -ff' ERR
+trap 'echo "FAILED at line $LINENO"; set +e; cairn status; bob cairn status; journalctl -b -n 60 -u "cairn*" --no-pager; systemctl poweroff -ff' ERR
 
 eventually() {
 	local began=$SECONDS
@@ -127,12 +127,31 @@ first_boot() {
 	systemctl reboot
 }
 
+# The unit is made as docs/sites.md says.
+serve_as_base() {
+	dpkg --install cairn.deb
+	systemctl disable --now cairn@wlan0
+	echo CAIRN_FLAGS=--link-listen 127.0.0.1:7441 >/etc/default/cairn
+	systemctl cat cairn@ | sed 's/--interface %I/--no-radio/; s/sys-subsystem-net-devices-%i.device//; s/ on %I//' > /etc/systemd/system/cairn-base.service
+	systemctl enable --now cairn-base
+	eventually says reboot cairn ls
+	local before
+	before=$(systemctl show --value -p MainPID cairn-base)
+	dpkg --install cairn.deb
+	[[ $(systemctl show --value -p MainPID cairn-base) != "$before" ]]
+	eventually says reboot cairn ls
+	dpkg --remove cairn
+	is cairn-base ActiveState inactive
+	echo "PASSED: base"
+}
+
 second_boot() {
 	start_bob
 	works reboot
 	dpkg --remove cairn
 	is cairn@wlan0 ActiveState inactive
 	is cairn-radio@wlan0 ActiveState inactive
+	serve_as_base
 	echo "ALL PASSED"
 	systemctl poweroff -ff
 }
