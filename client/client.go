@@ -183,10 +183,8 @@ type answer struct {
 
 // exchange gives up on a device that makes no progress for much longer than it was told to wait.
 func (c *Client) exchange(ctx context.Context, r request, wait time.Duration) (a answer, err error) {
-	watched, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	stall := time.AfterFunc(wait+answerGrace, giveUp)
-	defer stall.Stop()
+	watched, stall, done := untilSilent(ctx, wait+answerGrace)
+	defer done()
 	r.moved = func() { stall.Reset(wait + answerGrace) }
 	response, err := c.send(watched, r)
 	if err == nil {
@@ -197,17 +195,6 @@ func (c *Client) exchange(ctx context.Context, r request, wait time.Duration) (a
 		err = c.noAnswer(context.DeadlineExceeded)
 	}
 	return a, err
-}
-
-// movingBody reports each part of a body that goes or comes.
-type movingBody struct {
-	io.ReadCloser
-	moved func()
-}
-
-func (b movingBody) Read(p []byte) (int, error) {
-	defer b.moved()
-	return b.ReadCloser.Read(p)
 }
 
 func (c *Client) readAnswer(response *http.Response) (answer, error) {

@@ -15,11 +15,17 @@ const (
 	deliveredWithin = 2 * time.Second
 )
 
+// beneath returns the connection that carries a secured one.
+func beneath(conn net.Conn) net.Conn {
+	if secured, ok := conn.(*tls.Conn); ok {
+		return secured.NetConn()
+	}
+	return conn
+}
+
 // limitLag applies deliveredWithin to a connection that can lose packets.
 func limitLag(conn net.Conn) {
-	if secured, ok := conn.(*tls.Conn); ok {
-		conn = secured.NetConn()
-	}
+	conn = beneath(conn)
 	far, isTCP := conn.RemoteAddr().(*net.TCPAddr)
 	if socket, ok := conn.(syscall.Conn); ok && isTCP && !far.IP.IsLoopback() {
 		if raw, err := socket.SyscallConn(); err == nil {

@@ -83,10 +83,8 @@ func (w *watcher) isOutdated(it *Item) bool {
 
 // follow opens one stream and relays it. It gives up on a device that has hung, whose connection stays open.
 func (w *watcher) follow(ctx context.Context, c *Client, query url.Values) (wanted bool, _ error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	silence := time.AfterFunc(longestSilence, func() { cancel(context.DeadlineExceeded) })
-	defer silence.Stop()
+	ctx, silence, done := untilSilent(ctx, longestSilence)
+	defer done()
 	stream, err := c.openAnswer(ctx, request{method: http.MethodGet, path: "/v1/watch", query: query})
 	if err != nil {
 		return false, err
