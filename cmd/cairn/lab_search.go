@@ -39,6 +39,7 @@ func init() {
 	flags.IntVar(&c.Seeds, "seeds", 200, "how many seeds to play")
 	flags.IntVar(&c.Workers, "jobs", runtime.GOMAXPROCS(0), "how many to play at once")
 	flags.BoolVar(&c.Wide, "wide", false, "also draw linked sites, large bodies, low batteries and devices that fail together")
+	flags.BoolVar(&c.Order, "order", false, "also draw pipelined writes, writes in a pause and tiny tables")
 	flags.StringVar(&c.Dir, "out", "", "folder for the records and report of a single seed")
 	flags.BoolVar(&c.json, "json", false, "print the totals and failures as JSON")
 	labCommand.AddCommand(cmd)

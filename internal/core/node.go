@@ -57,6 +57,7 @@ type Config struct {
 	ClockStops    bool   // the wall clock may not run while the device is off
 	InMemory      bool   // the disk goes with the power, so the device takes no backups
 	Unwatched     bool   // nobody takes Output.Holdings, which would cost memory for every deleted name
+	TableRows     int    // as in holding.Config
 	Boot          string // names the machine's present boot, or is empty
 	// Stamp returns the times of a file, which tell it from a copy. It is nil if the disk has none.
 	Stamp func(name string) disk.Stamp
@@ -195,7 +196,7 @@ func (n *Node) assemble() error {
 	n.assembleExchange(int(scratch))
 	n.keeper = custody.New(holding.Config{
 		Store: n.store, Chunks: n.chunks, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
-		Budget: c.BudgetBytes, Reserve: scratch, Provident: n.provident, Session: n.radio.cipher.Session(), InMemory: c.InMemory,
+		Budget: c.BudgetBytes, Reserve: scratch, Provident: n.provident, Session: n.radio.cipher.Session(), InMemory: c.InMemory, TableRows: c.TableRows,
 	}, n.now)
 	n.assembleUplinks()
 	n.beacons.due = n.now + n.within(firstBeaconInterval)

@@ -1,6 +1,7 @@
 package holding
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ type Device struct {
 	Self            item.DeviceID
 	session         uint32
 	inMemory        bool
+	tableRows       int
 
 	Now, StartedAt time.Duration
 	Wall           time.Time
@@ -77,6 +79,9 @@ func (d *Device) counted(err error) error {
 	}
 	return err
 }
+
+// Rows returns the bound of a table that usually has so many.
+func (d *Device) Rows(usual int) int { return min(usual, cmp.Or(d.tableRows, usual)) }
 
 func (d *Device) WakeBy(t time.Duration) { d.wake = min(d.wake, t) }
 

@@ -40,7 +40,7 @@ type Holder struct {
 func New(c Config, now time.Duration, newOwner func(*Holder) Owner) *Holder {
 	d := &Device{
 		Store: c.Store, Chunks: c.Chunks, Identity: c.Identity, Host: c.Host, Rand: c.Rand,
-		budget: c.Budget, reserve: c.Reserve, provident: c.Provident, inMemory: c.InMemory,
+		budget: c.Budget, reserve: c.Reserve, provident: c.Provident, inMemory: c.InMemory, tableRows: c.TableRows,
 		Self: item.IDOf(c.Identity.Device), session: c.Session,
 		Now: now, StartedAt: now, wake: now, reviewAt: now, Counters: map[string]uint64{},
 	}

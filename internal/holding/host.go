@@ -104,6 +104,9 @@ type Config struct {
 	Session   uint32     // this device's, as its peers see it
 	Provident bool       // versions are to be held in another crew too
 	InMemory  bool       // the store goes with the power, so no other device may count on it
+	// TableRows, unless 0, is the most that a table of the past holds. It lets the search overflow those within a minute,
+	// and costs a real device its memory of writes, so set it only to test. See journal/search-of-order.md.
+	TableRows int
 }
 
 // Displaced is a saved version that its owner wrote over without having seen it, or that an earlier release has kept.

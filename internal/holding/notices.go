@@ -195,7 +195,7 @@ func (n *notices) raise(id VersionID, state notice) {
 	at, found := slices.BinarySearchFunc(s.ids, id, func(a, b VersionID) int {
 		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(a.Key, b.Key))
 	})
-	if state <= n.States[id] || state > Discarded || !found && id.Version < n.highest[id.Key] && len(n.further(s.ids[:at])) >= furtherPerShare {
+	if state <= n.States[id] || state > Discarded || !found && id.Version < n.highest[id.Key] && len(n.further(s.ids[:at])) >= n.Rows(furtherPerShare) {
 		return
 	}
 	if !found {
@@ -223,11 +223,11 @@ func (n *notices) further(ids []VersionID) []VersionID {
 // trim forgets a notice if a share has one too many, and reports whether it had.
 func (n *notices) trim(s *share) bool {
 	further := n.further(s.ids)
-	for _, id := range further[min(len(further), furtherPerShare):] {
+	for _, id := range further[min(len(further), n.Rows(furtherPerShare)):] {
 		n.record(id, 0)
 		s.ids = Without(s.ids, id)
 	}
-	return len(further) > furtherPerShare
+	return len(further) > n.Rows(furtherPerShare)
 }
 
 func sumOfNotices(encoded []byte) uint32 { return crc32.ChecksumIEEE(encoded) | 1 }

@@ -164,7 +164,7 @@ func (n *notices) keepEarly(id VersionID, state notice) bool {
 	if slices.Contains(s.early[id.Key], e) {
 		return true
 	}
-	if len(s.awaited) == 0 || s.earlyCount >= maxEarly {
+	if len(s.awaited) == 0 || s.earlyCount >= n.Rows(maxEarly) {
 		return false
 	}
 	s.early[id.Key], s.earlyCount = append(s.early[id.Key], e), s.earlyCount+1

@@ -56,7 +56,7 @@ type record struct {
 }
 
 func newShelf(d *Device, notices *notices) *Shelf {
-	s := &Shelf{Device: d, Notices: notices, witnesses: loadWitnesses(d.Store, d.Host.Flags), Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
+	s := &Shelf{Device: d, Notices: notices, witnesses: loadWitnesses(d.Store, d.Host.Flags, d.Rows(maxWitnesses)), Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
 	s.inquiries, s.fellows, s.burdens = map[item.Key]inquiry{}, loadFellows(d), newBurdens(s)
 	s.loadHandedOver()
 	for _, b := range slices.Concat(s.Bodies(), s.replaced) {

@@ -21,6 +21,7 @@ const (
 type witnesses struct {
 	store    *store.Store
 	revoked  history.Revoked
+	limit    int
 	of       map[item.Key][]*item.Commit
 	all      []*item.Commit // oldest first
 	sought   []*chain
@@ -32,8 +33,8 @@ type question struct {
 	holder item.DeviceID
 }
 
-func loadWitnesses(s *store.Store, revoked history.Revoked) *witnesses {
-	ws := &witnesses{store: s, revoked: revoked, of: map[item.Key][]*item.Commit{}, answered: map[question]bool{}}
+func loadWitnesses(s *store.Store, revoked history.Revoked, limit int) *witnesses {
+	ws := &witnesses{store: s, revoked: revoked, limit: limit, of: map[item.Key][]*item.Commit{}, answered: map[question]bool{}}
 	for _, note := range s.Notes(witnessNotes) {
 		if c, _, err := item.ParseHead(note); err == nil {
 			ws.all = append(ws.all, c)
@@ -83,7 +84,7 @@ func (ws *witnesses) keep(c *item.Commit) {
 	}
 	ws.all, ws.of[c.Key()] = append(ws.all, c), append(ws.of[c.Key()], c)
 	ws.note(c, c.Append(nil))
-	if gone := ws.all[0]; len(ws.all) > maxWitnesses {
+	if gone := ws.all[0]; len(ws.all) > ws.limit {
 		ws.all, ws.of[gone.Key()] = ws.all[1:], Without(ws.of[gone.Key()], gone)
 		ws.note(gone, nil)
 	}

@@ -38,7 +38,7 @@ func (ws *witnesses) link(key item.Key, mark item.Mark) (oldest *item.Commit) {
 // MissingLink returns the low bits of the oldest write that the chain of the held version names, or 0 if none came before that.
 // It is 0 too for a chain that is as long as any is fetched.
 func (s *Shelf) MissingLink(key item.Key) item.Mark {
-	if oldest, links := s.followChain(key); links < maxLinks {
+	if oldest, links := s.followChain(key); links < s.Rows(maxLinks) {
 		return oldest
 	}
 	return 0
@@ -58,7 +58,7 @@ func (s *Shelf) followChain(key item.Key) (oldest item.Mark, links int) {
 	for c := s.Commit(held); c != nil && len(c.Passed) == item.MaxPassed; links++ {
 		oldest = item.Mark(c.Passed[item.MaxPassed-1])
 		next := s.witnesses.link(key, oldest)
-		if next == nil || next.Version >= c.Version || links == maxLinks {
+		if next == nil || next.Version >= c.Version || links == s.Rows(maxLinks) {
 			return oldest, links
 		}
 		c = next
@@ -74,7 +74,7 @@ func (s *Shelf) Outranked(key item.Key, mark item.Mark) bool {
 // SeekChain has an item's missing witnesses fetched, before any other's.
 func (s *Shelf) SeekChain(key item.Key) {
 	others := slices.DeleteFunc(s.witnesses.sought, func(c *chain) bool { return c.key == key })
-	s.witnesses.sought = slices.Insert(others[:min(len(others), maxWitnesses)], 0, &chain{key: key})
+	s.witnesses.sought = slices.Insert(others[:min(len(others), s.witnesses.limit)], 0, &chain{key: key})
 	s.reviewBy(s.Now)
 }
 

@@ -127,7 +127,7 @@ func (a *arbiter) show(i store.Index, holder item.DeviceID, c *item.Commit, t hi
 	}
 	s := shown{order.Saved{Commit: c, Timing: t, Latest: latest}, holder}
 	if at := slices.IndexFunc(d.shown, func(old shown) bool { return old.Version == c.Version }); at < 0 {
-		d.shown = append(d.shown[max(len(d.shown)+1-maxShown, 0):], s)
+		d.shown = append(d.shown[max(len(d.shown)+1-a.Rows(maxShown), 0):], s)
 	} else if d.shown[at].holder, d.shown[at].Latest = holder, min(latest, d.shown[at].Latest); t.Trust > d.shown[at].Trust {
 		d.shown[at].Timing = t
 	}

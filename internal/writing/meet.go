@@ -30,7 +30,7 @@ func (wr *Writer) Write(id uint64, r Request) {
 		result.Outcome = Behind
 	case !w.escaped && wr.subjectOf(r) != nil:
 		result.Outcome = SubjectWaits
-	case entered && len(w.waiters) >= maxWaiters, !entered && !wr.hasRoomFor(w):
+	case entered && len(w.waiters) >= wr.Rows(maxWaiters), !entered && !wr.hasRoomFor(w):
 		result.Outcome = Busy
 	default:
 		if wr.await(w, waiting); !entered {
@@ -231,7 +231,7 @@ func (wr *Writer) hasRoomFor(w *write) bool {
 			count, bytes = count+1, bytes+len(other.Body)
 		}
 	}
-	return count < MaxWrites && bytes <= maxWriteBytes
+	return count < wr.Rows(MaxWrites) && bytes <= maxWriteBytes
 }
 
 func (wr *Writer) enterInOrder(w *write) { wr.enter(w, placeIn(wr.queues[w.key], w)) }

@@ -67,6 +67,7 @@ type receipt struct {
 // receipts are durable. The maps may lack those of earlier releases.
 type receipts struct {
 	store     *store.Store
+	limit     int // of recent
 	isNeeded  func(*receipt) bool
 	recent    []*receipt // oldest first
 	kept      []*receipt // older ones, which were needed when they were last looked at
@@ -110,9 +111,9 @@ func (r *receipt) mark() item.Mark { return markOf(r.name, r.request) }
 // mayHaveLeft reports whether this disk has signed the write, or one that is gone may have.
 func (r *receipt) mayHaveLeft() bool { return r.version != 0 || !r.ticket.IsNewIn(r.ticket.Run) }
 
-func loadReceipts(s *store.Store, isNeeded func(*receipt) bool) *receipts {
+func loadReceipts(s *store.Store, limit int, isNeeded func(*receipt) bool) *receipts {
 	rs := &receipts{
-		store: s, isNeeded: isNeeded, tickets: map[item.Key]int{}, byName: map[keyHash]*receipt{}, byMark: map[item.Mark]*receipt{}, byVersion: map[holding.VersionID]*receipt{},
+		store: s, limit: limit, isNeeded: isNeeded, tickets: map[item.Key]int{}, byName: map[keyHash]*receipt{}, byMark: map[item.Mark]*receipt{}, byVersion: map[holding.VersionID]*receipt{},
 		emptied: map[item.Key]*receipt{}, last: map[item.Key]order.Ticket{}, forgot: map[item.Key]*receipt{},
 	}
 	var all []*receipt
@@ -126,9 +127,18 @@ func loadReceipts(s *store.Store, isNeeded func(*receipt) bool) *receipts {
 	for _, r := range all {
 		rs.index(r)
 	}
-	older := max(len(all)-maxReceipts, 0)
+	older := max(len(all)-limit, 0)
 	rs.kept, rs.recent = all[:older:older], all[older:]
 	return rs
+}
+
+// Noted returns what a store's receipt for a key has, or zeros. It lets a check read a disk without its node.
+func Noted(s *store.Store, idempotencyKey string) (_ order.Ticket, signed item.Version) {
+	r := receipt{name: hashKey(idempotencyKey)}
+	if !r.decode(s.Note(r.noteName())) {
+		return order.Ticket{}, 0
+	}
+	return r.ticket, r.version
 }
 
 func (rs *receipts) index(r *receipt) {
@@ -178,7 +188,7 @@ func (rs *receipts) put(r *receipt) {
 	}
 	rs.index(r)
 	rs.store.SetNote(r.noteName(), r.encode())
-	if len(rs.recent) > maxReceipts {
+	if len(rs.recent) > rs.limit {
 		rs.makeRoom()
 	}
 }

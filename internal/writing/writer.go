@@ -86,7 +86,7 @@ func New(h *holding.Holder) *Writer {
 		run: order.Run{ID: max(h.Rand.Uint32(), 1), Began: h.Now, Off: int64(h.Store.Guessed())}, aloneAt: h.Now,
 		queues: map[item.Key][]*write{}, byName: map[keyHash]*write{}, signed: map[item.Key]item.Ancestor{},
 	}
-	wr.receipts = loadReceipts(h.Store, wr.needsReceipt)
+	wr.receipts = loadReceipts(h.Store, h.Rows(maxReceipts), wr.needsReceipt)
 	wr.arbiter, wr.firstBegan = newArbiter(h, wr), wr.noteStart()
 	for _, b := range h.Shelf.Bodies() {
 		switch {

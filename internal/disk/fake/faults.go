@@ -87,6 +87,13 @@ func (d *Disk) Snapshot() { d.snapshot = durableCopy(d.files) }
 // Rollback puts the last snapshot back, or an empty folder if there is none.
 func (d *Disk) Rollback() { d.replace(d.snapshot) }
 
+// Copy returns another disk with the files as a program now sees them, and without this one's faults.
+func (d *Disk) Copy() *Disk {
+	other := d.pool.NewDisk(0)
+	other.replace(d.files)
+	return other
+}
+
 func (d *Disk) replace(files map[string]*file) {
 	d.files = durableCopy(files)
 	d.durable, d.unsynced = maps.Clone(d.files), nil

@@ -29,7 +29,7 @@ func (j *judge) checkConflictTold(top timeline.Version, later *record.Op) {
 // checkNeedlessConflicts finds a reader that is told of a fork, though one whole disk has signed every version.
 func (j *judge) checkNeedlessConflicts() {
 	for i := range j.it.Ops {
-		if op := &j.it.Ops[i]; op.Told != 0 && !j.lostTrack(op.End) {
+		if op := &j.it.Ops[i]; op.Told != 0 && !j.lostTrack(op.End) && !j.sharedPause(op.End) {
 			j.flag(needlessConflict, op.End, op.Device, "told of a displaced version, though the owner's disk is whole")
 			return
 		}

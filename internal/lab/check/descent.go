@@ -26,7 +26,16 @@ func (j *judge) mayReissue(v timeline.Version) bool {
 
 // mayBeDisplaced reports whether the owner may have come from one version to a higher without having seen it.
 func (j *judge) mayBeDisplaced(version, by uint64) bool {
-	return j.lostTrack(j.t.End) && !j.oneLine(version, by)
+	return j.lostTrack(j.t.End) && !j.oneLine(version, by) || j.sharedPause(j.t.End)
+}
+
+// sharedPause reports whether two writes have by then waited out one pause, and their device could not date the second.
+func (j *judge) sharedPause(at record.Ms) bool {
+	return slices.ContainsFunc(j.it.Ops, func(second record.Op) bool {
+		return second.Unseen > 0 && second.Sent <= at && slices.ContainsFunc(j.it.Ops, func(first record.Op) bool {
+			return first.Kind.Writes() && j.writeOf(&first) != j.writeOf(&second) && first.Sent <= second.Sent && first.Sent >= second.Sent-second.Unseen
+		})
+	})
 }
 
 // oneLine reports whether each version from low to high was a new write over the one before.

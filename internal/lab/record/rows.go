@@ -93,6 +93,7 @@ type Op struct {
 	Digest               Digest // of the body received, or sent whatever the outcome
 	Start, Sent, End     Ms     // scheduled, really sent, answered
 	Age                  Ms     // as answered; for a write, how old its client said it was, which is 0 only if undated
+	Unseen               Ms     // how much earlier a simulated write may have come, for all that its paused device can tell; kept out of the history file
 	Client, Device, Item int32
 	Kind                 Kind
 	Outcome              Outcome

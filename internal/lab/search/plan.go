@@ -34,6 +34,9 @@ type Plan struct {
 	Writes             []Write       // in time order
 	Storm              time.Duration // when the faults and the load end
 
+	Order     bool // it has the draws of withOrder, and its owners' disks are checked as it goes
+	TableRows int  // as in core.Config
+
 	Wide   bool // it may have links, a large body, low batteries and devices that fail together, and has an aftermath
 	East   int  // the first device of the second site, or 0
 	Ranges []Range
@@ -49,6 +52,7 @@ type Write struct {
 	NamesVersion bool      // it says which version the item had before the first sending
 	LargeBytes   int       // if not 0, it has a large body, of that size unless it is an edit
 	PowerCut     bool      // all devices restart the moment that this large body is saved
+	Connection   uint64    // if not 0, its first sending is pipelined behind the others with this number
 }
 
 // Sending is one request for a write.
@@ -56,6 +60,7 @@ type Sending struct {
 	After       time.Duration // the first
 	Queue       bool          // it may wait in the outbox
 	HangUpAfter time.Duration // if not 0, its client waits no longer
+	InPieces    bool          // as in sim.WriteCall
 }
 
 // planner draws a Plan.

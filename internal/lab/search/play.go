@@ -21,12 +21,12 @@ import (
 // Play runs a plan and checks it. Its records go to dir, unless that is empty.
 // A node's panic is an error.
 func (p *Plan) Play(dir string) (*report.Report, error) {
-	s, err := sim.New(p.Scenario, sim.Options{Dir: dir, Policy: p.Policy, Plain: p.Plain, Workers: 1})
+	s, err := sim.New(p.Scenario, sim.Options{Dir: dir, Policy: p.Policy, Plain: p.Plain, TableRows: p.TableRows, Workers: 1})
 	if err != nil {
 		return nil, err
 	}
 	defer s.Close()
-	g := &game{Sim: s, plan: p, large: map[record.Digest][]byte{}, settled: map[int]bool{}}
+	g := &game{Sim: s, plan: p, large: map[record.Digest][]byte{}, settled: map[int]bool{}, toldOfDisplaced: map[int]bool{}}
 	g.playRequests()
 	g.runTo(p.Storm + lastQueued)
 	s.QueuesHeld = true // a write that waits for room may be saved at any time, and would end the calm
@@ -38,6 +38,7 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 	}
 	r, err := s.Finish(true)
 	if err == nil {
+		r.Details = slices.DeleteFunc(r.Details, g.isKeptUnnamed)
 		r.Add(g.findings...)
 	}
 	return r, err
@@ -46,12 +47,14 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 // game is a plan that is being played. It checks what the records cannot show.
 type game struct {
 	*sim.Sim
-	plan      *Plan
-	awaited   []awaited
-	large     map[record.Digest][]byte // the bodies, by their lists
-	lastLarge []byte
-	settled   map[int]bool // by item in conflict: its owner has saved a new write
-	findings  []check.Finding
+	plan            *Plan
+	awaited         []awaited
+	large           map[record.Digest][]byte // the bodies, by their lists
+	lastLarge       []byte
+	settled         map[int]bool // by item in conflict: its owner has saved a new write
+	followed        []*followed  // in the order of their first requests
+	toldOfDisplaced map[int]bool // by item: its last final read was
+	findings        []check.Finding
 }
 
 type awaited struct {
@@ -70,6 +73,7 @@ func (g *game) when(call *sim.Call, then func()) { g.awaited = append(g.awaited,
 
 func (g *game) runTo(at time.Duration) {
 	g.RunUntil(at-g.Now(), func() bool {
+		g.checkOrder()
 		g.awaited = slices.DeleteFunc(g.awaited, func(a awaited) bool {
 			if a.call.Done {
 				a.then()
@@ -129,6 +133,9 @@ func (g *game) send(w Write, sending Sending, first *sim.Call) (call *sim.Call) 
 		call.WriteRequest.RepeatAfter = 0
 	}
 	call.Queue, call.HangUpAfter, call.SocketTimed = sending.Queue, sending.HangUpAfter, true
+	if call.InPieces = sending.InPieces; first == nil && g.plan.Order {
+		g.follow(w, call)
+	}
 	return call
 }
 
@@ -153,6 +160,7 @@ func (g *game) readEverywhere(item int) {
 			call.ReadRequest.Wait = largeWait
 		}
 		g.checkLarge(g.Await(call), sim.Span{0, math.MaxInt32})
+		g.toldOfDisplaced[item] = call.ReadResult.Displaced != 0
 		if g.settled[item] && call.ReadResult.Conflict {
 			g.flag(check.Survives, "conflict-unsettled", device, item, "flags version %d, which its owner wrote to settle the conflict", call.Version)
 		}
@@ -207,6 +215,7 @@ type Search struct {
 	Seeds   int
 	Workers int
 	Wide    bool   // as in Plan
+	Order   bool   // as in Plan
 	Dir     string // for the records of a single seed, or empty
 	// Progress, if set, is called after each seed, one call at a time. The failure may be nil.
 	Progress func(played int, failure *Failure)
@@ -217,6 +226,9 @@ func (s Search) Replay(seed uint64) string {
 	command := fmt.Sprintf("cairn lab search --first %d --seeds 1", seed)
 	if s.Wide {
 		command += " --wide"
+	}
+	if s.Order {
+		command += " --order"
 	}
 	return command
 }
@@ -230,7 +242,11 @@ func (s Search) Run(ctx context.Context) Totals {
 	for n := 0; n < s.Seeds && ctx.Err() == nil; n++ {
 		group.Go(func() error {
 			seed := s.First + uint64(n)
-			r, err := newPlan(seed, s.Wide).Play(s.Dir)
+			plan := newPlan(seed, s.Wide)
+			if s.Order {
+				plan = plan.withOrder()
+			}
+			r, err := plan.Play(s.Dir)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if failure := totals.add(seed, r, err); s.Progress != nil {

@@ -28,7 +28,14 @@ func (d *device) sendCalls(now time.Duration) {
 		}
 	}
 	calls := d.unsent
-	d.waiting, d.unsent, d.hungUp = append(d.waiting, calls...), nil, nil
+	d.unsent, d.hungUp = nil, nil
+	for _, c := range calls {
+		if c.WriteCall != nil && c.Behind != nil && !c.Behind.Done {
+			d.unsent = append(d.unsent, c)
+		}
+	}
+	calls = slices.DeleteFunc(calls, func(c *Call) bool { return slices.Contains(d.unsent, c) })
+	d.waiting = append(d.waiting, calls...)
 	for _, c := range calls {
 		clock := d.clock(max(time.Duration(c.Sent)*time.Millisecond, now-medium.Tick))
 		if c.WriteCall != nil {
@@ -42,8 +49,14 @@ func (d *device) sendCalls(now time.Duration) {
 // requestOf returns a write's request, as its device reads it at a time.
 func (d *device) requestOf(c *Call, read core.Clock) core.WriteRequest {
 	request := c.WriteRequest
-	if sent := time.Duration(c.Sent) * time.Millisecond; c.SocketTimed && sent < read.Running {
+	if sent := time.Duration(c.Sent) * time.Millisecond; c.SocketTimed && (sent < read.Running || request.Connection != 0) {
 		request.Arrived = d.node.TimeAt(sent)
+	}
+	for before := c.Behind; before != nil; before = before.Behind {
+		request.Arrived++ // as the API dates it
+	}
+	if c.unseen() > 0 {
+		request.Unseen, request.Stalled = c.unseen(), true
 	}
 	return request
 }

@@ -30,9 +30,14 @@ type Call struct {
 type WriteCall struct {
 	WriteRequest core.WriteRequest
 	WriteResult  core.WriteResult
-	Queue        bool          // it may wait in the outbox, and is then recorded as unconfirmed
-	SocketTimed  bool          // its socket tells how long it waited for a paused device, as on Linux
-	HangUpAfter  time.Duration // if not 0, its client waits no longer
+	Queue        bool             // it may wait in the outbox, and is then recorded as unconfirmed
+	SocketTimed  bool             // its socket tells how long it waited for a paused device, as on Linux
+	HangUpAfter  time.Duration    // if not 0, its client waits no longer
+	Behind       *Call            // the request before it on its connection, whose answer it waits for
+	InPieces     bool             // it comes in several packets on an old connection, so its socket dates it only by the start of a pause
+	Dequeued     core.WriteResult // how it has left the outbox, if this was the first request to queue it
+
+	stoodStill time.Duration // for how long its device had stood still when it came
 }
 
 // Tally counts the scenario's reads that have ended so far, scored or not.
@@ -62,6 +67,14 @@ func (s *Sim) Repeat(c *Call) *Call {
 
 func (c *Call) repeated(at time.Duration) record.Op {
 	return record.Op{Kind: c.Kind, Client: c.Client, Device: c.Device, Item: c.Item, Digest: c.Digest, Start: c.Start, Sent: record.MsOf(at)}
+}
+
+// unseen returns how much earlier a write may have come, for all that its device can tell.
+func (c *Call) unseen() time.Duration {
+	if c.InPieces && c.stoodStill > core.AgeError {
+		return c.stoodStill
+	}
+	return 0
 }
 
 func (c *Call) dated() bool {
@@ -120,6 +133,9 @@ func (s *Sim) dispatch(c *Call) *Call {
 		c.Outcome = record.NotSaved // the API answers 403
 		s.end(c)
 	default:
+		if d.paused && c.WriteCall != nil {
+			c.stoodStill = s.Now() - d.pausedAt
+		}
 		d.unsent = append(d.unsent, c)
 	}
 	return c
@@ -154,7 +170,7 @@ func (s *Sim) end(c *Call) {
 		c.Told = record.OfDisplaced
 	}
 	if c.Op = s.clients.End(c.Op); c.WriteCall != nil {
-		c.Min = uint64(c.WriteRequest.SentOver)
+		c.Min, c.Unseen = uint64(c.WriteRequest.SentOver), record.MsOf(c.unseen())
 	}
 	s.recorder.Op(c.Op)
 	if c.Kind == record.Read {

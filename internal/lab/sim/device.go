@@ -24,6 +24,7 @@ type device struct {
 	index      int
 	node       *core.Node // nil while stopped
 	paused     bool
+	pausedAt   time.Duration
 	wake       time.Duration
 	skew       time.Duration
 	left       int // frames that the node has not been told of
@@ -67,7 +68,7 @@ func (d *device) start() error {
 	node, err := core.Start(core.Config{
 		Identity: d.identity, Disk: d.disk, Template: s.Template(), Seed: s.Secret("node", d.index, d.starts),
 		BudgetBytes: s.Device(d.index).CopyBudgetBytes, NoRadio: d.noRadio, Links: s.expectedLinks(d.index), BitsPerSecond: s.Radio.BitsPerS, Policy: s.options.Policy, Plain: s.options.Plain,
-		InMemory: slices.Contains(s.options.InMemory, d.index),
+		InMemory: slices.Contains(s.options.InMemory, d.index), TableRows: s.options.TableRows,
 	}, clock)
 	if err != nil {
 		return err

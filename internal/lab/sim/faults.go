@@ -27,7 +27,7 @@ func (s *Sim) Inject(f scenario.Fault) {
 		s.restart(d)
 	case scenario.Pause, scenario.Resume:
 		if pause := f.Kind == scenario.Pause; d.node != nil && d.paused != pause {
-			d.paused = pause
+			d.paused, d.pausedAt = pause, s.Now()
 			s.played(d, string(f.Kind), 0)
 		}
 	case scenario.Mute, scenario.Unmute:

@@ -116,9 +116,14 @@ func (d *device) tendOutbox() (opened bool) {
 func (d *device) tried(result *core.WriteResult) {
 	q := &d.queue
 	c := q.handed[result.ID]
-	delete(q.handed, result.ID)
+	if delete(q.handed, result.ID); c != nil {
+		q.calls[c.WriteRequest.IdempotencyKey].Dequeued = *result
+	}
 	if q.untidy = !q.box.Settle(*result); c != nil && result.Outcome == writing.Saved {
 		c.Outcome, c.Version = record.Saved, uint64(result.Version)
 		d.finish(c)
 	}
 }
+
+// OutboxDisk returns the folder of a device's outbox.
+func (s *Sim) OutboxDisk(device int) *fake.Disk { return s.devices[device].queue.folder }

@@ -33,11 +33,12 @@ const devicesPerWorker = 16
 
 // Options says how to play a scenario. The zero value plays the product's policy with no files.
 type Options struct {
-	Dir      string // the run's folder, or "" to keep its records in memory
-	Policy   string
-	Plain    bool
-	Workers  int   // goroutines that step the nodes; 0 for one a core
-	InMemory []int // devices that take their disks for memory
+	Dir       string // the run's folder, or "" to keep its records in memory
+	Policy    string
+	Plain     bool
+	Workers   int   // goroutines that step the nodes; 0 for one a core
+	InMemory  []int // devices that take their disks for memory
+	TableRows int   // as in core.Config
 }
 
 // Sim is a district at a moment of virtual time. It is for one goroutine.
