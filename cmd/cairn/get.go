@@ -129,7 +129,9 @@ func describeVersion(v client.Version) string {
 	if v.SupersededBy != 0 {
 		text += fmt.Sprintf("; OUTDATED, superseded by version %d", v.SupersededBy)
 	}
-	if v.Conflict {
+	if v.Conflict && v.Displaced == v.Version {
+		text += "; in CONFLICT with another body under the same number, which other devices may give"
+	} else if v.Conflict {
 		text += fmt.Sprintf(`; in CONFLICT with version %d, which may be the later one: see "cairn displaced"`, v.Displaced)
 	} else if v.Displaced != 0 {
 		text += fmt.Sprintf(`; its owner wrote over version %d UNSEEN: see "cairn displaced"`, v.Displaced)

@@ -33,7 +33,7 @@ paths:
         - {name: If-None-Match, in: header, description: Also sets a floor., schema: {type: string}}
         - {name: If-Match, in: header, description: Any other version gets 412. It sets no floor., schema: {type: string}}
         - {name: Range, in: header, description: "One range of bytes. Only its chunks are fetched. Several get the whole body.", schema: {type: string}}
-        - {name: If-Range, in: header, description: "An ETag. Any other version comes whole.", schema: {type: string}}
+        - {name: If-Range, in: header, description: "An ETag. Any other version comes whole, as does a small one, or one whose number another body may share.", schema: {type: string}}
       responses:
         "200":
           description: The version's body, with the type that it was saved with.

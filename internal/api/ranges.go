@@ -40,6 +40,7 @@ func (a *asked) part(c *item.Commit) (from, to int, partial bool) {
 	size := uint64(c.Size)
 	switch {
 	case !inBytes || !isRange || a.head || a.ifSame != "" && a.ifSame != entityTag(c.Version):
+	case (a.ifSame != "" || len(a.wanted.strong) > 0) && mayBeTied(c):
 	case firstText == "" && lastErr == nil:
 		return int(size - min(last, size)), c.Size, true
 	case firstErr == nil && lastText == "":
@@ -48,6 +49,12 @@ func (a *asked) part(c *item.Commit) (from, to int, partial bool) {
 		return int(min(first, size)), int(min(last+1, size)), true
 	}
 	return 0, c.Size, false
+}
+
+// mayBeTied reports whether a number cannot show that a client's other parts are of this body. A small body is here
+// whole anyway, so none is trusted. Earlier releases did not tag what they drew.
+func mayBeTied(c *item.Commit) bool {
+	return !c.IsLarge() || c.Extra.Has(item.TagDrawn) || c.Extra.Has(item.TagUndated) || c.Again || c.IsRestored()
 }
 
 func entityTag(version item.Version) string { return `"` + formatVersion(version) + `"` }

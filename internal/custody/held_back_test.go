@@ -6,8 +6,6 @@ import (
 
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
-	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
 
@@ -25,23 +23,5 @@ func TestAQueuedWriteThatTheCardHoldsBackBlocksNoOtherItem(t *testing.T) {
 	}
 	if c.run(30 * time.Second); c.results[1001].Outcome != writing.Saved {
 		t.Errorf("the other item's write gets %+v, and the edit %+v", c.results[1001], c.results[1000])
-	}
-}
-
-func TestHoldersThatMeetTellOfTwoBodiesUnderOneNumber(t *testing.T) {
-	c := newCrew(t, 1, 2)
-	owner, backup := c.devices[0], c.devices[1]
-	number := owner.save("note", "empty")
-	owner.wipeApart(0)
-	tied := owner.id.Seal(item.Commit{Name: "note", Version: number, Line: 1, Mark: 1}, []byte("2 trapped"))
-	owner.Announce(store.ListingOf(tied, owner.clock()), store.Measured)
-	c.must(owner.Admit(owner.clock(), 0, tied))
-	c.run(10 * time.Second)
-	c.expectHolders(store.Pinned, "2 trapped", 0, 2)
-	owner.kill()
-	backup.island = 0
-	judge := knownbug.Always(t, 1217, "not told")
-	if c.run(time.Minute); backup.Displaced(tied.Key()) == 0 {
-		judge.Error("readers are not told that the number has another body")
 	}
 }

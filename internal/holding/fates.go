@@ -26,6 +26,7 @@ func (s *Shelf) Install(b store.Body, e life.Event, sealed *item.Sealed) error {
 	}
 	if e != life.Fetch {
 		s.witnesses.consider(sealed, last)
+		s.noteDrawn(&sealed.Commit)
 	}
 	if e != life.Fetch && !followsOn && len(sealed.Passed) == item.MaxPassed {
 		s.SeekChain(sealed.Key())

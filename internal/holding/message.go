@@ -41,6 +41,7 @@ const (
 	opListed                    // key, and the version that it made
 	opFarWord                   // its battery's time and whether it is leaving, as in a beacon
 	opFellow                    // key, version, and a device that has confirmed its pin of that
+	opRecital                   // the key, version and line of some pinned bodies whose numbers were drawn
 )
 
 // Anyone addresses a message to all who hear it.
@@ -123,6 +124,8 @@ func (h *Holder) hearFromAnyDistance(m *Heard) {
 		h.spread.pleas.hearMove(m)
 	case OpWanted:
 		h.spread.hearWanted(m)
+	case opRecital:
+		h.Shelf.hearRecital(m)
 	case opAskWitness:
 		h.Shelf.hearAskWitness(m)
 	case opWitness:

@@ -27,7 +27,8 @@ const (
 type notice byte
 
 const (
-	Kept      notice = iota + 1 // it may be later than the version above it, so the two are in conflict
+	tied      notice = iota + 1 // two bodies have its number. That is told only while it is the highest
+	Kept                        // it may be later than the version above it, so the two are in conflict
 	Settled                     // it is kept, and its owner has proof that it is the earlier
 	cleared                     // it has turned out that nothing was written over unseen
 	hidden                      // a person has discarded it, says a neighbour
@@ -35,12 +36,12 @@ const (
 )
 
 // noted gives the state that each number in a note stands for.
-var noted = []notice{0, Kept, cleared, Discarded, hidden, Settled}
+var noted = []notice{0, Kept, cleared, Discarded, hidden, Settled, tied}
 
 // notedAsHeard is added to that number for hearsay.
 const notedAsHeard = 128
 
-func (s notice) isTold() bool { return s == Kept || s == Settled }
+func (s notice) isTold() bool { return s == tied || s == Kept || s == Settled }
 
 // notices are a set on which all devices come to agree. While it is empty, it takes no air.
 type notices struct {
@@ -107,16 +108,19 @@ func (n *notices) shareOf(id VersionID) *share {
 func (n *notices) highestKept(key item.Key) item.Version {
 	var highest [Settled + 1]item.Version
 	for _, version := range n.KeptOf[key] {
-		if state := n.States[VersionID{key, version}]; version < n.Highest(key) {
+		if state := n.States[VersionID{key, version}]; (version < n.Highest(key)) != (state == tied) {
 			highest[state] = max(highest[state], version)
 		}
 	}
-	return cmp.Or(highest[Kept], highest[Settled])
+	return cmp.Or(highest[Kept], highest[tied], highest[Settled])
 }
 
-// Conflict reports whether an item has a displaced version that may be later than its highest.
+// Conflict reports whether an item has a displaced version that may be later than its highest, or two bodies under that number.
 func (n *notices) Conflict(key item.Key) bool {
-	return slices.ContainsFunc(n.KeptOf[key], func(v item.Version) bool { return v < n.Highest(key) && n.States[VersionID{key, v}] == Kept })
+	return slices.ContainsFunc(n.KeptOf[key], func(v item.Version) bool {
+		state := n.States[VersionID{key, v}]
+		return state == Kept && v < n.Highest(key) || state == tied && v == n.Highest(key)
+	})
 }
 
 // Conflicts returns those of an item that a new write ends. One that turned up after the write was sent may be a twin's, and later.
@@ -148,7 +152,11 @@ func (n *notices) record(id VersionID, state notice) {
 	if delete(n.keptAt, id); state == Kept {
 		n.keptAt[id] = n.Now
 	}
+	if state == tied {
+		n.Store.SetNote(NoteName(tieNotes, id), []byte{1})
+	}
 	if state == 0 {
+		n.Store.SetNote(NoteName(tieNotes, id), nil)
 		delete(n.States, id)
 		delete(n.hearsay, id)
 		n.Store.SetNote(NoteName(NoticeNotes, id), nil)
@@ -166,9 +174,9 @@ func (n *notices) note(id VersionID) {
 	n.Store.SetNote(NoteName(NoticeNotes, id), []byte{number})
 }
 
-// Clear ends the telling of a version that a saved commit descends from.
+// Clear ends the telling of a version that a saved commit descends from. Of a tie's two bodies that is only one.
 func (n *notices) Clear(id VersionID) {
-	if n.States[id].isTold() {
+	if n.States[id].isTold() && n.Store.Note(NoteName(tieNotes, id)) == nil {
 		n.Set(id, cleared)
 	}
 }

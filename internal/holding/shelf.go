@@ -20,6 +20,7 @@ type Shelf struct {
 	*Device
 	Notices         *notices
 	witnesses       *witnesses
+	recital         recital
 	inquiries       map[item.Key]inquiry      // see listed.go
 	Records         map[store.Index][]*record // may name bodies that have gone
 	scrubbed        int

@@ -114,6 +114,7 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 	if au.shelf.Bound(b) && !au.Store.Hung() && au.shelf.ReadWhole(b) != nil {
 		v = StillHeld
 	}
+	au.shelf.compareLine(id, line)
 	i, known := au.Store.Find(id.Key)
 	if !known || !au.Owns(i) || au.Host.Twin() {
 		return v

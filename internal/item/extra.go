@@ -22,6 +22,8 @@ const (
 	TagListed Tag = 5
 	// TagFromMemory has no value. It says that the owner had no disk, so that the sight of the version does not show it to be on two.
 	TagFromMemory Tag = 6
+	// TagDrawn has no value. It says that no clock gave the version its number, so another disk of its owner may have drawn the same.
+	TagDrawn Tag = 7
 )
 
 // With returns e with one more field.

@@ -56,6 +56,11 @@ func clockNumber(wall time.Time) item.Version {
 // IsPast reports whether a clock would give a new write a higher number than this.
 func IsPast(v item.Version, wall time.Time) bool { return v < clockNumber(wall) }
 
+// IsDrawn reports whether a write's number lies just above another version, and not where a clock put it.
+func IsDrawn(t Ticket, v item.Version, wall time.Time) bool {
+	return !t.IsNewIn(t.Run) || t.Restore || !IsPast(v, wall.Add(lag))
+}
+
 // draw returns a number within a step of from, which is odd if that is, or 0 if none is left.
 func draw(from item.Version, random uint64) item.Version {
 	if v := from + item.Version(random)%stepAbove(from)&^1; v <= item.MaxVersion {

@@ -126,6 +126,13 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 	if wr.InMemory() && !c.Extra.Has(item.TagFromMemory) {
 		c.Extra = c.Extra.With(item.TagFromMemory, "")
 	}
+	clock := wr.Wall
+	if w.ticket.Unset {
+		clock = s.Wall
+	}
+	if (w.again != nil || order.IsDrawn(w.ticket, c.Version, clock)) && !c.Extra.Has(item.TagDrawn) {
+		c.Extra = c.Extra.With(item.TagDrawn, "")
+	}
 	c.SetHallmark(wr.Identity.Hallmark(w.key, c.Version))
 	c.Name, c.Type, c.Place, c.Deleted, c.Size = w.Name, wr.typeToSign(w), w.Place, w.Delete, w.LargeBytes
 	if w.again == nil && !w.Delete {

@@ -1,0 +1,23 @@
+package api
+
+import (
+	"testing"
+
+	"example.com/cairn/internal/item"
+)
+
+func TestNoRangeContinuesABodyThatOnlyADrawnNumberNames(t *testing.T) {
+	large := item.Commit{Version: 7, Size: 2 * item.MaxBodyBytes}
+	drawn, again, small := large, large, item.Commit{Version: 7, Size: 100}
+	drawn.Extra, again.Again = drawn.Extra.With(item.TagDrawn, ""), true
+	plain := asked{ranges: "bytes=10-19"}
+	resumed, matched := plain, plain
+	resumed.ifSame, matched.wanted = entityTag(7), tags{sent: true, strong: []item.Version{7}}
+	for name, c := range map[string]*item.Commit{"large": &large, "drawn": &drawn, "signed again": &again, "small": &small} {
+		for _, a := range []*asked{&plain, &resumed, &matched} {
+			if _, _, partial := a.part(c); partial != (c == &large || a == &plain) {
+				t.Errorf("%s: %+v gets a part: %v", name, a, partial)
+			}
+		}
+	}
+}
