@@ -20,3 +20,21 @@ func TestEditsThatWaitedOutAPauseOnOneConnectionKeepTheirOrder(t *testing.T) {
 	c.expectOnTop("gas leak")
 	c.expectAnyRole("gate is safe")
 }
+
+func TestARepeatMovesNoEditBehindItsCorrectionOnTheSameConnection(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	c.run(20 * time.Second)
+	edit, correction, other := firstTry("gate is safe", "a"), firstTry("gas leak", "b"), firstTry("not searched", "c")
+	edit.Arrived, edit.Unseen, edit.Connection = owner.clock()-time.Second, 10*time.Second, 7
+	correction.Arrived, correction.Unseen, correction.Connection = edit.Arrived+1, edit.Unseen, 7
+	other.Arrived = edit.Arrived - 5*time.Second
+	for n, r := range []writing.Request{edit, correction, other} {
+		r.Ticket, _ = owner.writer().Accept(r)
+		owner.writer().Queue(uint64(1000+n), r)
+	}
+	owner.writer().Note(c.repeatOf(firstTry("gate is safe", "a"), c.now-time.Second))
+	if c.run(time.Minute); c.results[1001].Version <= c.results[1000].Version {
+		t.Errorf("the edit gets %+v, and its correction %+v", c.results[1000], c.results[1001])
+	}
+}

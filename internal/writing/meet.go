@@ -239,9 +239,14 @@ func (wr *Writer) enterInOrder(w *write) { wr.enter(w, placeIn(wr.queues[w.key],
 // placeIn returns a write's position in a queue: the last, but ahead of those that are proven later and still can wait for it.
 // A signed deletion cannot wait, but drops the queued edits ahead of it.
 func placeIn(queue []*write, w *write) (at int) {
-	for at = len(queue); at > 0; at-- {
-		if next := queue[at-1]; next.again != nil || next.escaped && !(next.Delete && w.queued && !w.Delete) || !w.ticket.SeemsBefore(next.ticket) {
+	at = len(queue)
+	for n, next := range slices.Backward(queue) {
+		if next.again != nil || next.escaped && !(next.Delete && w.queued && !w.Delete) {
 			break
+		}
+		// Writes from one pause only seem to be in order, so one that is proven later may stand ahead of one that is not.
+		if w.ticket.Before(next.ticket) || at == n+1 && w.ticket.SeemsBefore(next.ticket) {
+			at = n
 		}
 	}
 	return at

@@ -23,7 +23,7 @@ type followed struct {
 	repeated           bool         // so the disk may meet it before its first request
 	ticket             order.Ticket // the first that it had
 	version            item.Version // the first that was signed under that
-	notedIn            any          // the node in whose run its receipt was last seen
+	notedIn            any          // the node in whose run its receipt was last seen while it waited
 }
 
 // follow puts a write's first request behind the others on its connection.
@@ -97,7 +97,8 @@ func (g *game) checkReceipts(device int) {
 		key := f.WriteRequest.IdempotencyKey
 		ticket, version := writing.Noted(s, key)
 		waits := f.Queue && !f.dequeued && !g.QueuesHeld && slices.ContainsFunc(box.List(), func(e outbox.Entry) bool { return e.Write.IdempotencyKey == key && !e.Refused() })
-		if ticket.Seq != 0 {
+		waits = waits && g.Node(device).Waiting(key).Timing.Trust != 0 // a file outlasts its write by a sync
+		if waits && ticket.Seq != 0 {
 			f.notedIn = g.Node(device)
 		} else if waits && f.notedIn == g.Node(device) {
 			f.notedIn = nil

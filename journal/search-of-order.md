@@ -1,0 +1,19 @@
+# Searching the edges of order
+
+Bugs 1020 to 1028 passed 24,000 seeds, since no seed pipelined a write, lost a request's time in a pause, or filled a table. `cairn lab search --order` adds those to any plan, from a random stream of its own. [docs/stories.md](../docs/stories.md#the-search) has its rules.
+
+`TableRows` caps the receipts, the witnesses and their chains, the notices, the shown commits and the open writes. The outbox's limit and the tables of hints about neighbours are left as they are.
+
+| Undone, on 200 seeds from 52000000 | Seeds that fail | Mostly by |
+| --- | --- | --- |
+| 1021: a waiting write keeps its receipt | 97 | `receipt-lost`, `sequence-fell`, `signed-out-of-order` |
+| 1028: so does an item's last version | 27 | `needless-conflict` |
+| Nothing | 0 | |
+
+It found [bug 1296](bugs/1296-repeat-moves-pipelined-edit.md).
+
+## What it lets pass
+
+- A conflict between two writes from one pause, if the second came in several packets. No other plan has such a write.
+- A deleted item's displaced bytes, if its owner lost its disk and then, from a tiny table, the names of that disk's writes. Readers must be told of them. That was 8 of the first 4,400 seeds.
+- With tiny tables, an item that gets 15 writes does not exist at the start. The lab's first versions have no receipts, so they look like a lost disk's.
