@@ -105,7 +105,7 @@ func (c *crew) tellNotice(id holding.VersionID, state byte) {
 }
 
 func TestAHiddenConflictIsToldAgainAfterARevocation(t *testing.T) { // bug 1283
-	for name, state := range map[string]byte{"settled": 2, "cleared": 3, "discarded": 4} {
+	for name, state := range map[string]byte{"settled": 3, "cleared": 4, "discarded": 5} {
 		t.Run(name, func(t *testing.T) {
 			c, id := inConflict(t)
 			if c.tellNotice(id, state); c.devices[0].Notices.Conflict(id.Key) {
