@@ -61,6 +61,11 @@ func (n *Node) Chunk(clock Clock, owner, name string, c item.Chunk) (*item.Seale
 	of := item.KeyOf(owner, name)
 	key := item.KeyOf(owner, c.Name(of))
 	n.holdOn(n.at(clock), chunks.Part{Chunk: c, Key: key})
+	for _, f := range n.fetching.list {
+		if s := f.chunkInHand(key); s != nil {
+			return s, nil
+		}
+	}
 	i, known := n.store.Find(key)
 	if !known {
 		return nil, ErrChunkGone

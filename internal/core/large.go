@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/chunks"
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
@@ -41,8 +42,9 @@ type fetch struct {
 	version item.Version
 	parts   []chunks.Part
 	claim   *chunks.Claim
-	sealed  *item.Sealed // the list, which need not be stored; nil if it has been all along
-	ahead   bool         // no read has asked for it
+	inHand  []*item.Sealed // chunks of an answer that the disk may yet refuse, or has
+	sealed  *item.Sealed   // the list, which need not be stored; nil if it has been all along
+	ahead   bool           // no read has asked for it
 
 	wantedUntil, heldUntil time.Duration
 	next                   int           // the part from which on the lacking ones are asked for
@@ -145,6 +147,11 @@ func (n *Node) tickFetches() {
 		n.fetchOf(b.Index, b.Version, n.chunks.PartsOfBody(b), true).heldUntil = n.now + 2*tickEvery
 	}
 	n.storeLists()
+	for _, f := range n.fetching.list {
+		if f.lent == 0 {
+			f.inHand = nil
+		}
+	}
 	n.endFetches(func(f *fetch) bool {
 		return n.now >= f.heldUntil || n.chunks.WasDeleted(f.item, f.version) || f.ahead && n.isOutdated(f)
 	})
@@ -296,11 +303,27 @@ func (n *Node) hasChunks(w *waiter, i store.Index, s *item.Sealed) bool {
 	}
 	f := n.fetchOf(i, s.Version, parts, false)
 	if f.sealed, f.heldUntil = s, n.now+heldFor; n.chunks.Check(parts) {
+		n.takeInHand(f)
 		w.servedBy = f
 		return true
 	}
 	w.fetch = f
 	return false
+}
+
+// takeInHand lets an answer end whole though the disk then fails to write its last chunks. The store's backlog bounds them.
+func (n *Node) takeInHand(f *fetch) {
+	for _, p := range f.parts {
+		if b, _ := n.chunks.Held(p); n.store.Writing(b.Index) && f.chunkInHand(p.Key) == nil {
+			if s, err := n.store.Get(b.Index, b.Version); err == nil {
+				f.inHand = append(f.inHand, s)
+			}
+		}
+	}
+}
+
+func (f *fetch) chunkInHand(key item.Key) *item.Sealed {
+	return holding.First(f.inHand, func(s *item.Sealed) bool { return s.Key() == key })
 }
 
 // wantChunks keeps a read's fetch going, unless the read only looks at what is here.

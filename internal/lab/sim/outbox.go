@@ -32,10 +32,16 @@ func (h outboxHost) now() core.Clock                    { return h.clock(h.sim.N
 func (h outboxHost) Wall() time.Time                    { return h.now().Wall }
 func (h outboxHost) Time() time.Duration                { return h.node.TimeAt(h.sim.Now()) }
 func (h outboxHost) Guessed() store.Guess               { return h.node.Guessed() }
-func (h outboxHost) Evict(bytes int) bool               { return h.node.Evict(bytes) }
 func (h outboxHost) Note(r writing.Request)             { h.node.Note(h.now(), r) }
 func (h outboxHost) Waiting(key string) writing.Waiting { return h.node.Waiting(key) }
 func (h outboxHost) Sync(time.Duration)                 { h.node.Flush() }
+
+// Evict waits for the disk, as a real node's does. No time passes within a tick, so on a slow card the room comes too late.
+func (h outboxHost) Evict(bytes int) bool {
+	evicted := h.node.Evict(bytes)
+	h.workDisk(h.sim.Now())
+	return evicted && h.card.work == nil
+}
 
 func (h outboxHost) Claim(r writing.Request) (release func()) {
 	node := h.node
