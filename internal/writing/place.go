@@ -108,7 +108,7 @@ func (wr *Writer) stepPlacing(t turn) {
 		}
 		return
 	}
-	if wr.placer.Advance(p) {
+	if w.roomless = w.sealed != nil && (w.roomless || p.Refused); wr.placer.Advance(p) {
 		return
 	}
 	if refusedByAll := p.Refusals > 0 && p.Silences == 0; refusedByAll && !w.escaped && w.again == nil {

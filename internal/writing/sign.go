@@ -1,6 +1,7 @@
 package writing
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -121,7 +122,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		}
 	}
 	if w.KeepPlace {
-		w.Place = wr.keptPlace(w, i)
+		w.Place = wr.keptPlace(t, i)
 	}
 	if wr.InMemory() && !c.Extra.Has(item.TagFromMemory) {
 		c.Extra = c.Extra.With(item.TagFromMemory, "")
@@ -183,18 +184,23 @@ func (wr *Writer) markRestored(w *write, c *item.Commit, highest item.Version) (
 	return seen
 }
 
-// keptPlace returns the place that a write takes over from the item's highest version.
-func (wr *Writer) keptPlace(w *write, i store.Index) item.Place {
-	var place item.Place
-	if wr.Store.Entry(i).Version != 0 {
+// keptPlace returns the place that a write takes over from the item's highest version, or from the signed one that it passes.
+func (wr *Writer) keptPlace(t turn, i store.Index) (place item.Place) {
+	var earlier *item.Sealed
+	if len(t.passed) > 0 {
+		earlier = t.passed[len(t.passed)-1].sealed
+	}
+	if earlier != nil {
+		place = earlier.Place
+	} else if wr.Store.Entry(i).Version != 0 {
 		place = wr.Store.Place(i)
 	}
-	if w.PlaceOver == nil {
+	if t.PlaceOver == nil {
 		return place
 	}
 	var body []byte
-	if earlier := wr.shelf.BodyOf(holding.VersionID{Key: w.key, Version: wr.Highest(w.key)}); earlier != nil {
+	if earlier = cmp.Or(earlier, wr.shelf.BodyOf(holding.VersionID{Key: t.key, Version: wr.Highest(t.key)})); earlier != nil {
 		body = earlier.Body()
 	}
-	return w.PlaceOver(place, body)
+	return t.PlaceOver(place, body)
 }

@@ -30,7 +30,7 @@ type turn struct {
 	holds     bool     // its conditions do
 	namesTip  bool     // its request says that it was made over that very one
 	unchecked bool     // it may be among forgotten writes that no commit here names
-	passed    []*write // the writes ahead of a deletion, which it spares the air
+	passed    []*write // the writes ahead of it, which it spares the air
 }
 
 func (t turn) goes() bool { return t.holds && (t.verdict == order.Over || t.verdict == order.Beside) }
@@ -63,11 +63,11 @@ func (w *write) forOrder() order.Write {
 	return order.Write{Mark: w.mark(), Ticket: w.ticket, Since: w.since, Creates: w.IfAbsent, Repeat: w.repeat, Queued: w.queued && w.timing.Trust != history.SetBack}
 }
 
-// turnOf returns the first write of an item's queue, or a deletion that would go ahead once those before it had.
+// turnOf returns the first write of an item's queue, or one that would go ahead once those before it had, and need not wait for that.
 func (wr *Writer) turnOf(key item.Key) turn {
 	queue := wr.queues[key]
 	first := wr.judge(queue[0], wr.tip(key))
-	if !first.goes() || !slices.ContainsFunc(queue[1:], func(w *write) bool { return w.Delete }) {
+	if !first.goes() || !first.roomless && !slices.ContainsFunc(queue[1:], func(w *write) bool { return w.Delete }) {
 		return first
 	}
 	last, passed := first, []*write{first.write}
@@ -79,7 +79,7 @@ func (wr *Writer) turnOf(key item.Key) turn {
 		if !next.goes() {
 			break
 		}
-		if w.Delete {
+		if w.Delete || !slices.ContainsFunc(passed, func(p *write) bool { return !wr.makesWayFor(p, w) }) {
 			if next.tip, next.passed = first.tip, passed; first.verdict == order.Beside {
 				next.verdict = order.Beside
 			}
@@ -88,6 +88,23 @@ func (wr *Writer) turnOf(key item.Key) turn {
 		last, passed = next, append(passed, w)
 	}
 	return first
+}
+
+// makesWayFor reports whether a signed write that has found no room lets a smaller one go first. It is never given up,
+// and would hold up its item for good. Only a plain edit does, of which the later one leaves nothing.
+func (wr *Writer) makesWayFor(w, later *write) bool {
+	if !w.roomless || w.sealed == nil || w.queued || w.sealed.IsRestored() || later.size() >= w.size() {
+		return false
+	}
+	head := wr.head(w.key)
+	return wr.Highest(w.key) == 0 || head != nil && head.Version == wr.Highest(w.key) && w.sealed.Follows(head)
+}
+
+func (w *write) size() int {
+	if w.sealed != nil {
+		return w.sealed.Size
+	}
+	return w.Bytes()
 }
 
 // mayBePassed is false for a write that a client waits for, or that a neighbour is taking.

@@ -74,6 +74,7 @@ type write struct {
 	follows   item.Version // the held version that it has replaced as its descendant. A commit of format 1 names none
 	beside    bool         // it was signed without proof that it is the later
 	escaped   bool         // a commit was signed for it, so it can never be called not saved
+	roomless  bool         // a neighbour has refused it since it was signed
 	flushing  bool
 	ended     bool
 	notBefore time.Duration // after a disk error

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -125,14 +124,28 @@ func TestALargeEditThatItsKeeperHasNoRoomForIsNotSigned(t *testing.T) { // bug 1
 }
 
 func TestAWriteThatHasLostItsKeeperHoldsUpNoEditThatFits(t *testing.T) { // bug 1234
-	s := besideSmallBudget(t, noise.Bytes(smallBudget/4))
-	s.putLarge(otherPhoto(2*smallBudget), time.Minute)
-	s.Within(time.Minute, "a part has crossed", func() bool { return s.chunkBytes(backup) > smallBudget/2 })
-	s.walk(harbour, backup)
-	note := s.Edit(owner, largeItem)
-	note.WriteRequest.Wait = 2 * time.Minute
-	if outcome := s.Await(note).Outcome; outcome != record.Saved {
-		knownbug.Expect(t, 1234, "^the note ended not-saved$").Errorf("the note ended %v", outcome)
+	t.Parallel()
+	for name, faults := range map[string][]scenario.FaultKind{"running": nil, "restarted": {scenario.Kill, scenario.Start}} {
+		t.Run(name, func(t *testing.T) {
+			s := besideSmallBudget(t, noise.Bytes(smallBudget/4))
+			photo := s.putLarge(otherPhoto(2*smallBudget), time.Minute)
+			s.Within(time.Minute, "a part has crossed", func() bool { return s.chunkBytes(backup) > smallBudget/2 })
+			s.walk(harbour, backup)
+			s.Play(owner, faults...)
+			note := s.Edit(owner, largeItem)
+			note.WriteRequest.Wait = 2 * time.Minute
+			s.Expect(note, record.Saved)
+			s.Play(owner, faults...)
+			s.walk(camp, backup)
+			s.Expect(s.Repeat(photo), record.Unconfirmed)
+			s.RunFor(11 * time.Minute)
+			if s.expectToRead(note, owner, backup, colleague); s.chunkBytes(owner) > 0 || len(s.Status(owner).Risks) > 0 {
+				t.Errorf("the owner keeps %d bytes of the photos, and reports %q", s.chunkBytes(owner), s.Status(owner).Risks)
+			}
+			if read := s.Get(backup, largeItem).ReadResult; read.Conflict || read.Displaced != 0 {
+				t.Error("readers are told of another version")
+			}
+			s.End()
+		})
 	}
-	s.End()
 }
