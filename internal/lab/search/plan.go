@@ -33,6 +33,7 @@ type Plan struct {
 	Plain              bool
 	Writes             []Write       // in time order
 	Storm              time.Duration // when the faults and the load end
+	Troubles           []Trouble
 
 	Order     bool // it has the draws of withOrder, and its owners' disks are checked as it goes
 	TableRows int  // as in core.Config
@@ -103,9 +104,13 @@ func newPlan(seed uint64, wide bool) *Plan {
 		p.drawCrewFailures()
 		p.drawFading()
 	}
+	p.sort()
+	return &p.Plan
+}
+
+func (p *planner) sort() {
 	slices.SortStableFunc(p.Writes, func(a, b Write) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(p.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
-	return &p.Plan
 }
 
 func pick[T any](p *planner, choices ...T) T { return choices[p.IntN(len(choices))] }
@@ -182,13 +187,17 @@ func (p *planner) drawItems() {
 	}
 }
 
-func (p *planner) drawLoad() {
+func (p *planner) drawReads() {
 	var reads []scenario.Op
 	for range int(p.logUniform(0.05, 3) * p.Storm.Seconds()) {
 		reads = append(reads, scenario.Op{At: p.moment(), Client: p.IntN(4), Device: p.IntN(p.devices), Item: p.IntN(len(p.Items))})
 	}
 	slices.SortStableFunc(reads, func(a, b scenario.Op) int { return cmp.Compare(a.At, b.At) })
 	p.Source = scenario.OpList(reads...)
+}
+
+func (p *planner) drawLoad() {
+	p.drawReads()
 	for range int(p.logUniform(0.02, 0.6) * p.Storm.Seconds()) {
 		at, n := p.moment(), p.IntN(len(p.Items))
 		p.write(at, p.Items[n].Owner, n)

@@ -112,6 +112,9 @@ func (g *game) playRequests() {
 	for _, r := range g.plan.Ranges {
 		requests = append(requests, request{r.At, func() { g.readRange(r) }})
 	}
+	for _, t := range g.plan.Troubles {
+		requests = append(requests, request{t.At, func() { t.play(g.Sim) }})
+	}
 	slices.SortStableFunc(requests, func(a, b request) int { return cmp.Compare(a.at, b.at) })
 	for _, next := range requests {
 		g.runTo(next.at)
@@ -216,6 +219,7 @@ type Search struct {
 	Workers int
 	Wide    bool   // as in Plan
 	Order   bool   // as in Plan
+	Chain   bool   // each plan gets a chain of linked sites
 	Dir     string // for the records of a single seed, or empty
 	// Progress, if set, is called after each seed, one call at a time. The failure may be nil.
 	Progress func(played int, failure *Failure)
@@ -229,6 +233,9 @@ func (s Search) Replay(seed uint64) string {
 	}
 	if s.Order {
 		command += " --order"
+	}
+	if s.Chain {
+		command += " --chain"
 	}
 	return command
 }
@@ -245,6 +252,9 @@ func (s Search) Run(ctx context.Context) Totals {
 			plan := newPlan(seed, s.Wide)
 			if s.Order {
 				plan = plan.withOrder()
+			}
+			if s.Chain {
+				plan = plan.chained()
 			}
 			r, err := plan.Play(s.Dir)
 			mutex.Lock()

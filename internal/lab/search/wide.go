@@ -29,23 +29,24 @@ func (p *planner) drawLinks() {
 			path[n].Y += siteGapM
 		}
 	}
-	link := func(a, b int) {
-		p.Links = append(p.Links, scenario.Link{A: a, B: b, BitsPerS: int(p.logUniform(256e3, 4e6)), RoundTrip: p.between(20*time.Millisecond, 1500*time.Millisecond)})
-	}
 	if base := p.devices; p.oneIn(3) {
 		p.Movement = append(p.Movement, mobility.Path{{Point: mobility.Point{Y: -siteGapM}}})
 		p.Specials = append(p.Specials, scenario.Special{Device: base, CopyBudgetBytes: roomyBudget, NoRadio: true})
-		link(p.East-1, base)
-		link(p.East, base)
+		p.link(p.East-1, base)
+		p.link(p.East, base)
 	} else {
-		link(p.East-1, p.East)
+		p.link(p.East-1, p.East)
 	}
 	if p.oneIn(3) {
-		link(p.East+1, p.East-2)
+		p.link(p.East+1, p.East-2)
 	}
 	for range p.IntN(5) {
 		lasting(scenario.Unlink, scenario.Relink)(p, p.moment(), pick(p, p.Links...).A)
 	}
+}
+
+func (p *planner) link(a, b int) {
+	p.Links = append(p.Links, scenario.Link{A: a, B: b, BitsPerS: int(p.logUniform(256e3, 4e6)), RoundTrip: p.between(20*time.Millisecond, 1500*time.Millisecond)})
 }
 
 // drawLarge adds an item with a large body, which is edited, replaced, deleted, and read whole and in parts.
