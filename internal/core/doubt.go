@@ -41,7 +41,7 @@ func (n *Node) latestAt(i store.Index) time.Duration {
 		vouchedAt = min(vouchedAt, at) // a neighbour may have had it since, and so saved it
 	}
 	if n.store.Guess(i) == store.Measured {
-		vouchedAt = max(vouchedAt, e.SavedAt-n.news.Blur(i)) // a successor is younger still
+		vouchedAt = max(vouchedAt, e.SavedAt-n.store.Blur(i, e.Version)) // a successor is younger still
 	}
 	return vouchedAt
 }

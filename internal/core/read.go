@@ -259,7 +259,7 @@ func (n *Node) caveats(i store.Index, v item.Version, savedAt time.Duration) Cav
 	_, checkedAtLeast := n.check(i)
 	return Caveats{
 		AgeAtLeast:     n.store.AgeAtLeast(i, v, savedAt),
-		AgeGuessed:     n.store.AgeGuessed(i, v, savedAt) || v == n.store.Entry(i).Version && n.news.TooBlurred(n.now, i),
+		AgeGuessed:     n.store.AgeGuessed(i, v, savedAt) || store.TooBlurred(n.store.Blur(i, v), n.now-savedAt),
 		CheckedAtLeast: checkedAtLeast,
 	}
 }

@@ -20,4 +20,5 @@ const (
 type Timing struct {
 	At    time.Duration
 	Trust Trust
+	Blur  time.Duration // how far links may have put it out
 }

@@ -41,9 +41,9 @@ func (b Broadcast) Subject() (subject string, bulletin bool) {
 	return string(b), false
 }
 
-// HeldUp returns a message as it would have been written so much later: the age of a write in it counts from its hearing.
+// HeldUp returns a message as it would have been written so much later, give or take the blur: the age of a write in it counts from its hearing.
 // Its other ages only bound a time from above, and stay true.
-func (b Broadcast) HeldUp(by time.Duration) Broadcast {
+func (b Broadcast) HeldUp(by, blur time.Duration) Broadcast {
 	m := ReadHead(0, b)
 	read := func() wire.Writer { return slices.Clone(wire.Writer(b[:len(b)-m.Len()])) }
 	var w wire.Writer
@@ -52,7 +52,7 @@ func (b Broadcast) HeldUp(by time.Duration) Broadcast {
 		readDevices(&m.Reader)
 		readDevices(&m.Reader)
 		w = read()
-		w.Bytes(Broadcast(m.Bytes(maxRoutedBytes)).HeldUp(by))
+		w.Bytes(Broadcast(m.Bytes(maxRoutedBytes)).HeldUp(by, blur))
 	case OpOffer:
 		m.Fixed(8)
 		ReadVersion(&m.Reader)
@@ -60,6 +60,7 @@ func (b Broadcast) HeldUp(by time.Duration) Broadcast {
 	case OpShow:
 		w = read()
 		w.Age(m.Age(time.Millisecond)+by, time.Millisecond)
+		w.Age(m.Age(time.Millisecond)+blur, time.Millisecond)
 	default:
 		return b
 	}

@@ -5,6 +5,7 @@ import (
 
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
@@ -164,11 +165,13 @@ func readVersionID(r *wire.Reader) VersionID { return VersionID{item.Key(r.Fixed
 
 func (d *Device) WriteTiming(w *wire.Writer, t history.Timing) {
 	w.Age(d.Now-t.At, time.Millisecond)
+	w.Age(t.Blur, time.Millisecond)
 	w.Byte(byte(t.Trust))
 }
 
 func (d *Device) readTiming(r *wire.Reader) history.Timing {
-	return history.Timing{At: d.Now - r.Age(time.Millisecond), Trust: history.Trust(r.Uint(uint64(history.Measured)))}
+	at, blur := d.Now-r.Age(time.Millisecond), min(r.Age(time.Millisecond), store.MaxBlur)
+	return history.Timing{At: at, Blur: blur, Trust: history.Trust(r.Uint(uint64(history.Measured)))}
 }
 
 // readCommit takes the rest of a message, and returns nil unless that is a commit with a good signature.

@@ -203,7 +203,7 @@ func CommitOf(s *item.Sealed) *item.Commit {
 // Timing returns the best that this device knows of when a body's write was handed over.
 func (s *Shelf) Timing(b store.Body) history.Timing {
 	r, e := s.record(b), s.Store.Entry(b.Index)
-	t := history.Timing{At: b.SavedAt, Trust: history.WallClock}
+	t := history.Timing{At: b.SavedAt, Trust: history.WallClock, Blur: s.Store.Blur(b.Index, b.Version)}
 	if b.Version == e.Version {
 		t.At = e.SavedAt
 	} else if r.timing.Trust != 0 {
@@ -228,7 +228,7 @@ func (s *Shelf) Timing(b store.Body) history.Timing {
 // Latest returns the time by which a body's write had been handed over, whatever any wall clock said.
 func (s *Shelf) Latest(b store.Body) time.Duration {
 	if t := s.Timing(b); t.Trust == history.Measured {
-		return t.At
+		return t.At + t.Blur
 	}
 	return min(s.record(b).latest, s.listedBy(b))
 }
@@ -277,6 +277,9 @@ func (s *Shelf) dateOutranked(i store.Index) {
 
 // Announce makes a saved version known, unless it already is.
 func (s *Shelf) Announce(sealed *item.Sealed, t history.Timing) {
+	if sealed.Version != s.Highest(sealed.Key()) { // or the catalog has an age of its own
+		s.Store.NoteBlur(s.Now, sealed.Key(), sealed.Version, t.At, t.Blur)
+	}
 	if i, ok := s.Store.Find(sealed.Key()); ok {
 		if e := s.Store.Entry(i); e.Version > sealed.Version || e.Version == sealed.Version && e.Deleted == sealed.Deleted {
 			return

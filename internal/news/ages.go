@@ -120,7 +120,7 @@ func (n *News) betterAge(now time.Duration, i store.Index, v *notice) int {
 	case v.guess == mine, sameMarks && n.disagreement(now, i, v) == 0:
 		return 0
 	case v.guess.Beats(mine):
-		return b2i(!isTooBlurred(v.blur, now-v.SavedAt)) // it would correct others, which have no mark of that
+		return b2i(!store.TooBlurred(v.blur, now-v.SavedAt)) // it is no surer than a guess, and would move all that share that
 	}
 	return -1
 }
@@ -131,7 +131,7 @@ func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
 	mine, savedAt, by := n.Store.Guess(i), n.Store.Entry(i).SavedAt, n.disagreement(now, i, v)
 	same := func(other store.Index) bool { return n.isGuessed(other) && n.Store.Guess(other) == mine }
 	if n.ages.surveyAt = now; v.guess != store.Measured { // the next beacon shows whether there is more to gain
-		n.Store.Redate(func(other store.Index) bool { return same(other) && n.Store.Entry(other).SavedAt <= savedAt }, by, v.guess)
+		n.redate(now, func(other store.Index) bool { return same(other) && n.Store.Entry(other).SavedAt <= savedAt }, by, v.remarks)
 		return
 	}
 	if by != 0 {
@@ -145,8 +145,18 @@ func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
 	}
 	// The drift of two clocks over a long age is too much for a far shorter one.
 	vouchedUpTo := max(now-(now-v.SavedAt)/4, n.Store.Entry(i).SavedAt)
-	n.Store.Redate(func(other store.Index) bool { return same(other) && n.Store.Entry(other).SavedAt <= vouchedUpTo }, 0, v.guess)
+	n.redate(now, func(other store.Index) bool { return same(other) && n.Store.Entry(other).SavedAt <= vouchedUpTo }, 0, v.remarks)
 	n.noteGuesses()
+}
+
+// redate moves the chosen ages, which are from then on as sure as the one with these remarks.
+func (n *News) redate(now time.Duration, chosen func(store.Index) bool, by time.Duration, m remarks) {
+	for i := range store.Index(n.Store.Len()) {
+		if m.blur > 0 && chosen(i) {
+			n.noteBlur(now, i, m.blur)
+		}
+	}
+	n.Store.Redate(chosen, by, m.guess)
 }
 
 // awaitsOldest reports whether an item's age is not yet to vouch for those with the same guess. An older one has been

@@ -81,7 +81,6 @@ type News struct {
 	count     uint64         // of all changes since the start
 	bases     map[int]*basis // by their words
 	gaps      gaps
-	blurs     blurs
 	farEnds   []*FarEnd
 	parted    []*FarEnd // whose last connection has lately ended
 	lifelines map[item.DeviceID]*lifeline
@@ -128,7 +127,6 @@ func New(c Config, now time.Duration) *News {
 	n.start, n.calls.due = newStart(now, c.Rand), wire.Never
 	n.lateness = lateness{arrivals: map[store.Index]arrival{}, copy: arrival{wire.LongAgo, wire.Never}, last: arrival{wire.LongAgo, wire.LongAgo}}
 	n.tallies = tallies{askedAt: wire.LongAgo, sentAt: wire.LongAgo}
-	n.blurs.of = map[store.Index]time.Duration{}
 	n.ages.awaited = map[store.Guess]time.Duration{}
 	n.lifelines, n.tellings = map[item.DeviceID]*lifeline{}, 1
 	n.filling = filling{askedAt: wire.LongAgo, mergingAt: wire.LongAgo}
@@ -178,7 +176,6 @@ func (n *News) rose(now, since time.Duration, i store.Index, old item.Version, g
 	n.Store.SetGuess(i, guess)
 	n.noteLabels(i, with)
 	delete(n.lateness.arrivals, i)
-	delete(n.blurs.of, i)
 	n.ages.note(i, guess != store.Measured)
 	e := n.Store.Entry(i)
 	c := change{now, e.SavedAt, old, e.Version, i}

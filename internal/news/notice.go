@@ -42,7 +42,7 @@ type notice struct {
 type remarks struct {
 	guess  store.Guess
 	waited time.Duration // since it entered the island; 0 if that is not told
-	blur   time.Duration // in whole ageUnits
+	blur   time.Duration // see store/blur.go
 }
 
 func (f form) hasName() bool { return f == described || f == signed }
@@ -61,7 +61,7 @@ func (n *News) writeWaited(w *wire.Writer, last *notice, now time.Duration, i st
 	if proof != nil {
 		w.Uint(uint64(signed))
 		w.Bytes(proof)
-		writeAge(w, last, now-e.SavedAt, remarks{n.Store.Guess(i), waited, n.Blur(i)})
+		writeAge(w, last, now-e.SavedAt, remarks{n.Store.Guess(i), waited, n.Store.Blur(i, e.Version)})
 		return
 	}
 	if w.Uint(uint64(e.Size)<<formBits | uint64(f)); f == described {
@@ -79,7 +79,7 @@ func (n *News) writeWaited(w *wire.Writer, last *notice, now time.Duration, i st
 	w.Int(int64(e.Version - last.Version))
 	last.Version = e.Version
 	w.Fixed(uint64(e.Hallmark), item.HallmarkBytes)
-	writeAge(w, last, now-e.SavedAt, remarks{n.Store.Guess(i), waited, n.Blur(i)})
+	writeAge(w, last, now-e.SavedAt, remarks{n.Store.Guess(i), waited, n.Store.Blur(i, e.Version)})
 }
 
 // writeAge marks with an odd number an age whose remarks are not the last notice's.
@@ -88,11 +88,12 @@ func writeAge(w *wire.Writer, last *notice, age time.Duration, m remarks) {
 		age -= transit + ageUnit/2 // a lower bound must not grow by rounding, or by a hop that was quicker than usual
 	}
 	units := uint64((min(max(age, 0), maxAge) + ageUnit/2) / ageUnit)
+	m.blur = (min(m.blur, store.MaxBlur) + ageUnit - 1).Truncate(ageUnit)
 	differs := m != last.remarks
 	if w.Uint(2*units + uint64(b2i(differs))); differs {
 		w.Uint(uint64(min(m.guess, maxGuess)))
 		if w.Uint(2*uint64(m.waited/time.Second) + uint64(b2i(m.blur > 0))); m.blur > 0 {
-			w.Uint(uint64(min(m.blur, maxBlur) / ageUnit))
+			w.Uint(uint64(m.blur / ageUnit))
 		}
 	}
 	last.remarks = m
@@ -104,7 +105,7 @@ func readAge(r *wire.Reader, last *notice) time.Duration {
 	if number%2 == 1 {
 		guess, waited := store.Guess(r.Uint(uint64(maxGuess))), r.Uint(2*uint64(maxClaim/time.Second)+1)
 		if last.remarks = (remarks{guess: guess, waited: time.Duration(waited/2) * time.Second}); waited%2 == 1 {
-			last.blur = time.Duration(r.Uint(uint64(maxBlur/ageUnit))) * ageUnit
+			last.blur = time.Duration(r.Uint(uint64(store.MaxBlur/ageUnit))) * ageUnit
 		}
 	}
 	return time.Duration(number/2) * ageUnit
@@ -192,7 +193,7 @@ func (n *News) merge(now, since time.Duration, i store.Index, v notice) (store.I
 		n.Store.Raise(i, l.Version, l.Hallmark, l.Size, l.SavedAt)
 		n.Store.NotePacked(i, l.Packed)
 		n.rose(now, since, i, old, v.guess, 0)
-		n.NoteBlur(now, i, v.blur)
+		n.noteBlur(now, i, v.blur)
 		return i, true
 	case labelled:
 		l.Owner, l.Name, with = n.Store.Owner(i), n.Store.Name(i), relabelled
@@ -205,7 +206,12 @@ func (n *News) merge(now, since time.Duration, i store.Index, v notice) (store.I
 	}
 	i, fresh, _ := n.learn(now, since, l, v.guess, with) // the store checks the text, and reports a refusal
 	if fresh {
-		n.NoteBlur(now, i, v.blur)
+		n.noteBlur(now, i, v.blur)
 	}
 	return i, fresh
+}
+
+func (n *News) noteBlur(now time.Duration, i store.Index, blur time.Duration) {
+	e := n.Store.Entry(i)
+	n.Store.NoteBlur(now, e.Key, e.Version, e.SavedAt, blur)
 }

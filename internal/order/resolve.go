@@ -85,7 +85,7 @@ func prove(run Run, lower, higher Saved) placing {
 		return earlier
 	case l != nil && h != nil:
 		return unproven
-	case isMeasured(lower) && isMeasured(higher) && (lower.At-higher.At).Abs() > lag:
+	case isMeasured(lower) && isMeasured(higher) && (lower.At-higher.At).Abs() > lag+lower.Blur+higher.Blur:
 		return placing(cmp.Compare(lower.At, higher.At))
 	case l != nil && l.cameAfter(run, higher.Latest):
 		return later

@@ -47,6 +47,7 @@ type Store struct {
 	tidying
 	health
 	flushes flushes
+	blurs   blurs
 	toSync  []reread // see SyncCopy
 
 	log            logFile

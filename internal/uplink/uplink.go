@@ -73,8 +73,8 @@ type Host interface {
 	Withholds(i store.Index) bool
 	// WithholdsBackup is Withholds towards a device that is to keep the version. For a chunk, of is the key of its whole.
 	WithholdsBackup(ref transfer.Ref, of item.Key) bool
-	// HearCustody takes a far end's message about backups, which has been on its way for so long.
-	HearCustody(from item.DeviceID, message []byte, heldUp time.Duration)
+	// HearCustody takes a far end's message about backups, which has been on its way for so long, give or take the blur.
+	HearCustody(from item.DeviceID, message []byte, heldUp, blur time.Duration)
 }
 
 // Config joins the links to the rest of a device.
@@ -249,9 +249,6 @@ func (u *Uplinks) Reaches(id item.DeviceID) bool { return u.to(id) != nil }
 
 // RoundTrip returns the latest to a device that a working link leads to.
 func (u *Uplinks) RoundTrip(id item.DeviceID) time.Duration { return u.to(id).roundTrip }
-
-// Blur returns how far the times that such a device tells may be out.
-func (u *Uplinks) Blur(now time.Duration, id item.DeviceID) time.Duration { return u.to(id).blur(now) }
 
 // Step sends what is due. It returns the packets, which are valid until the next call of any method, and when to step again.
 func (u *Uplinks) Step(now time.Duration) (packets []Packet, wake time.Duration) {
