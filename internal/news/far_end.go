@@ -20,6 +20,9 @@ const (
 
 // FarEnd is what is known of the catalog at the far end of a working link.
 type FarEnd struct {
+	// OwesOwn says that by its last word it may know of versions of this device's own items that have not come.
+	OwesOwn bool
+
 	peer    item.DeviceID
 	metAt   time.Duration
 	levelAt time.Duration // this catalog has every edit that it had then
@@ -70,6 +73,9 @@ func (n *News) HearWitness(sentAt time.Duration, f *FarEnd, r *wire.Reader, name
 
 // succeed goes on from a connection that has ended. Only a time in which the path cannot have worked is excused.
 func (f *FarEnd) succeed(old *FarEnd) {
+	if f.ownAt == wire.LongAgo {
+		f.OwesOwn = f.OwesOwn || old.OwesOwn
+	}
 	metAt := old.metAt
 	if outage := f.metAt - old.lastHeard; outage > 0 {
 		metAt = old.lackedFrom() + outage
@@ -77,8 +83,9 @@ func (f *FarEnd) succeed(old *FarEnd) {
 	f.metAt, f.levelAt = min(f.metAt, metAt), max(f.levelAt, old.levelAt)
 }
 
-// Meet begins to count a far end, which may have been in reach since a time.
-func (n *News) Meet(peer item.DeviceID, since time.Duration) *FarEnd {
+// Meet begins to count a far end, which may have been in reach since some time before its connection opened.
+func (n *News) Meet(peer item.DeviceID, since, openedAt time.Duration) *FarEnd {
+	n.awaitOtherLinks(openedAt)
 	f := &FarEnd{
 		peer: peer, metAt: since, levelAt: wire.LongAgo, settledAt: wire.LongAgo, ownAt: wire.LongAgo, theirsAt: wire.LongAgo,
 		lastHeard: wire.Never, partedAt: wire.Never, ofStart: !n.start.levelAfar, lackingAt: wire.LongAgo,

@@ -30,6 +30,7 @@ type start struct {
 	level           bool          // with the neighbours, or with a far end if there are none
 	levelAfar       bool          // and with all far ends, see linked_start.go
 	dialledFrom     time.Duration // when links that are down began to connect
+	linkedAt        time.Duration // when the first of them did, or the start
 	heardAt, echoAt time.Duration
 	gatherUntil     time.Duration   // wire.Never before the first echo of this attempt
 	joinedAt        time.Duration   // the first echo since the device last heard nobody
@@ -47,7 +48,7 @@ type start struct {
 
 func newStart(now time.Duration, random *rand.Rand) start {
 	return start{
-		at: now, dialledFrom: now, helloDue: now + time.Duration(random.Int64N(int64(helloInterval))), token: random.Uint32(),
+		at: now, dialledFrom: now, linkedAt: now, helloDue: now + time.Duration(random.Int64N(int64(helloInterval))), token: random.Uint32(),
 		heardAt: wire.LongAgo, echoAt: wire.LongAgo, gatherUntil: wire.Never, joinedAt: wire.Never, matchedAt: wire.Never,
 	}
 }

@@ -58,15 +58,14 @@ func (n *News) waitsThrough(now time.Duration, f *FarEnd) bool {
 }
 
 // LevelWith takes a far end's word that it is settled, or has been waited for long enough. Its news up to then is still awaited.
-// With hasOwn it has told all that it knows of this device's own items.
-func (n *News) LevelWith(now, sentAt time.Duration, f *FarEnd, hasOwn bool) {
+func (n *News) LevelWith(now, sentAt time.Duration, f *FarEnd) {
 	if n.waitsThrough(now, f) {
 		return
 	}
 	if f.settledAt < n.start.at {
 		f.settledAt = sentAt
 	}
-	if hasOwn {
+	if !f.OwesOwn {
 		f.ownAt = sentAt
 	}
 	n.stepFarEnds(now)
@@ -85,20 +84,32 @@ func (n *News) isAwaited(now time.Duration, f *FarEnd) bool {
 // awaitsFarEnds reports whether any does but one, which may be nil, or a link may be about to work.
 func (n *News) awaitsFarEnds(now time.Duration, but *FarEnd) bool {
 	return !n.start.levelAfar && (n.Connecting != nil && n.Connecting(now, n.start.dialledFrom) ||
-		slices.ContainsFunc(n.farEnds, func(f *FarEnd) bool { return f != but && n.isAwaited(now, f) }))
+		slices.ContainsFunc(n.farEnds, func(f *FarEnd) bool { return f != but && n.isAwaited(now, f) }) ||
+		slices.ContainsFunc(n.parted, func(f *FarEnd) bool { return f.OwesOwn && now < f.partedAt+returnsWithin }))
+}
+
+// awaitOtherLinks follows the only link that works. Its path may have just come up, and those of the others with it.
+func (n *News) awaitOtherLinks(openedAt time.Duration) {
+	if len(n.farEndsOfLate(openedAt)) == 0 {
+		s := &n.start
+		s.dialledFrom, s.linkedAt = max(s.dialledFrom, openedAt), max(s.at, openedAt)
+	}
 }
 
 // awaitRedial gives a far end that the start is waiting for the time to connect again, but a link that only flaps no more than a slow one.
 func (n *News) awaitRedial(now time.Duration, f *FarEnd) {
-	if s := &n.start; n.isAwaited(now, f) {
-		s.dialledFrom = min(now, s.at+overdueAfar)
+	if s := &n.start; f.OwesOwn {
+		s.dialledFrom = now
+	} else if n.isAwaited(now, f) {
+		s.dialledFrom = max(s.dialledFrom, min(now, s.linkedAt+overdueAfar))
 	}
 }
 
 // stepFarEnds lets a far end vouch for a start that has found no neighbour, and ends the start once nobody is awaited.
 func (n *News) stepFarEnds(now time.Duration) {
 	s := &n.start
-	if !s.level && (n.NoRadio || n.HearsNobody(now)) && slices.ContainsFunc(n.farEnds, n.isMatched) && !n.Items.AwaitsDisplaced() {
+	vouches := func(f *FarEnd) bool { return !n.isAwaited(now, f) }
+	if !s.level && (n.NoRadio || n.HearsNobody(now)) && slices.ContainsFunc(n.farEnds, vouches) && !n.Items.AwaitsDisplaced() {
 		n.becomeLevel(now)
 	}
 	if s.level && !n.awaitsFarEnds(now, nil) && (len(n.farEnds) == 0 || !n.Items.AwaitsDisplaced()) {

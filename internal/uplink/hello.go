@@ -154,7 +154,7 @@ func (u *Uplinks) takeBacklog(l *link, token uint64) *backlog {
 // begin sets a link to work once it can be, and reports whether it works.
 func (u *Uplinks) begin(l *link) bool {
 	if l.far == nil && l.backlog != nil && l.timed() {
-		l.far, l.standing = u.News.Meet(l.id, l.openedAt-RedialWithin), standing{toldAt: wire.LongAgo}
+		l.far, l.standing = u.News.Meet(l.id, l.openedAt-RedialWithin, l.openedAt), standing{toldAt: wire.LongAgo}
 		if b := l.backlog; !b.compared && b.compare.rows == nil {
 			u.beginComparison(l)
 		}

@@ -84,6 +84,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 		return
 	}
 	u.tellNews(l, d, urgentNews)
+	u.tellWants(l, d, Written) // a few bytes, for a body that comes the other way
 	u.tellDue(l, d)
 	u.tellWants(l, d, Awaited)
 	u.serve(l, d, Awaited)

@@ -255,7 +255,8 @@ type standing struct {
 	toCome   int // notices, as the far end last said
 }
 
-// A standing says whether some of the far end's own items are among the news, and whether it names the oldest of that news.
+// A standing says whether some of the far end's own items may be among the news, and whether it names the oldest of that news.
+// With the first comes the sum of those items' versions, so that a far end which has them all need not wait for the comparison.
 const owesOwnFlag, witnessFlag = 1, 2
 
 func (s *standing) dueAt(l *link) time.Duration {
@@ -294,7 +295,10 @@ func (u *Uplinks) tellStanding(l *link, d *draft) {
 	var w wire.Writer
 	w.Age(owed, time.Millisecond)
 	w.Uint(uint64(l.backlog.size()))
-	if w.Uint(flags); flags&witnessFlag != 0 {
+	if w.Uint(flags); flags&owesOwnFlag != 0 {
+		w.Fixed(uint64(u.Store.Sum(l.id)), 4)
+	}
+	if flags&witnessFlag != 0 {
 		u.News.AppendWitness(&w, oldest.index, oldest.waited(u.now))
 	}
 	u.News.AppendState(u.now, &w, l.far)
@@ -305,6 +309,7 @@ func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	owed, s := r.Age(time.Millisecond), &l.standing
 	s.toCome = int(r.Uint(math.MaxInt32))
 	flags := r.Uint(owesOwnFlag | witnessFlag)
+	l.far.OwesOwn = flags&owesOwnFlag != 0 && uint32(r.Fixed(4)) != u.Store.Sum(u.Identity.DeviceID)
 	u.News.HearWitness(sentAt, l.far, r, flags&witnessFlag != 0)
 	if l.backlog.owedFor(u.now) >= heedWithin {
 		s.heedFrom = u.now + echoesFor
@@ -315,7 +320,7 @@ func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	}
 	u.reviewFilling(l, owed)
 	if theirs.Settled || u.now > l.openedAt+levelWithin {
-		u.News.LevelWith(u.now, sentAt, l.far, flags&owesOwnFlag == 0)
+		u.News.LevelWith(u.now, sentAt, l.far)
 	}
 	if theirs.Surer && u.now >= s.surveyAt {
 		s.surveyAt = u.now + surveyEvery

@@ -174,3 +174,89 @@ func TestWordOfADisplacedVersionDoesNotWaitForAllTheNews(t *testing.T) { // bug 
 	}
 	s.Close()
 }
+
+func (s story) expectLevelWithLatest(starter int, latest *sim.Call) {
+	s.T.Helper()
+	s.Within(5*time.Minute, "it is level", func() bool { return s.Status(starter).Level })
+	if s.listedAt(starter, int(latest.Item)) < latest.Version {
+		s.T.Errorf("at %v it is level, and would write over its later version", s.Now())
+	}
+}
+
+func TestAStartWaitsForAllLinksOfATerminalThatComesUpLate(t *testing.T) { // bug 1289
+	s, starter, _, latest := forgetful(t, 32_000, false)
+	s.Paths[0].Cut, s.Paths[1].Cut, s.Paths[1].RoundTrip = true, true, 0
+	s.RunFor(30 * time.Second)
+	s.Paths[0].Cut, s.Paths[1].Cut = false, false
+	s.expectLevelWithLatest(starter, latest)
+	s.Close()
+}
+
+func TestAResetDoesNotEndAStartsWaitForItsOwnItems(t *testing.T) { // bug 1290
+	t.Parallel()
+	const rosters = 400
+	sc := sitesWithLongNames(rosters)
+	base := addBase(sc)
+	sc.Links = []scenario.Link{satellite(base, westVan), satellite(base, eastVan)}
+	for n := range sc.Items {
+		sc.Items[n].Owner, sc.Items[n].Exists = base, false
+	}
+	s := onDemand(t, sc)
+	s.Paths[1].Cut = true
+	s.RunFor(30 * time.Second)
+	s.editMany(0, rosters)
+	s.Play(base, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Paths[0].Limit, s.Paths[1].Cut = core.MinLinkBitsPerSecond, false
+	s.RunFor(time.Minute)
+	s.Reset(s.Paths[0])
+	s.Within(5*time.Minute, "it is level", func() bool { return s.Status(base).Level })
+	for n := range rosters {
+		if s.listedAt(base, n) == 0 {
+			t.Fatalf("at %v it is level, and does not know its item %d", s.Now(), n)
+		}
+	}
+	s.Close()
+}
+
+func TestAStartOnAWholeDiskDoesNotWaitForTheWholeComparison(t *testing.T) { // bug 1291
+	t.Parallel()
+	longtest.Slow(t)
+	const each = 4000
+	sc := twoSites(10, notes(2*each+1, 20)...)
+	for n := range each {
+		sc.Items[each+n].Owner = eastReader
+	}
+	sc.Items[2*each].Owner = eastVan
+	sc.Links[0].BitsPerS = core.MinLinkBitsPerSecond
+	s := onDemand(t, sc)
+	s.Play(westVan, scenario.Unlink)
+	s.editMany(0, 2*each)
+	s.RunFor(20 * time.Second)
+	s.Play(eastVan, scenario.Kill, scenario.Start)
+	s.Play(westVan, scenario.Relink)
+	s.Within(50*time.Second, "the van goes on", func() bool { return s.Status(eastVan).Level })
+	s.Save(eastVan, 2*each)
+	s.Close()
+}
+
+func TestABaseGoesOnAndSavesBehindItsOnlyLinksBacklog(t *testing.T) { // bug 1292
+	t.Parallel()
+	longtest.Slow(t)
+	sc := sitesWithLongNames(manyNames + 1)
+	sc.Links = nil
+	base := addBase(sc, westVan)
+	for n := range sc.Items {
+		sc.Items[n].Exists = false
+	}
+	sc.Items[manyNames].Owner, sc.Links[0].BitsPerS = base, core.MinLinkBitsPerSecond
+	s := onDemand(t, sc)
+	s.Play(base, scenario.Kill)
+	s.editMany(0, manyNames)
+	s.Play(base, scenario.Start)
+	s.Within(50*time.Second, "the base goes on", func() bool { return s.Status(base).Level })
+	s.Save(base, manyNames)
+	if !s.Status(base).Behind || s.linkTo(westVan, base).NewsToSend == 0 {
+		t.Error("it is not behind")
+	}
+	s.Close()
+}

@@ -1,0 +1,13 @@
+# 1291. A van on a whole disk saved nothing for 117 s behind a slow link
+
+**Fixed** for a device whose far end has the same versions of its items. **Found** by a model testing the fix of [bug 1040](1040-start-levels-with-first-link.md), which caused it. Each site had saved 6,000 notes during an outage.
+
+**Cause.** A far end could say that it owes none of a device's own items only once the whole catalogs were compared.
+
+**Fix.** While it cannot, its standing has the sum of those items' versions. A device with the same sum has them all, and goes on in doubt after 40 s.
+
+**Cost.** 4 bytes in such a standing.
+
+**Left.** A device that has itself written during the outage has another sum, as an old disk would, and still waits for the comparison. Comparing its own items first would end that.
+
+**Test.** `TestAStartOnAWholeDiskDoesNotWaitForTheWholeComparison` failed before.
