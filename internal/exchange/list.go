@@ -16,6 +16,8 @@ const (
 	worthAFrame = 1000
 	// longestPause is the most time between two tellings of a want that has come to nothing.
 	longestPause = 10 * time.Minute
+	// wayLasts is how long a way that has brought one item is likely to bring another.
+	wayLasts = time.Minute
 	// priceMargin is how far under the price a want is still told: others may add theirs, and the price may fall.
 	priceMargin = 2 * air.Octave
 	// A price above outbidding is set by writes and repairs. Copies then have only their floor, for which the best floorWants must stand.
@@ -146,7 +148,7 @@ func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
 	}
 	if spare && e.toldAt > x.audience.changedAt && !x.encouraged(e) {
 		// With air to spare it would have come by now, so a frame was lost, or else nobody has it.
-		again = e.toldAt + min(x.Air.Period()*2<<min(e.inVain, 10), longestPause)
+		again = e.toldAt + x.idlePause(now, e, w)
 	} else if spare && x.encouraged(e) {
 		again = min(again, x.telling.metAt+listPeriods*x.Air.Period()) // what it waited behind has come, and it has not followed
 	} else if !spare && x.refreshIsLate(now, e) && x.outbids(now, e, w) {
@@ -162,6 +164,16 @@ func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
 		return w.is(sourced) && !told.is(sourced) || w.size() > told.size()+2*sameWorth
 	}
 	return max(w.size(), told.size())-min(w.size(), told.size()) > sameWorth || w.base != told.base || w.missing != told.missing && w.missing != 0
+}
+
+// idlePause is how long a want that has come to nothing rests on spare air. One lost frame ends a try over many hops,
+// so relays must not add pauses of their own, and a few tries prove nothing while that way has lately brought other items.
+func (x *Exchange) idlePause(now time.Duration, e *entry, w *want) time.Duration {
+	tries := min(e.inVain, 10)
+	if renewed := w.is(passed) && w.until > e.told.until+lifeUnit; renewed || e.pursued && x.telling.metAt > e.pursuedAt && now < x.telling.metAt+wayLasts {
+		tries = min(tries, fairTries)
+	}
+	return min(x.Air.Period()*2<<tries, longestPause)
 }
 
 // outbids reports whether a want has a holder in reach, and is above the price even if it takes the whole body.
