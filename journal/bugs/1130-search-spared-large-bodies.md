@@ -12,3 +12,5 @@ The function is gone. Of the first 1,500 seeds from 70000000, three then failed 
 Seeds 66200523, 66300597 and 66307115, which broke the same rule as the first row, pass now; they were not traced.
 
 The stricter look found a mistake of the node's, in seed 70001135. Once a bare list was outranked, the catalog no longer called it large, and it was reported as a retired copy. `Ledger.State` now reads such a file.
+
+A second reader found that this look had become blind to a deleted photo's leftover list and preview. Such a list is now recorded as bare: it makes no holder, but breaks `not-erased`.

@@ -5,7 +5,7 @@ import "example.com/cairn/internal/lab/timeline"
 // checkErased looks on the disks for bytes below a deletion that the device has held for a minute.
 func (j *judge) checkErased() {
 	from := j.t.End - convergeMs - j.t.Lag
-	for _, b := range j.it.Bodies {
+	for _, b := range j.it.Files {
 		d := &j.t.Device[b.Device]
 		deletes := func(s timeline.Span) bool { return s.Version > b.Version && j.it.Version(s.Version).Deletion }
 		if heldThroughout(j.it.SpansAfter(b.Device, from), from, j.t.End, deletes) && !j.mayBeDeletion(b.Version) &&

@@ -24,6 +24,11 @@ func TestADeletionLeavesNothingThatItsOwnerHadSeen(t *testing.T) {
 		{name: "or on the backup", broken: stays, play: leaves(11, backup, true)},
 		{name: "what the edit replaced", broken: stays, play: leaves(10, backup, true)},
 		{name: "a reader's copy", broken: stays, play: leaves(11, reader, false)},
+		{name: "a list without its chunks", broken: stays, play: func(s *script) {
+			s.delete(5000, 12)
+			s.onDisks(12, emptyBody, owner, backup)
+			s.run.Bodies.Add(record.Body{Device: backup, Version: 10, Digest: 10, Bare: true})
+		}},
 	})
 }
 

@@ -122,7 +122,7 @@ func (d *District) listDiskIDs() (ids []uint32, err error) {
 	return ids, nil
 }
 
-// Inspect lists the whole versions that really lie in a device's folder. It skips files that are torn or damaged, and lists that lack a chunk.
+// Inspect lists the versions that really lie in a device's folder. It skips files that are torn or damaged.
 func (d *District) Inspect(device int, folder disk.FS) ([]record.Body, error) {
 	return d.InspectWith(device, folder, func(_ int, s *item.Sealed) record.Digest { return record.DigestOf(s.Body()) })
 }
@@ -150,10 +150,8 @@ func (d *District) InspectWith(device int, folder disk.FS, digest func(int, *ite
 		if !known || err != nil || sealed.Version != file.Version || d.Identities[device].VerifyCommit(&sealed.Commit) != nil {
 			continue
 		}
-		if slices.ContainsFunc(chunks.Parts(sealed), func(p chunks.Part) bool { return !hasFile[p.Key] }) {
-			continue
-		}
 		row := record.Body{Device: int32(device), Item: int32(i), Version: uint64(sealed.Version), Bytes: int32(len(content)), SetAside: file.Role.SetAside()}
+		row.Bare = slices.ContainsFunc(chunks.Parts(sealed), func(p chunks.Part) bool { return !hasFile[p.Key] })
 		if !sealed.Deleted {
 			if row.Digest = digest(i, sealed); row.Digest != record.Shorten(sealed.Digest) {
 				continue

@@ -14,7 +14,7 @@ type format[Row any] struct {
 
 func (f format[Row]) accepts(header string) bool {
 	return header == f.header || f.header == opHeader && header == unqueuedOpHeader ||
-		f.file == bodyFormat.file && (header == unsizedBodyHeader || header == unsizedBodyHeader+",bytes")
+		f.file == bodyFormat.file && (header == unsizedBodyHeader || header == unsizedBodyHeader+",bytes" || header == unsizedBodyHeader+",bytes,set_aside")
 }
 
 const (
@@ -51,9 +51,9 @@ var holdingFormat = format[Holding]{"holdings.csv.gz", "ms,device,item,version,s
 // unsizedBodyHeader is that of the runs of earlier builds, which can still be checked.
 const unsizedBodyHeader = "device,item,version,digest"
 
-var bodyFormat = format[Body]{"bodies.csv.gz", unsizedBodyHeader + ",bytes,set_aside",
+var bodyFormat = format[Body]{"bodies.csv.gz", unsizedBodyHeader + ",bytes,set_aside,bare",
 	func(l line, b *Body) line {
-		return l.int(b.Device).int(b.Item).uint(b.Version).digest(b.Digest).int(b.Bytes).flag(b.SetAside)
+		return l.int(b.Device).int(b.Item).uint(b.Version).digest(b.Digest).int(b.Bytes).flag(b.SetAside).flag(b.Bare)
 	},
 	func(f *fields) Body {
 		b := Body{Device: f.int(), Item: f.int(), Version: f.uint(), Digest: f.digest()}
@@ -62,6 +62,9 @@ var bodyFormat = format[Body]{"bodies.csv.gz", unsizedBodyHeader + ",bytes,set_a
 		}
 		if f.more {
 			b.SetAside = f.flag()
+		}
+		if f.more {
+			b.Bare = f.flag()
 		}
 		return b
 	}}

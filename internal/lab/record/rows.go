@@ -149,6 +149,7 @@ type Body struct {
 	Device, Item int32
 	Bytes        int32 // with its commit, as a budget counts it; 0 if not recorded
 	SetAside     bool  // its file is that of a displaced body
+	Bare         bool  // it is a list that lacks a chunk, so its device is no holder
 }
 
 // The faults that the checker understands. It ignores any other kind.

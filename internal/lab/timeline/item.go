@@ -20,10 +20,11 @@ type Version struct {
 type Item struct {
 	record.Item
 	Number   int32
-	Ops      []record.Op // with probes and audits, in the order in which they ended
-	Spans    []Span      // by device, then time
-	Holders  []int32     // the devices that have spans
-	Bodies   []record.Body
+	Ops      []record.Op   // with probes and audits, in the order in which they ended
+	Spans    []Span        // by device, then time
+	Holders  []int32       // the devices that have spans
+	Files    []record.Body // all that is on the disks
+	Bodies   []record.Body // those that are whole
 	Bursts   []record.Burst
 	Versions []Version // lowest first
 	// Exposures lists, by device and then time, when a device's island held a newer version than it did.
@@ -46,7 +47,8 @@ func (it *Item) load(number int) {
 	if !slices.IsSortedFunc(it.Ops, byEnd) {
 		slices.SortStableFunc(it.Ops, byEnd)
 	}
-	it.Bodies = gather(it.Bodies[:0], &t.Bodies, t.bodies, number)
+	it.Files = gather(it.Files[:0], &t.Bodies, t.bodies, number)
+	it.Bodies = slices.DeleteFunc(append(it.Bodies[:0], it.Files...), func(b record.Body) bool { return b.Bare })
 	it.Bursts = gather(it.Bursts[:0], &t.Bursts, t.bursts, number)
 	it.rows = gather(it.rows[:0], &t.Holdings, t.holdings, number)
 	it.findVersions()
