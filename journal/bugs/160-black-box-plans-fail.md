@@ -154,7 +154,24 @@ One plan moves by up to 20 s between draws: b5f928ba's second draw had a mean of
 Even the last row took only a tenth off the disks that were then lost. Plan 1's heaviest crew owns 37 MB, so its average disk is over the bound, and it shares one channel with three others for its first minute.
 In the late repairs that we listed piece by piece, repairs had most of the air that their senders sensed, and writes 10 to 20%.
 
-**Not built: refusing writes at the bound.** It would refuse a pair that is alone everything beyond 4 MB, and would not touch items that start on two holders, which are nearly all of these plans' debt.
-
 **Still open:** a disk that is lost before its thirds are made, and the marked story, whose crew has no third device.
-**Left to try:** one transfer that makes two thirds, by XOR; and fewer precautions for devices that were only killed or muted, which took 9 MB in 40 s of plan 1.
+
+## Refusing writes, and other precautions
+
+**None of these was kept.** We played plans 1 to 9 in the simulator. Plans 5, 6 and 7 took 17, 29 and 43 s, so the table has the other six.
+The times are counted from the lab's record, by its checker's rule. The second and third rows are from a slightly earlier build, whose mean without them was 56.5 s.
+
+| Change | Runs | Mean of the slowest repairs, s | 60 s or more | New items of over 20 KB saved, % |
+| --- | --- | --- | --- | --- |
+| none | 18 | 55.1 | 8 | 73 |
+| precautions only for a silent disk of over 20 s, not 10 | 6 | 59.7 | 3 | |
+| no new large write beside an endangered repair | 6 | 56.3 | 2 | 65 |
+| precautions from 3 s | 6 | 60.0 | 3 | |
+| precautions leave seven periods in ten to senders that they only sense | 6 | 56.0 | 1 | |
+| that, and no new large write beside an endangered repair | 6 | 54.7 | 1 | |
+| no write of over 11 KB while a disk of the crew is overdrawn | 18 | 51.9 | 1 | 44 |
+
+Only the last row clearly helps, and it still left a repair of 65 s. On two plans of six it saved 24 and 36% of the new items of over 20 KB, where the black box demands 40% of each size.
+It would also refuse a crew's photos for minutes after an upgrade, and a lone pair's beyond 4 MB for good. So it would trade this bug for [bug 224](224-large-writes-starve.md).
+
+**Not built: two thirds in one transfer, by XOR.** Each taker must already have the other's body, so it cannot help a repair, whose survivor has the only copy. It could at most double the pace of early thirds, which took only a tenth off the disks that were then lost.

@@ -18,7 +18,7 @@ The whole plan in virtual time, seed 4601, at dfcfad52. On real processes [the m
 
 We first took the last row for an alarm that a device with other news does not take. Two replays that made it take more alarms still broke *converged* 49 and 68 times by 346 s, and showed that the device had been in doubt from before the meeting.
 Earlier replays had edits in place of deletions, which is probably why they never showed the 1,050 [that were looked for](42-converged-in-a-jam.md).
-Such a deletion [is now reported as withheld](1131-findings-were-buried.md). **Next:** replay. What is then left of *converged* is real.
+Such a deletion [is now reported as withheld](1131-findings-were-buried.md). The replay is [below](#every-loss-accounted-for).
 
 **The five pinned copies** were on devices 145, 181, 410, 415 and 459. A replay at dfcfad52 printed at each tick whether the device doubted the item.
 Each did from about 40 s or more before it was flagged until it learned of the newer version, so it would have refused a read without `older=ok`. Nobody read them in those last spans.
@@ -33,6 +33,26 @@ News and beacons took 14 s, writes 7, precautions 5 and copies 2. Making room fo
 A quarter of the plan (10 crews, seed 7) shows such a loss in 8 minutes of one core: device 105 is wiped 66 s after it could know of device 96's loss. At ae026d3d its slowest repair took 143 s, with 19 findings.
 From 197 to 263 s, at least four lost disks near device 105 were being repaired, and repairs had about half of the air that it sensed. It got a tenth, and needed a third.
 News and beacons took a quarter. Letting repairs sit out for a much later one left 17 findings against 20, by 266 s, and was not kept.
+
+## Every loss accounted for
+
+We played the whole plan in virtual time on seed 7, with the fixes of [1277](1277-no-room-for-a-repair.md) and [1278](1278-thousands-of-notes-repair-late.md), and listed every lost version and every frame.
+228 versions were lost, each after both of its last holders had lost their disks. For 133 the second had not had its minute, which the promise excuses. The other 95 were on five survivors:
+
+| Survivor | Wiped at, s | Versions | Air that they needed, s | Time that it had, s | Its own repairs, s | Others' repairs | Talk | Writes | Precautions and copies |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 340 | 253 | 39 | 12 | 65 | 0 | 33 | 69 | 11 | 22 |
+| 160 | 266 | 42 | 13 | 77 | 1 | 33 | 88 | 7 | 9 |
+| 166 | 344 | 6 | 4 | 145 | 6 | 39 | 179 | 12 | 6 |
+| 364 | 354 | 4 | 3 | 76 | 2 | 18 | 127 | 8 | 1 |
+| 616 | 356 | 4 | 3 | 120 | 10 | 9 | 162 | 13 | 9 |
+
+The last five columns are seconds of frames that devices within its sensing range handed to their radios in that time. They add up to more than the time, since not all of those devices sense each other.
+So no survivor had idle air, but **talk alone offered more than the whole channel**: about three eighths of it news, a third beacons and a fifth custody's. Repairs would have fitted without it. Refusing every write would free too little.
+
+We followed the first two survivors second by second. Each knew of the loss in time, and had takers waiting for most of its minute, but sent almost nothing.
+
+The run also broke *converged* 52 times: 44 deletions' bytes were erased late, and 8 outdated versions were on offer. All 8 were pinned backups, which a device lists [even in doubt](49-doubt-sends-backup.md). We did not check whether those devices were in doubt.
 
 ## What was fixed
 
