@@ -146,7 +146,6 @@ The aim of 50 s is beyond the air in such plans: 50 s carry 10.2 MB, and on seed
 
 ## What remains
 
-- A holder abroad loses its pin when an edit arrives by another way, until the next meeting.
 - Only the owner places abroad, though another member may stand nearer to the strangers. No link over IP carries a third.
 - A transfer abroad travels alone. With riders, or to a crew that would read it, it would cost less.
 - Handover's stocktake is still apart from the loop.

@@ -93,7 +93,7 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 	}
 	old, _ := n.store.Held(i)
 	grows := int64(len(s.Bytes))
-	if old.Role == store.Copy {
+	if needed = needed || old.Version == s.Version; old.Role == store.Copy || old.Version == s.Version { // it has just taken the place of a pin
 		grows -= int64(old.Bytes)
 	}
 	if (needed || n.cache.Welcomes(i)) && (e.OwnerID == n.self || n.store.Room() >= grows && n.cache.RoomFor(i, grows)) {

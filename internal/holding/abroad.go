@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/chunks"
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding/aim"
+	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -31,6 +34,43 @@ func (s *Shelf) isAbroad(id item.DeviceID) bool { return !s.mates.has[mateOf(id)
 // isNeededHere is false for a third of another crew's version, which has two holders of its own.
 func (s *Shelf) isNeededHere(b store.Body) bool {
 	return !s.isThird(b) || !s.isAbroad(b.Partner) || len(s.fellows.all(b)) == 0
+}
+
+// followAbroad has a pin abroad pass to its successor, which may have come by others long before its owner does.
+// It reports whether either is pinned: a large one takes the place only once its chunks are here.
+func (s *Shelf) followAbroad(i store.Index, next *item.Sealed) bool {
+	old := s.weighed(s.HeldOf(next.Key()))
+	if next.Deleted || s.isNeededHere(old) || s.Store.WasDeleted(i, old.Version) || s.StateOf(i, next.Version) != life.Absent {
+		return false
+	}
+	if c := s.Commit(old); c == nil || !history.Outlives(&next.Commit, c, s.Host.Flags) {
+		return false
+	}
+	if s.Store.Room() < int64(len(next.Bytes)) || s.Host.SpareRoom() < int64(len(next.Bytes)) || !s.Host.MakeRoom(len(next.Bytes)) {
+		return false
+	}
+	var parts chunks.Tally
+	if next.IsLarge() {
+		if parts = s.Chunks.Count(chunks.Parts(next)); parts.Lacking > 0 {
+			return int64(parts.Lacking) <= s.Host.SpareRoom() // or the old one would keep it from being read
+		}
+	}
+	if grows := len(next.Bytes) + parts.Stored - old.Bytes; int64(grows) > max(s.roomForThirds(true), 0) {
+		return false
+	}
+	b, fellows := store.Body{Index: i, Version: next.Version, Partner: old.Partner, PartnerDisk: old.PartnerDisk, Since: s.Now}, slices.Clone(s.fellows.all(old))
+	if s.Install(b, life.Place, next) != nil {
+		return false
+	}
+	s.third.set(s.idOf(b), true)
+	s.fellows.set(b, fellows) // an edit mostly keeps its holders, and the next audit tells
+	return true
+}
+
+// standsInAbroad reports whether a device of another crew is to keep an own item's earlier version, since no such device has the latest.
+func (s *spread) standsInAbroad(holder item.DeviceID, i store.Index, version item.Version) bool {
+	return s.provident && s.Now > s.StartedAt+GroupsFormIn && s.shelf.isAbroad(holder) && !s.partners.get(holder).short &&
+		!s.Store.WasDeleted(i, version) && s.isOnlyAtHome(s.HeldOf(s.KeyOf(i)))
 }
 
 // holderOf describes another holder of a body. To a third abroad, mere silence of the owner's crew is how a meeting ends,

@@ -21,7 +21,7 @@ func (h *Holder) Learned(now time.Duration, i store.Index) {
 // Arrived takes note of a verified body of the catalog's version, whether or not there
 // is room for it. It frees the backups that it descends from, and displaces the others.
 func (h *Holder) Arrived(i store.Index, s *item.Sealed) {
-	if !h.Owns(i) && h.Shelf.keepsAny(i) {
+	if !h.Owns(i) && h.Shelf.keepsAny(i) && !h.Shelf.followAbroad(i, s) {
 		h.Shelf.supersede(i, &s.Commit)
 	}
 }

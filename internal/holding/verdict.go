@@ -124,6 +124,9 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 		au.shelf.holdBack(i, claimant)
 		return StillHeld
 	}
+	if v.fate() == history.Spent && au.spread.standsInAbroad(claimant, i, id.Version) {
+		return StillHeld
+	}
 	if !final && v&^Show == StillHeld && au.shelf.current(b) && au.IsSurplus(b, claimant) && verified {
 		au.spread.surveys.noteReleased(id, claimant)
 		return Surplus

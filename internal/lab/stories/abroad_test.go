@@ -1,12 +1,15 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/store"
 )
 
 // beginAbroad returns once two crews have met and parted, and the second has the first's new map pinned.
@@ -120,5 +123,57 @@ func TestWritesAreSavedThoughHalfOfAllFramesAreLost(t *testing.T) {
 	if saved < notes*9/10 {
 		t.Errorf("%d of %d were saved in 5 s", saved, notes)
 	}
+	s.End()
+}
+
+// pinsOn returns the versions of an item that lie pinned on the devices' disks.
+func (s story) pinsOn(item int, devices ...int) (versions []uint64) {
+	for _, device := range devices {
+		files, _ := store.BodyFiles(s.Disk(device))
+		for _, file := range files {
+			if n, isItem := s.ItemOf(file.Key); isItem && n == item && file.Role == store.Pinned {
+				versions = append(versions, uint64(file.Version))
+			}
+		}
+	}
+	return versions
+}
+
+// Bug 1288. The edit comes by a courier, so its owner cannot place it.
+func TestAnEditTakesThePlaceOfThePinAbroad(t *testing.T) {
+	t.Parallel()
+	s, writers, others := beginAbroad(t)
+	s.RunFor(time.Minute)
+	edit, courier := s.Save(owner, theMap), writers[len(writers)-1:]
+	s.Get(courier[0], theMap)
+	s.drive(courier, mobility.Point{X: 60, Y: hill.Y})
+	s.RunFor(20 * time.Second)
+	s.expectToRead(edit, others...)
+	s.drive(courier, mobility.Point{})
+	if s.RunFor(3 * time.Minute); !slices.Contains(s.pinsOn(theMap, others...), edit.Version) {
+		t.Errorf("the other crew has pinned %v, and not %d", s.pinsOn(theMap, others...), edit.Version)
+	}
+	s.drive(others, mobility.Point{X: 90, Y: -hill.Y})
+	s.Within(time.Minute, "the first crew knows of the pin", func() bool { return s.Status(owner).OnlyInGroup.Items == 0 })
+	s.End()
+}
+
+// Bug 1288. The two hear each other, but no body crosses.
+func TestAnOwnerLeavesThePinAbroadUntilItsEditIsThere(t *testing.T) {
+	t.Parallel()
+	s, _, others := beginAbroad(t)
+	s.RunFor(21 * time.Minute) // until an audit is due
+	edit := s.Expect(s.Write(owner, owner, theMap, 150_000), record.Saved)
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return len(frame.Bytes) > 1000 && slices.Contains(others, to)
+	}
+	s.drive(others, mobility.Point{X: 90, Y: -hill.Y})
+	if s.RunFor(25 * time.Second); s.backupsOn(others...) == 0 {
+		t.Fatal("the other crew has no version pinned")
+	}
+	s.Drop = nil
+	s.Within(10*time.Minute, "the old pin goes", func() bool {
+		return !slices.ContainsFunc(s.pinsOn(theMap, others...), func(v uint64) bool { return v < edit.Version })
+	})
 	s.End()
 }
