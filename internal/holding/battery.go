@@ -55,7 +55,7 @@ func (s *spread) isSettled(jobs []job) bool {
 	}
 	unmeasured := s.Now < s.StartedAt+claimsWithin && !s.Host.Alone() && !slices.ContainsFunc(s.peers, func(p Peer) bool { return p.Quality >= usableLink })
 	return !slices.ContainsFunc(jobs, func(j job) bool {
-		if _, failed := s.resting[s.attemptAt(j.Body, j.Need)]; failed || !atRisk(j.Need) || j.Step == aim.Third && s.burdens.leaving() {
+		if _, failed := s.resting[s.attemptAt(j.Body, j.Need)]; failed || !atRisk(j.Need) || j.Step == aim.Third && (s.handover.spares(j) || s.Host.Twin() || s.Store.Hung()) {
 			return false
 		}
 		return unmeasured || s.prepare(j, s.peers) != nil

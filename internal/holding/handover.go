@@ -115,6 +115,13 @@ func (h *handover) leaving() bool { return h.running() || h.calledSafe() }
 
 func (h *handover) calledSafe() bool { return h.Now < h.leavingUntil }
 
+// spares reports whether a device that leaves need find no further holder for a body. It must where that presses,
+// unless a device that stays has shown the body. None has shown what came after the last "safe".
+func (h *handover) spares(j job) bool {
+	covered := h.shown[h.idOf(j.Body)] != 0 || h.calledSafe() && j.Since <= h.leavingUntil-leavesWithin
+	return h.leaving() && (covered || !j.Presses())
+}
+
 func mateOf(id item.DeviceID) VersionID { return VersionID{Key: item.Key(id)} }
 
 func (h *handover) noteMate(id item.DeviceID) {

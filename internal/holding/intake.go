@@ -372,7 +372,9 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 	if _, disk, _, ok := in.Host.Word(v.from); ok {
 		b.PartnerDisk = disk
 	}
-	if held, _ := in.Store.Body(i, s.Version); (v.motive == forCopy || v.motive == forThird) && (in.Owns(i) || in.shelf.Bound(held)) {
+	if held, _ := in.Store.Body(i, s.Version); v.motive == forThird && held.Role == store.Pinned && in.shelf.isExtra(held) {
+		in.shelf.third.set(in.idOf(b), false) // a handover counts on it, though the device that left was no holder
+	} else if (v.motive == forCopy || v.motive == forThird) && (in.Owns(i) || in.shelf.Bound(held)) {
 		b.Partner, b.PartnerDisk = held.Partner, held.PartnerDisk // the sender does not offer to be its partner
 	} else {
 		in.shelf.markThird(in.idOf(b), v.motive == forThird)

@@ -3,6 +3,7 @@ package holding
 import (
 	"slices"
 
+	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -32,9 +33,9 @@ func outlasts(held store.Body, successor *item.Commit) bool {
 	return held.Role == store.Pinned && successor.Extra.Has(item.TagFromMemory) && !successor.Deleted
 }
 
-// pinInPlace keeps such a successor, since a copy may be evicted. A large one would come without its chunks, so it waits to be placed.
+// pinInPlace keeps such a successor, since a copy may be evicted. A large one waits for its chunks.
 func (s *Shelf) pinInPlace(held store.Body, successor *item.Sealed) error {
-	if successor.IsLarge() {
+	if s.Chunks.Count(chunks.Parts(successor)).Lacking > 0 {
 		return nil
 	}
 	return s.Install(store.Body{Index: held.Index, Partner: held.Partner, PartnerDisk: held.PartnerDisk, Since: s.Now}, life.Place, successor)

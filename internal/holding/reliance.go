@@ -1,13 +1,18 @@
 package holding
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"example.com/cairn/internal/holding/aim"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
+
+// checkBytesAtOnce bounds the reading that one review does under the node's lock.
+const checkBytesAtOnce = 1_000_000
 
 // reliance answers whether a device counts as a holder. A pin is given up only for one that stays,
 // and another holder is sought only for one that goes. What lies between does neither, or restarts would start storms.
@@ -81,6 +86,23 @@ func (s *Shelf) knownToHold(b store.Body, id item.DeviceID) bool {
 func (s *Shelf) reviewConfirmed(b store.Body) {
 	if r := s.record(b); len(r.confirmed) > 0 {
 		r.confirmed = slices.DeleteFunc(r.confirmed, func(f fellow) bool { return !s.restsOnFellows(b) || s.fellows.isLost(f) })
+	}
+}
+
+// checkForLowPartners reads the bodies whose partner is low, a few at each review. That one counts them unasked,
+// and damage that is found now is mended while there is still another copy.
+func (s *Shelf) checkForLowPartners() {
+	left := checkBytesAtOnce
+	for _, b := range s.Bodies() {
+		switch r := s.record(b); {
+		case b.Partner == 0 || b.Partner == s.Self || !s.burdens.told[b.Partner].low:
+			r.checking = 0
+		case r.checking != wire.Never && left > 0:
+			left -= min(max(b.Bytes, checkBytesAtOnce/bodiesPerSurvey), item.MaxSealedBytes)
+			if r.checking = cmp.Or(r.checking, s.Now); s.proves(b, r.checking) {
+				r.checking = wire.Never
+			}
+		}
 	}
 }
 

@@ -52,6 +52,7 @@ type record struct {
 	atStart bool // it was on the disk when this run began
 
 	confirmed []fellow        // see reliance.go
+	checking  time.Duration   // since when, see checkForLowPartners; wire.Never once it is found sound
 	heldBack  []item.DeviceID // see memory.go
 	askedAt   time.Duration   // when a holder that was short of others last asked for it
 }

@@ -111,6 +111,7 @@ func (s *spread) review() {
 	}
 	s.findStrangers()
 	s.watchFellows()
+	s.shelf.checkForLowPartners()
 	s.surveys.forgetOld()
 	s.weigh()
 	channel := s.Host.Channel()
@@ -195,7 +196,7 @@ func (s *spread) waits(j job, channel Channel) bool {
 		return j.Pace != aim.Due || s.Now+s.airtime(s.backlog) < s.levelAt+newsFirst
 	case j.Step != aim.Third:
 		return false
-	case j.Abroad && s.Now < s.abroadAt, j.Pace == aim.Fair && !j.Free() && s.Now < s.fairAt, s.Store.Writing(j.Index), channel == Jammed || s.Host.Twin() || s.handover.leaving() || s.Now < s.StartedAt+claimsWithin && j.Pace < aim.Soon && !s.wasOverheard(j.Body):
+	case j.Abroad && s.Now < s.abroadAt, j.Pace == aim.Fair && !j.Free() && s.Now < s.fairAt, s.Store.Writing(j.Index), channel == Jammed || s.Host.Twin() || s.handover.spares(j) || s.Now < s.StartedAt+claimsWithin && j.Pace < aim.Soon && !s.wasOverheard(j.Body):
 		return true
 	case j.Pace == aim.Soon && !j.Free(), s.wasOverheard(j.Body) && !s.isCopied(j.Body): // overheard pieces are soon gone
 		return false

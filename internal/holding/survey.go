@@ -125,7 +125,7 @@ func (ss *surveys) hearSurvey(m *Heard) {
 			continue
 		} else if ss.shelf.Bound(b) {
 			ss.shelf.record(b).askedAt = ss.Now
-			if here |= 1 << n; terms&termProve == 0 || ss.shelf.proves(b, ss.Now-latestSurvey) { // or else it is offered, and a handshake checks or mends it
+			if here |= 1 << n; terms&termProve == 0 || !ss.shelf.isExtra(b) && ss.shelf.proves(b, ss.Now-latestSurvey) { // or else a handshake checks it, mends it or makes it a backup
 				bound |= 1 << n
 			}
 		} else if terms&termAnyCopy != 0 && b.Version != 0 && b.Role == store.Copy {

@@ -10,7 +10,7 @@
 
 **Not chosen.** Signing an edit only after two devices have reserved room would refuse every edit behind one link, or beside one neighbour.
 
-**Cost.** A holder that keeps the old version and has no room for the new one cannot serve the item meanwhile. Nor can one of a large item, until that is placed on it or elsewhere.
+**Cost.** A holder that keeps the old version and has no room for the new one cannot serve the item meanwhile.
 If the new version's one card is lost, the old one is served only for `older=ok` until the owner writes again.
 
 **Test.** `TestAnUnconfirmedEditFromMemoryLeavesTheSavedVersionItsDisk`. The tester's script holds.
