@@ -61,12 +61,14 @@ func (w Word) replaces(old Word) bool {
 		return true
 	case !w.aware: // a program or an earlier release has only the time to say so. One of unknown time may be the later
 		return !old.At.IsZero() && compareTimes(w, old) > 0
+	case w.latest && w.home != old.home && w.FollowsOwn(old): // a client knows what it has said itself
+		return !slices.Contains(old.seen, w.id)
 	case !w.At.After(old.At) || !old.aware:
 		return false
 	case old.Kind == Track: // it may have waited for its turn, where nobody could name it
 		return w.Owner == old.Owner || w.Kind == Ending && w.fate == stored
-	default: // each version of an item is dated after the last, and a client knows what it has said itself
-		return w.home != "" && w.home == old.home || w.latest && w.client == old.client
+	default: // each version of an item is dated after the last
+		return w.home != "" && w.home == old.home
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"example.com/cairn/internal/knownbug"
 )
 
 // Devices write over all that they have, by any clock, and pass on single items. The model keeps whole sets of what each word had seen.
@@ -70,5 +72,23 @@ func TestMoreDevicesThanATypeCanNameEditInTurn(t *testing.T) {
 		if standing := Standing(words); len(w.Type()) > maxTypeBytes || len(standing) != 1 || standing[0].Owner != w.Owner {
 			t.Fatalf("after %d edits there stand %+v", i, standing)
 		}
+	}
+}
+
+// Bug 1298. A phone cancels at ada, has its clock put back, and raises an emergency at bo a minute later.
+func TestTwoClocksThatErrAlikeEndNoLaterEmergency(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	word := func(owner, kind string, byPhone, byDevice time.Duration) Word {
+		w := WordOf(New("sos", kind, now.Add(byPhone)), owner, "phone").MadeAt(now.Add(byDevice)).AsLatest()
+		return Listed(w.Owner, w.Name, w.Type(), 100, 1)
+	}
+	stands := func(adaAhead time.Duration) bool {
+		return Standing([]Word{word("ada", "b-a-o-can", time.Hour, adaAhead), word("bo", "b-a-o-tbl", time.Minute, time.Minute)})[0].Kind == Emergency
+	}
+	if !stands(0) {
+		t.Error("the phone's clock alone has ended it")
+	}
+	if judge := knownbug.Always(t, 1298, "^two wrong clocks have ended it$"); !stands(time.Hour) {
+		judge.Error("two wrong clocks have ended it")
 	}
 }

@@ -39,9 +39,10 @@ const (
 
 // Word is what one item says of its subject. The item's type has all of it, so the catalog shows what stands even while bodies are out of reach:
 //
-//	application/cot+xml;t=TIME;w=KIND.SAYS.HOME.CLIENT.SEEN;l=HOLDS.WAITED
+//	application/cot+xml;t=TIME;w=KIND.SAYS.HOME.CLIENT.SEEN;o=DATED.MADE;l=HOLDS.WAITED
 //
 // Numbers are milliseconds in base 36. SAYS, HOME and CLIENT are codes, and SEEN is a run of them. A "!" after CLIENT marks that client's latest.
+// DATED and MADE count from TIME, and only a word with a CLIENT has them.
 // An item of an earlier release has only its time there, and one that another program has written may have nothing.
 type Word struct {
 	Owner, Name string
@@ -53,11 +54,13 @@ type Word struct {
 
 	id      string
 	version uint64
-	home    string   // the code of the item that it was first written as, which a restored copy keeps
-	client  string   // the code of the one who has sent it, if known
-	latest  bool     // it is what that client meant at At, by its own clock
-	seen    []string // the ids of the words that it replaces
-	aware   bool     // it has such a list
+	home    string    // the code of the item that it was first written as, which a restored copy keeps
+	client  string    // the code of the one who has sent it, if known
+	latest  bool      // it is what that client meant then, and no mere repeat of another's word
+	dated   time.Time // by that client, since At may have been moved past the words that it replaces
+	made    time.Time // by its device's clock
+	seen    []string  // the ids of the words that it replaces
+	aware   bool      // it has such a list
 	fate    fate
 }
 
@@ -90,6 +93,17 @@ func (w Word) Named(name string) Word {
 	return w
 }
 
+// MadeAt returns a new word with the time that its device's clock showed as its client made it.
+func (w Word) MadeAt(made time.Time) Word {
+	w.dated, w.made = w.At, time.UnixMilli(made.UnixMilli())
+	return w
+}
+
+// FollowsOwn reports whether its client has made it after the other. Any clock may have been put back, so the client's and the devices' have to agree.
+func (w Word) FollowsOwn(old Word) bool {
+	return w.client == old.client && !old.made.IsZero() && w.dated.After(old.dated) && !w.made.Before(old.made)
+}
+
 // AsLatest returns a new word as one that replaces its client's earlier ones, at whichever device those were said.
 func (w Word) AsLatest() Word {
 	w.latest = w.client != ""
@@ -103,6 +117,9 @@ func (w Word) SharesClientWith(other Word) bool { return w.client == other.clien
 
 // Content is the same for a word and its repeats.
 func (w Word) Content() string { return cmp.Or(w.Says, w.id) }
+
+// Key tells a word from its repeats, and from the same said anew. It is the same before and after the word is stored.
+func (w Word) Key() string { return fmt.Sprint(w.Content(), w.At.UnixMilli(), w.Owner) }
 
 func (w *Word) describe(e Event) {
 	w.At, w.Says, w.Holds = e.Moment("time"), code(string(e.bare())), 0
@@ -149,6 +166,9 @@ func (w Word) Type() string {
 		client += latestMark
 	}
 	text := fmt.Sprintf("%s;w=%c.%s.%s.%s.%s", schema.EventTypeAt(w.At), w.Kind, w.Says, w.home, client, strings.Join(w.seen, ""))
+	if at := w.At.UnixMilli(); !w.made.IsZero() && w.Kind != Track {
+		text += ";o=" + strconv.FormatInt(w.dated.UnixMilli()-at, 36) + "." + strconv.FormatInt(w.made.UnixMilli()-at, 36)
+	}
 	if holds := max(w.Holds, 0); w.Kind == Track {
 		text += ";l=" + strconv.FormatInt(holds.Milliseconds(), 36) + "." + strconv.FormatInt(min(w.Waited, holds).Milliseconds(), 36)
 	}
@@ -172,6 +192,9 @@ func Listed(owner, name, contentType string, bytes int, version uint64) Word {
 		for id := range slices.Chunk([]byte(parts[4]), codeBytes) {
 			w.seen = append(w.seen, string(id))
 		}
+		if dated, made, has := strings.Cut(params["o"], "."); has {
+			w.dated, w.made = time.UnixMilli(w.At.UnixMilli()+number(dated)), time.UnixMilli(w.At.UnixMilli()+number(made))
+		}
 		holds, waited, _ := strings.Cut(params["l"], ".")
 		w.Holds, w.Waited = time.Duration(number(holds))*time.Millisecond, time.Duration(number(waited))*time.Millisecond
 	}
@@ -186,6 +209,7 @@ func (w Word) With(e Event) Word {
 	listed := w
 	if w.describe(e); listed.aware && (w.Says != listed.Says || !w.At.Equal(listed.At)) {
 		w.id, w.home, w.client, w.latest, w.Waited = code(w.id, w.Owner, w.version), "", "", false, 0
+		w.dated, w.made = time.Time{}, time.Time{}
 	}
 	return w
 }

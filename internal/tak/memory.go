@@ -1,140 +1,101 @@
 package tak
 
 import (
-	"io"
+	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/cairn/internal/cot"
 )
 
-const (
-	// firstWord is how long a new client is sent nothing, at the least, so that what it has kept waiting is not taken for an answer.
-	firstWord = 250 * time.Millisecond
-	// maxRemembered bounds the clients whose last sessions are remembered. A forgotten one's waiting edit is only disputed.
-	maxRemembered = 4 * maxSessions
-)
+// maxRemembered bounds the clients whose last sessions are remembered. A forgotten one's waiting edit is only disputed.
+const maxRemembered = 4 * maxSessions
 
-// memory is what a client has been shown, or has said, of the words that still count.
+// memory is what a client has been sent, or has said, of the words in the picture.
 type memory struct {
 	mu       sync.Mutex
-	subjects map[string]map[string]lesson // by the words' content
-	heard    time.Time                    // when the connection last proved to be alive
-	broken   bool
+	subjects map[string]map[string]lesson // by the words' keys
+	lastSaid string                       // the key of a word that may not be in the picture yet
 }
 
-// lesson is when a client first had a word, and its clock then. The zero value is for one that it had before it last spoke.
+// lesson is all that shows that a client has had one word.
 type lesson struct {
-	at    time.Time
-	clock clock
+	isOwn  bool     // it has said it in this session
+	sent   *receipt // first, in this session
+	told   *receipt // likewise, in the notice of a dispute
+	before reading  // when an earlier session first had it, by the client's clock of that time
 }
 
-// learn also forgets what has been settled, since the same may be said anew.
-func (m *memory) learn(subject string, l lesson, all []cot.Word, words ...cot.Word) {
+// learn also forgets the words that have left the picture.
+func (m *memory) learn(subject string, all, words []cot.Word, note func(*lesson)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	known := map[string]lesson{}
+	known := m.of(subject)
+	maps.DeleteFunc(known, func(key string, _ lesson) bool {
+		return key != m.lastSaid && !slices.ContainsFunc(all, func(w cot.Word) bool { return w.Key() == key })
+	})
 	for _, w := range words {
-		known[w.Content()] = l
+		l := known[w.Key()]
+		wasOwn := l.isOwn
+		if note(&l); l.isOwn && !wasOwn {
+			m.lastSaid = w.Key()
+		}
+		known[w.Key()] = l
 	}
-	for _, w := range all {
-		if first, has := m.subjects[subject][w.Content()]; has && !cot.IsSettled(w, all) {
-			known[w.Content()] = first
+}
+
+func (m *memory) of(subject string) map[string]lesson {
+	if m.subjects[subject] == nil {
+		m.subjects[subject] = map[string]lesson{}
+	}
+	return m.subjects[subject]
+}
+
+func (m *memory) recall(subject string, w cot.Word) lesson {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.subjects[subject][w.Key()]
+}
+
+// inherit takes over what has reached the client in its last session, and when.
+func (c *session) inherit(last *session) {
+	last.memory.mu.Lock()
+	defer last.memory.mu.Unlock()
+	c.memory.mu.Lock()
+	defer c.memory.mu.Unlock()
+	clock := last.fastest.get()
+	for subject, known := range last.memory.subjects {
+		for key, l := range known {
+			if l.before.at.IsZero() && l.sent != nil {
+				if at, _ := last.receipts.reached(l.sent); !at.IsZero() {
+					l.before = reading{clock.shows(at), at}
+				}
+			}
+			if !l.before.at.IsZero() {
+				own := c.memory.of(subject)[key]
+				own.before = l.before
+				c.memory.subjects[subject][key] = own
+			}
 		}
 	}
-	m.subjects[subject] = known
 }
 
-func (m *memory) recall(subject string, w cot.Word) (l lesson, has bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	l, has = m.subjects[subject][w.Content()]
-	return l, has
-}
-
-// inherit leaves out what was sent after the last sign of life, as to a phone that had walked out of range.
-func (m *memory) inherit(last *memory) {
-	last.mu.Lock()
-	defer last.mu.Unlock()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for subject, known := range last.subjects {
-		for content, l := range known {
-			if l.at.After(last.heard) {
-				continue
-			}
-			if m.subjects[subject] == nil {
-				m.subjects[subject] = map[string]lesson{}
-			}
-			m.subjects[subject][content] = lesson{}
-		}
-	}
-}
-
-// noteLife is told false once this side has ended the connection, after which its end proves nothing.
-func (m *memory) noteLife(alive bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.broken = m.broken || !alive; !m.broken {
-		m.heard = time.Now()
-	}
-}
-
-// Read takes bytes, and the client's hanging up, for signs of life.
-func (c *session) Read(p []byte) (int, error) {
-	n, err := c.conn.Read(p)
-	c.memory.noteLife(err == nil || err == io.EOF)
-	return n, err
-}
-
-// memories has that of each client's last session.
-type memories struct {
+// lastSessions has each client's.
+type lastSessions struct {
 	mu    sync.Mutex
-	of    map[string]*memory
+	of    map[string]*session
 	order []string
 }
 
-func (all *memories) resume(uid string, m *memory) {
+func (all *lastSessions) resume(uid string, c *session) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if last := all.of[uid]; last != nil {
-		m.inherit(last)
+		c.inherit(last)
 	}
-	all.of[uid] = m
+	all.of[uid] = c
 	if all.order = append(slices.DeleteFunc(all.order, func(other string) bool { return other == uid }), uid); len(all.order) > maxRemembered {
 		delete(all.of, all.order[0])
 		all.order = all.order[1:]
 	}
-}
-
-// had reports whether the client knew of a record when it made a word. The view is that client's.
-func (c *session) had(r record, v view, word cot.Word) bool {
-	if c == nil {
-		return false
-	}
-	l, wasShown := c.memory.recall(v.subject, r.word)
-	isSameClient := r.word.SharesClientWith(word)
-	made := word.At.Add(time.Millisecond) // at the latest
-	if word.At.Nanosecond() == 0 {
-		made = word.At.Add(time.Second)
-	}
-	if c.writer() != "" {
-		// Its clock counts as it was then, since a report that was held up with the word would make that look new.
-		since := c.reported
-		if l.clock.known {
-			since = l.at.Add(l.clock.ahead)
-		}
-		return isSameClient || wasShown && (l.at.IsZero() || !made.Before(since))
-	}
-	// One that has not reported itself has no clock to go by, and may be a program that connects for each event and reads nothing.
-	if wasShown || !r.isHere() {
-		return wasShown
-	}
-	mayBeItsOwn := isSameClient && r.word.Owner == word.Owner && word.At.After(r.word.At)
-	if len(v.standing) == 0 || idOf(v.standing[0].word) != idOf(r.word) {
-		return mayBeItsOwn && word.Kind == cot.Ending && !r.entry.isFor(c.knownAs())
-	}
-	hasWaited := made.Before(later(c.began.Add(-clockSlack), r.entry.made.Add(-ageError)).Add(c.itsClock().ahead))
-	return mayBeItsOwn || !hasWaited || r.entry.came.After(later(c.began, c.server.loadedAt))
 }

@@ -33,9 +33,9 @@ func notice(id, text string) event {
 }
 
 // tell sends an event that this device has just made.
-func (c *session) tell(e event) error {
-	return c.send(c.itsClock().served(devicesEntry(e, 0), time.Time{}))
-}
+func (c *session) tell(e event) error { return c.send(c.itsClock().told(e)) }
+
+func (k clock) told(e event) event { return k.served(devicesEntry(e, 0), time.Time{}) }
 
 // complain also writes to the log if the client cannot be told.
 func (c *session) complain(ctx context.Context, what string, problem error) {

@@ -73,6 +73,9 @@ func TestWordsThatKnewNothingOfEachOtherAreBothShown(t *testing.T) {
 	ada.send(marker("house", "unsearched", now), marker("shed", "empty", now), emergency("sos", "hurt", now))
 	ada.settle()
 	merge(0, s...)
+	for _, uid := range []string{"house", "shed", "sos"} {
+		bo.see(uid, "")
+	}
 	s[1].MoveTo(1)
 	later, slow := now.Add(time.Second), now.Add(-time.Minute)
 	ada.send(marker("house", "all clear", later), deletion("shed", later), eventText("sos", "b-a-o-can", later, ""))
@@ -142,12 +145,18 @@ func TestItemsOfTheLastReleaseKeepTheirMeaning(t *testing.T) {
 	store := func(s *station, uid, text string, at time.Time) {
 		must(s.api.Put(t.Context(), "tak/"+uid, []byte(text), client.WriteOptions{Type: schema.EventTypeAt(at), Queue: true, NoPlace: strings.Contains(text, "b-a-o-can")}))
 	}
+	s[0].stop()
+	s[1].stop()
 	later := now.Add(time.Second)
 	store(s[0], "gate", marker("gate", "open", later), later)
 	store(s[1], "gate", marker("gate", "blocked", now), now)
 	store(s[0], "sos", emergency("sos", "trapped", now), now)
 	store(s[1], "sos", eventText("sos", "b-a-o-can", later, ""), later)
 	store(s[1], "heli", track("heli", "", now, time.Millisecond), now)
+	for _, station := range s { // which are upgraded only now
+		eventually(t, "it lists them", func() bool { return len(station.items()) == 5 })
+		station.serve(nil)
+	}
 	merge(0, s...)
 	p := s[1].connect()
 	p.see("gate", "open")

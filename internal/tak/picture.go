@@ -20,7 +20,6 @@ type entry struct {
 	subject    string
 	addressees []string
 	made       time.Time // by this device's clock
-	came       time.Time // to this server
 	ageUnknown bool      // it may have been made at any time before
 	isCard     bool      // it only says who a client is, and is shown at its device's position
 	isDevices  bool      // it has its times from this device's clock, and not from a client's
@@ -31,7 +30,7 @@ func newEntry(e event, owner string, age time.Duration) *entry {
 }
 
 func entryOf(e event, word cot.Word, age time.Duration) *entry {
-	return &entry{event: e, word: word, subject: e.Subject(), addressees: e.Addressees(), made: time.Now().Add(-age - word.Waited), came: time.Now(), isCard: e.FindElement("detail/"+cardTag) != nil}
+	return &entry{event: e, word: word, subject: e.Subject(), addressees: e.Addressees(), made: time.Now().Add(-age - word.Waited), isCard: e.FindElement("detail/"+cardTag) != nil}
 }
 
 // devicesEntry is for an event that this device has made.
@@ -97,6 +96,7 @@ func (all records) standing() (standing records) {
 // view is what one client is to be told of a subject.
 type view struct {
 	subject  string
+	all      records // also those for others
 	standing records
 	shown    *entry    // that of the record that stands, or else the best that is here, or nil
 	last     time.Time // the latest time of any word, which the client may have
@@ -184,7 +184,7 @@ func (p *picture) records(subject string) records {
 func (p *picture) view(subject string, names []string) view {
 	p.mu.Lock()
 	all := records(slices.Collect(maps.Values(p.subjects[subject])))
-	v := view{subject: subject, changed: p.latest[subject].at}
+	v := view{subject: subject, all: slices.Clone(all), changed: p.latest[subject].at}
 	p.mu.Unlock()
 	all = slices.DeleteFunc(all, func(r record) bool { return r.entry != nil && !r.entry.isFor(names) })
 	v.standing, v.last = all.standing(), all.lastTime()

@@ -57,7 +57,7 @@ func (s *Server) spareUnseen(ctx context.Context, heard record) (failed error) {
 	for _, own := range all {
 		replaces := func(old cot.Word) bool { return cot.IsReplaced(old, []cot.Word{own.word}) }
 		if own.word.Owner != s.self || own.word.IsDescribed() || !own.isHere() || time.Since(own.entry.made) < ageError ||
-			!heard.word.IsDescribed() || !replaces(heard.word) || heard.word.AddsNothingTo(own.word) || cot.IsReplaced(own.word, words) {
+			!replaces(heard.word) || heard.word.AddsNothingTo(own.word) || cot.IsReplaced(own.word, words) {
 			continue
 		}
 		word := cot.WordOf(own.entry.event, s.self, "").Named(own.word.Name)

@@ -237,6 +237,8 @@ func track(uid, detail string, at time.Time, holds time.Duration) string {
 	return string(e.Bytes())
 }
 
-func report(uid, callsign string) string {
-	return eventText(uid, "a-f-G-U-C", time.Now(), `<contact callsign="`+callsign+`" endpoint="*:-1:stcp"/><track speed="1"/>`)
+func report(uid, callsign string) string { return reportAt(uid, callsign, time.Now()) }
+
+func reportAt(uid, callsign string, at time.Time) string {
+	return eventText(uid, "a-f-G-U-C", at, `<contact callsign="`+callsign+`" endpoint="*:-1:stcp"/><track speed="1"/>`)
 }

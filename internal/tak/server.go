@@ -33,12 +33,12 @@ type Server struct {
 	self   string
 	log    io.Writer
 
-	shared   *picture // of the items
-	passing  *picture // positions and notices, which are no items
-	sessions atomic.Int32
-	joined   chan struct{} // a client has come that needs positions
-	attached sync.Map      // the uid of each session that has reported itself
-	memories memories
+	shared       *picture // of the items
+	passing      *picture // positions and notices, which are no items
+	sessions     atomic.Int32
+	joined       chan struct{} // a client has come that needs positions
+	attached     sync.Map      // the uid of each session that has reported itself
+	lastSessions lastSessions
 
 	clientsAhead atomic.Int64 // the last client's clock, as a time.Duration
 	behindSince  time.Time    // when the catalog began to lack news, for followDevices
@@ -67,7 +67,7 @@ func NewServer(device *client.Client, name string, log io.Writer) *Server {
 	s := &Server{device: device, self: name, log: log, shared: newPicture(), passing: newPicture(), joined: make(chan struct{}, 1), loaded: make(chan struct{})}
 	s.fetching, s.patience, s.pace = semaphore.NewWeighted(packagesAtOnce), stallTimeout, pace
 	s.versions, s.unsaved, s.repeatedAt = map[itemID]loaded{}, map[string]uint64{}, map[string]time.Time{}
-	s.memories.of, s.removed = map[string]*memory{}, map[itemID]time.Time{}
+	s.lastSessions.of, s.removed = map[string]*session{}, map[itemID]time.Time{}
 	s.markLoaded = sync.OnceFunc(func() { s.loadedAt = time.Now(); close(s.loaded) })
 	return s
 }

@@ -23,9 +23,10 @@ type session struct {
 	offer    func(*entry)  // sends it when its package has come; nil if none are served
 	wake     chan struct{} // its names or its clock have changed
 	began    time.Time
-	memory   *memory
+	memory   memory
+	receipts receipts
+	fastest  fastestClock
 	isBusy   atomic.Bool // with an event
-	reported time.Time   // first, by its own clock
 
 	mu        sync.Mutex
 	names     []string // its uid and callsign, once it has reported itself
@@ -40,7 +41,9 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 	defer stop()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	c := &session{server: s, conn: conn, wake: make(chan struct{}, 1), shown: map[shownKey]shown{}}
-	c.began, c.memory = time.Now(), &memory{subjects: map[string]map[string]lesson{}}
+	c.began, c.memory.subjects = time.Now(), map[string]map[string]lesson{}
+	c.receipts.socket, c.receipts.arrived = c.socket(), c.began
+	defer c.forget()
 	defer context.AfterFunc(stopping, func() { c.socket().CloseRead() })()
 	s.sessions.Add(1)
 	defer s.sessions.Add(-1)
@@ -79,6 +82,14 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 	}
 }
 
+// forget leaves only what the client's next session takes over.
+func (c *session) forget() {
+	c.receipts.end()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.shown = nil
+}
+
 func nudge(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:
@@ -95,11 +106,16 @@ func (c *session) socket() *net.TCPConn {
 
 // send is safe beside others, since a connection writes each call's bytes whole.
 // A failure ends the connection, but only once what has arrived has been read.
-func (c *session) send(e event) error {
+func (c *session) send(e event) error { return c.write(e.Bytes()) }
+
+func (c *session) write(events []byte) error {
+	if len(events) == 0 {
+		return nil
+	}
 	c.conn.SetWriteDeadline(time.Now().Add(stallTimeout))
-	_, err := c.conn.Write(e.Bytes())
+	_, err := c.conn.Write(events)
 	if err != nil {
-		c.memory.noteLife(false)
+		c.receipts.end()
 		c.socket().CloseWrite()
 		c.socket().CloseRead()
 	}
@@ -136,9 +152,8 @@ func (c *session) introduce(contact event) bool {
 		c.isGateway = true
 		return false
 	}
-	if c.names == nil {
-		c.reported = contact.Moment("time")
-		c.server.memories.resume(contact.Get("uid"), c.memory)
+	if c.fastest.set(contact.Moment("time")); c.names == nil {
+		c.server.lastSessions.resume(contact.Get("uid"), c)
 	}
 	c.names = []string{contact.Get("uid"), contact.Find("detail/contact", "callsign")}
 	nudge(c.wake)

@@ -47,7 +47,7 @@ func (s *Server) share(ctx context.Context, c *session, e event) error {
 	}
 	next, word := d.entry, d.word
 	// Its writer gets a new date back, since it would take an event that has crossed it for the later.
-	note := func() { c.has(next, d.isRedated && d.repeated == nil) }
+	note := func() { c.has(next, e.Moment("time"), d.isRedated && d.repeated == nil) }
 	switch {
 	case word.Kind == cot.Track && !next.isCard && (!d.isFirst || word.Holds < cot.StandsFor):
 		s.tracks.join(next, maxWaitingTracks)
@@ -74,15 +74,18 @@ type draft struct {
 
 // draftOf makes a word that replaces only what its writer knew of, by naming it or by taking its item.
 func (s *Server) draftOf(c *session, e event) (d draft) {
-	subject, client := keyOf(e.Subject()), c.writer()
-	all, v, word := s.shared.records(subject), s.shared.view(subject, c.knownAs()), cot.WordOf(e, s.self, client)
+	subject, word := keyOf(e.Subject()), cot.WordOf(e, s.self, c.writer())
+	if c.writer() != "" {
+		word = word.MadeAt(c.fastest.get().made(word))
+	}
+	all, v := s.shared.records(subject), s.shared.view(subject, c.knownAs())
 	if !v.isOutdated() && v.shown != nil && v.shown.Says(e) {
 		d.repeated = v.shown
 	}
 	var had []cot.Word
 	for _, r := range all {
 		// A repeat may be sent by itself, and so settles no disagreement.
-		if r.word.Says == word.Says || d.repeated == nil && c.had(r, v, word) {
+		if r.word.Says == word.Says || d.repeated == nil && c.hadSeen(r, v, word) {
 			had = append(had, r.word)
 		}
 	}
@@ -98,8 +101,8 @@ func (s *Server) draftOf(c *session, e event) (d draft) {
 		e = e.Clone()
 		e.SetTimes(least, least.Add(max(e.Moment("stale").Sub(at), 0)))
 	}
-	next := cot.WordOf(e, s.self, client)
-	if !d.isRedated && (d.repeated == nil || d.repeated.word.IsLatest() && d.repeated.word.SharesClientWith(next)) {
+	next := word
+	if next.At = e.Moment("time"); d.repeated == nil || d.repeated.word.IsLatest() && d.repeated.word.SharesClientWith(next) {
 		next = next.AsLatest()
 	}
 	d.entry, d.isFirst = entryOf(e, inFreeItem(next, words, knew).Replacing(words, knew), 0), len(all) == 0

@@ -1,6 +1,7 @@
 package tak
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -11,6 +12,9 @@ import (
 
 // grace is the time in which a body follows its news, and news follows other news. Only what lasts longer is worth a person's look.
 const grace = 3 * time.Second
+
+// firstWord is how long a new client is sent nothing, at the least, so that what it has kept waiting is not taken for an answer.
+const firstWord = 250 * time.Millisecond
 
 type shownKey struct {
 	picture *picture
@@ -28,6 +32,7 @@ type shown struct {
 
 	troubled time.Time // since when it has been outdated or disputed
 	told     string    // the uid of the notice of that
+	said     reading   // the time of its own last word, and when that came
 }
 
 // follow sends all that is for this client, and then what changes.
@@ -117,33 +122,53 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 	if e != nil && (lasts || !v.isOutdated()) && !e.isCard && !(e.IsContact() && slices.Contains(names, e.subject)) {
 		out, isSent = was.update(v, names, clock, lasts)
 	}
-	isTold := isTroubled && lasts && was.told != trouble.Get("uid")
-	if isTold {
-		was.told = trouble.Get("uid")
-		c.learn(key, lesson{time.Now(), clock}, v.standing.words()...)
+	var events []byte
+	isOffer := isSent && e.offered() != "" && c.offer != nil
+	if isSent && !isOffer {
+		events = out.Bytes()
 	}
-	if isSent {
-		c.learn(key, lesson{time.Now(), clock}, e.word)
+	isTold := isTroubled && lasts
+	if isTold && was.told != trouble.Get("uid") {
+		was.told, events = trouble.Get("uid"), append(events, clock.told(trouble).Bytes()...)
+	}
+	if key.picture == c.server.shared { // ahead of the sending, which the client may answer at once
+		receipt := c.receipts.expect(len(events))
+		defer c.receipts.sent(receipt)
+		c.teach(v, was.entry, isTold, receipt)
 	}
 	c.shown[key] = was
 	c.mu.Unlock()
 
-	var err error
-	if isSent && e.offered() != "" && c.offer != nil {
+	if isOffer {
 		c.offer(e)
-	} else if isSent {
-		err = c.send(out)
 	}
-	if isTold {
-		err = c.tell(trouble)
-	}
-	return err
+	return c.write(events)
 }
 
-func (c *session) learn(key shownKey, l lesson, words ...cot.Word) {
-	if key.picture == c.server.shared {
-		c.memory.learn(key.subject, l, key.picture.records(key.subject).words(), words...)
+// teach notes the words that the client has once a receipt is in. It is sent no repeat, but has that from the moment when it would have been.
+func (c *session) teach(v view, shown *entry, isTold bool, receipt *receipt) {
+	var has []cot.Word
+	if isTold {
+		has = v.standing.words()
 	}
+	if shown != nil {
+		has = append(has, shown.word)
+	}
+	words := slices.DeleteFunc(v.all.words(), func(w cot.Word) bool {
+		return !slices.ContainsFunc(has, func(had cot.Word) bool { return had.Content() == w.Content() })
+	})
+	c.memory.learn(v.subject, v.all.words(), words, func(l *lesson) {
+		if l.sent = cmp.Or(l.sent, receipt); isTold {
+			l.told = cmp.Or(l.told, receipt)
+		}
+	})
+}
+
+// lastWordOn returns the client's clock as its last word on a subject has shown it.
+func (c *session) lastWordOn(subject string) reading {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.shown[shownKey{c.server.shared, subject}].said
 }
 
 // update returns the event to send, if the client needs one.
@@ -187,7 +212,7 @@ func renewal(e *entry, clock clock) time.Time {
 }
 
 // has notes what the client has sent itself, so that it does not get that back unless it needs to.
-func (c *session) has(e *entry, needsItBack bool) {
+func (c *session) has(e *entry, dated time.Time, needsItBack bool) {
 	if c == nil || e.isCard {
 		return
 	}
@@ -195,8 +220,9 @@ func (c *session) has(e *entry, needsItBack bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	key := shownKey{c.server.shared, keyOf(e.subject)}
-	c.learn(key, lesson{}, e.word)
 	was := c.shown[key]
+	was.said = reading{dated, time.Now()}
+	c.memory.learn(key.subject, key.picture.records(key.subject).words(), []cot.Word{e.word}, func(l *lesson) { l.isOwn = true })
 	switch {
 	case !e.isFor(c.names):
 		was.differs, was.renew = true, time.Time{}

@@ -18,9 +18,11 @@ func markerForMedic(uid, remarks string) string {
 }
 
 // connectAs connects a client that reports itself.
-func (s *station) connectAs(name string) *phone {
+func (s *station) connectAs(name string) *phone { return s.connectAhead(name, 0) }
+
+func (s *station) connectAhead(name string, ahead time.Duration) *phone {
 	p := s.connect()
-	p.send(report("phone-"+name, name))
+	p.send(reportAt("phone-"+name, name, time.Now().Add(ahead)))
 	p.settle()
 	return p
 }
@@ -103,16 +105,6 @@ func TestAnEditThatWasHeldUpReplacesNoLaterWord(t *testing.T) {
 	ada.see("house", "GAS")
 	ada.say(s, heldUp)
 	s[1].draws("house", "CLEAR", "GAS")
-}
-
-func TestWhatWasSentAfterTheLastSignOfLifeIsNotRemembered(t *testing.T) {
-	now := time.Now()
-	last := &memory{heard: now, subjects: map[string]map[string]lesson{"house": {"before": {at: now.Add(-time.Second)}, "after": {at: now.Add(time.Second)}}}}
-	next := &memory{subjects: map[string]map[string]lesson{}}
-	next.inherit(last)
-	if _, has := next.subjects["house"]["before"]; !has || len(next.subjects["house"]) != 1 {
-		t.Errorf("it has %v", next.subjects)
-	}
 }
 
 func TestAProgramThatConnectsForEachEventDisputesNothing(t *testing.T) {

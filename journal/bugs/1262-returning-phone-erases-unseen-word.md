@@ -10,7 +10,7 @@
 
 **Not chosen.** The same rule for clients that never report themselves, judged on paper: a program that connects for each event would dispute its own last one.
 
-**Left.** A word that is sent into a stalled connection counts as shown if that connection recovers. The stream has no receipts.
+**Left.** A word that was sent into a stalled connection counted as shown. [1297](1297-tak-guesses-what-was-seen.md) has since replaced the rule.
 
 **Cost.** A new client gets its first event 0.25 s later, or up to 3 s if it keeps sending. A waiting edit of another client's word is disputed if it reaches another device, or one that has started again. The seeded story's phone now waits after a restart until it has been sent the picture, which its account had assumed.
 

@@ -1,0 +1,115 @@
+package tak
+
+import (
+	"sync"
+	"time"
+
+	"example.com/cairn/internal/cot"
+)
+
+// hadSeen alone says whether a client knew of a record when it made a word. The view is that client's.
+//
+// It takes evidence: the record had reached the client, and the word was made after that. Without it the answer is unknown,
+// which is given as false, so both words stay and the clients are told.
+func (c *session) hadSeen(r record, v view, word cot.Word) bool {
+	if c == nil {
+		return false
+	}
+	l := c.memory.recall(v.subject, r.word)
+	if l.isOwn { // a stream keeps its order
+		return true
+	}
+	// Its last word shows its clock too, so it can settle a dispute whatever its reports say. Words that have waited come without a pause.
+	told, _ := c.receipts.reached(l.told)
+	if last := c.lastWordOn(v.subject); last.datesAfter(word, told) && c.receipts.arrived.Sub(last.at) > promptAck {
+		return true
+	}
+	reached, wasPrompt := c.receipts.reached(l.sent)
+	if c.writer() == "" {
+		return c.mayBeItsOwn(r, v, word, wasPrompt) || !reached.IsZero() && !madeBy(word).Before(c.guessedClock().shows(reached))
+	}
+	clock := c.fastest.get()
+	if clock.datesAfter(word, reached) || clock.datesAfter(word, l.before.at) && !madeBy(word).Before(l.before.shown) {
+		return true
+	}
+	if !r.word.SharesClientWith(word) {
+		return false
+	}
+	// It has said the record itself, on another connection, and either of the two may have been held up.
+	return word.FollowsOwn(r.word) || r.isHere() && clock.datesAfter(word, r.entry.made.Add(ageError))
+}
+
+// mayBeItsOwn is the one assumption. Clients that never report themselves cannot be told apart, and a program that connects for each event
+// reads nothing. So they count as one writer, unless the word has waited.
+func (c *session) mayBeItsOwn(r record, v view, word cot.Word, reachedPromptly bool) bool {
+	if !r.word.SharesClientWith(word) || !r.isHere() {
+		return false
+	}
+	if reachedPromptly { // so the word was not held up by the connection, whatever its date
+		return true
+	}
+	stands := len(v.standing) > 0 && idOf(v.standing[0].word) == idOf(r.word)
+	if !stands && (r.word.Owner != word.Owner || !r.entry.isFor(c.knownAs()) && word.Kind != cot.Ending) {
+		return false
+	}
+	since := later(c.receipts.arrived.Add(-clockSlack), r.entry.made.Add(-ageError))
+	return !madeBy(word).Before(c.guessedClock().shows(since)) || !madeBy(word).Before(reading{r.word.At, r.entry.made}.shows(since))
+}
+
+// madeBy is the latest that a word's time can mean.
+func madeBy(word cot.Word) time.Time {
+	if word.At.Nanosecond() == 0 {
+		return word.At.Add(time.Second)
+	}
+	return word.At.Add(time.Millisecond)
+}
+
+// reading ties a client's clock to this device's steady one.
+type reading struct{ shown, at time.Time }
+
+func (k reading) shows(at time.Time) time.Time { return k.shown.Add(at.Sub(k.at)) }
+
+// datesAfter does not hold for a word that this clock puts in the future, since that has its time from another.
+func (k reading) datesAfter(word cot.Word, moment time.Time) bool {
+	return !k.at.IsZero() && !moment.IsZero() && !madeBy(word).Before(k.shows(moment)) && word.At.Before(k.shows(time.Now().Add(ageError)))
+}
+
+// made returns when a word was made by this device's wall clock.
+func (k reading) made(word cot.Word) time.Time {
+	now := time.Now()
+	return now.Add(min(word.At.Sub(k.shows(now)), 0))
+}
+
+func (c *session) guessedClock() reading {
+	now := time.Now()
+	return reading{now.Round(0).Add(c.itsClock().ahead), now}
+}
+
+// fastestClock is the most that a client's clock can show, going by a session's reports.
+// A report that was held up makes it look slow, and a word that was held up with it would then look new.
+type fastestClock struct {
+	mu      sync.Mutex
+	reading reading
+	last    time.Time // the time of the last report
+}
+
+// maxDrift is the part of all time by which a client's clock may fall behind.
+const maxDrift = 1000
+
+func (f *fastestClock) set(reported time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now, was := time.Now(), f.reading
+	f.reading = reading{reported, now}
+	if !was.at.IsZero() {
+		putBack := max(f.last.Sub(reported), 0) // at the least, since reports come in their order
+		f.reading.shown = later(reported, was.shows(now).Add(-putBack-now.Sub(was.at)/maxDrift))
+	}
+	f.last = reported
+}
+
+func (f *fastestClock) get() reading {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.reading
+}
