@@ -14,6 +14,6 @@ It found [bug 1296](bugs/1296-repeat-moves-pipelined-edit.md).
 
 ## What it lets pass
 
-- A conflict between two writes from one pause, if the second came in several packets. No other plan has such a write.
-- A deleted item's displaced bytes, if its owner lost its disk and then, from a tiny table, the names of that disk's writes. Readers must be told of them. That was 8 of the first 4,400 seeds.
+- A conflict between two writes from one pause, if the second came in several packets. The earlier may then be on top, if readers are told. No other plan has such a write.
+- A deleted item's displaced bytes, if its owner lost its disk, and a tiny table or a commit's full list of refused writes lacks the names of that disk's. Readers must be told of them. That was 8 of the first 4,400 seeds.
 - With tiny tables, an item that gets 15 writes does not exist at the start. The lab's first versions have no receipts, so they look like a lost disk's.

@@ -38,4 +38,6 @@ func TestARepeatIsNotToldThatOtherLabelsAreSaved(t *testing.T) {
 		nap.For(t.Context(), lastLook/10)
 	}
 	repeats(201, "PUT /v1/items/me/gate3")
+	ada.want(200, "PUT /v1/items/me/gate3?wait=2m", "clear")
+	repeats(201, "PUT /v1/items/me/gate3")
 }

@@ -30,7 +30,7 @@ func (s *Server) queue(w http.ResponseWriter, r request, write core.WriteRequest
 	case left:
 		return s.answerWrite(w, r, write, entry.Result)
 	}
-	if err := checkLabels(w, r, write, entry.Write.Type, entry.Write.Place, "is in the outbox"); err != nil {
+	if err := checkLabels(w, r, write, writing.LabelsOf(entry.Write.Type, entry.Write.Place), "is in the outbox"); err != nil {
 		return err
 	}
 	if write.Delete {

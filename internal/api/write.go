@@ -191,7 +191,7 @@ func (s *Server) answerWrite(w http.ResponseWriter, r request, write core.WriteR
 		}
 		return failure
 	}
-	if err := s.checkSavedLabels(w, r, write, result.Version); err != nil {
+	if err := s.checkSavedLabels(w, r, write, result); err != nil {
 		return err
 	}
 	owner, status := s.device.Identity().Device, http.StatusOK

@@ -28,3 +28,21 @@ func TestAForkIsJudgedByAnAgeAsTheNewsHasCorrectedIt(t *testing.T) {
 	c.run(time.Minute)
 	c.expectOnTop("2 trapped")
 }
+
+func TestAForkIsJudgedAnewWhenABetterAgeComes(t *testing.T) {
+	const behind = 5 * time.Minute
+	c, owner, backup := forkBySlowClock(t)
+	all := func(store.Index) bool { return true }
+	c.run(2 * behind)
+	owner.restart()
+	backup.restart()
+	backup.Store.Redate(all, behind, store.GuessFor(behind)) // as if its clock had lost that much while it was off
+	backup.island = 0
+	c.run(time.Minute)
+	c.expectOnTop("empty")
+	for _, d := range c.devices {
+		d.Store.Redate(all, -behind, store.Measured)
+	}
+	c.run(time.Minute)
+	c.expectOnTop("2 trapped")
+}

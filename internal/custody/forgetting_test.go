@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/writing"
 )
 
@@ -60,5 +61,32 @@ func TestAQueuedWriteGoesOverNoUnconfirmedOneThatItsUserHasNotSeen(t *testing.T)
 	}
 	if _, got := owner.writer().Accept(overSeen(firstTry("empty", "mine"), read)); got.Outcome != writing.ConditionFailed {
 		t.Errorf("it gets %+v", got)
+	}
+}
+
+func TestAVersionThatNoWitnessFollowsAnyMoreIsNotToldOf(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner, away := c.devices[0], c.devices[1]
+	owner.save("note", "empty")
+	away.island = 1
+	for n := range 4 * item.MaxAncestors {
+		owner.restart()
+		owner.save("note", fmt.Sprint(n))
+	}
+	for _, d := range c.devices {
+		for name := range maps.Collect(d.Store.Notes("witness/")) {
+			d.Store.SetNote(name, nil)
+		}
+		c.must(d.Store.Sync())
+		d.restart()
+	}
+	away.island = 0
+	c.run(time.Minute)
+	judge := knownbug.Always(t, 1314, "^readers are told of a displaced version$")
+	if owner.Notices.Conflict(owner.KeyOf(0)) {
+		t.Error("readers are told of a conflict")
+	}
+	if owner.Displaced(owner.KeyOf(0)) != 0 {
+		judge.Error("readers are told of a displaced version")
 	}
 }

@@ -110,21 +110,57 @@ func attributesOf(path string) map[string][]byte {
 	return attributes
 }
 
-// overwrite works in the file itself. It puts the old content back after a failure, but a power cut can leave a part of each.
+// overwrite works in the file itself. It puts the old content back after a failure, and a power cut leaves a file that says it is not whole.
 func overwrite(path string, content []byte) error {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	covered, readErr := io.ReadAll(io.LimitReader(file, int64(len(content))))
+	return overwriteOpen(file, content)
+}
+
+func overwriteOpen(file syncedFile, content []byte) error {
+	covered, readErr := io.ReadAll(io.LimitReader(file, int64(max(len(content), len(unfinished)))))
 	oldSize, err := file.Seek(0, io.SeekEnd)
 	if err = errors.Join(readErr, err); err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(content, 0); err != nil {
+	if err = writeBehindNotice(file, content); err != nil {
 		_, undoErr := file.WriteAt(covered, 0)
 		return errors.Join(err, undoErr, file.Truncate(oldSize), file.Sync())
 	}
-	return errors.Join(file.Truncate(int64(len(content))), file.Sync())
+	return finishHead(file, content)
+}
+
+// unfinished starts a file while the rest of it is neither version. It lies within one sector, so it is written whole.
+const unfinished = "\x00NOT WHOLE: Cairn was cut off while it wrote this file. Get it again.\n"
+
+type syncedFile interface {
+	io.ReadSeeker
+	io.WriterAt
+	Truncate(size int64) error
+	Sync() error
+}
+
+// writeBehindNotice takes all the room that the content needs, and leaves the end of a longer old one.
+func writeBehindNotice(file syncedFile, content []byte) error {
+	if _, err := file.WriteAt([]byte(unfinished), 0); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	_, err := file.WriteAt(content[min(len(content), len(unfinished)):], int64(len(unfinished)))
+	return err
+}
+
+func finishHead(file syncedFile, content []byte) error {
+	if err := errors.Join(file.Truncate(int64(len(content))), file.Sync()); err != nil {
+		return err
+	}
+	if _, err := file.WriteAt(content[:min(len(content), len(unfinished))], 0); err != nil {
+		return err
+	}
+	return file.Sync()
 }

@@ -123,3 +123,34 @@ func TestSettingContentThroughALinkMakesItsMissingFile(t *testing.T) {
 	}
 	expectContent(t, filepath.Join(folder, "map.kml"), "new")
 }
+
+// watchedFile looks at its content after each write.
+type watchedFile struct {
+	*os.File
+	look func()
+}
+
+func (f watchedFile) WriteAt(p []byte, at int64) (int, error) {
+	defer f.look()
+	return f.File.WriteAt(p, at)
+}
+
+func TestAFileThatIsWrittenInPlaceIsNeverAnUnmarkedBlend(t *testing.T) {
+	old, path := strings.Repeat("safe ", 500), filepath.Join(t.TempDir(), "note")
+	for _, fresh := range []string{"", "gas", strings.Repeat("gas ", 300), strings.Repeat("gas ", 900)} {
+		file, err := os.Create(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		watched := watchedFile{file, func() {
+			if now, _ := os.ReadFile(path); string(now) != fresh && !strings.HasPrefix(string(now), unfinished) {
+				t.Errorf("on the way to %d bytes it holds %.30q", len(fresh), now)
+			}
+		}}
+		_, err = file.WriteAt([]byte(old), 0)
+		if err = errors.Join(err, overwriteOpen(watched, []byte(fresh)), file.Close()); err != nil {
+			t.Fatal(err)
+		}
+		expectContent(t, path, fresh)
+	}
+}

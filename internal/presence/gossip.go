@@ -142,6 +142,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 	if sender.noteDisk(now, sender.session, disk); level {
 		t.noteCheck(sender, check{vouching, now})
 	}
+	t.noteRun(now, from, sender, sender.session, now)
 	if sender.name == "" && len(name) > 0 && item.IDOf(string(name)) == from && item.CheckOwner(string(name)) == nil {
 		sender.name = string(name)
 	}
@@ -177,7 +178,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 			d.heardAt, d.session = max(heardAt, d.heardAt), session
 			d.noteDisk(lostAt, session, disk)
 		}
-		if level {
+		if t.noteRun(now, from, d, session, heardAt); level {
 			t.noteCheck(d, checked)
 		}
 	}

@@ -15,6 +15,8 @@ const MaxDevices = 8192
 
 // device is what is known of one other device. There is one for everybody in the incident, so it is kept small.
 type device struct {
+	runs *[2]Run // its latest, once it has lost a disk
+
 	id            item.DeviceID
 	session, disk uint32
 	lastDisk      uint32 // disk, also while that of a new session is not yet known
@@ -48,18 +50,19 @@ type direct struct {
 type Table struct {
 	Own Sighting // what this device tells of itself
 
-	self    item.DeviceID
-	name    string
-	disk    Disk
-	rand    *rand.Rand
-	byID    map[item.DeviceID]*device
-	list    []*device
-	ledgers map[item.DeviceID]*ledger // of each owner in the catalog
-	afar    map[item.DeviceID]farWord
-	beacons int
-	told    item.Place // its own, in the latest beacon that had one
-	twin    twin
-	proofs  proofs
+	self     item.DeviceID
+	name     string
+	disk     Disk
+	rand     *rand.Rand
+	byID     map[item.DeviceID]*device
+	list     []*device
+	ledgers  map[item.DeviceID]*ledger // of each owner in the catalog
+	afar     map[item.DeviceID]farWord
+	beacons  int
+	told     item.Place // its own, in the latest beacon that had one
+	twin     twin
+	overlaps []Overlap
+	proofs   proofs
 }
 
 // New returns an empty table for the named device and its disk.

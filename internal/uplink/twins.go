@@ -115,6 +115,9 @@ func (u *Uplinks) rankOverlaps() {
 // AppendTwins writes the pairs for a beacon or a far end. Mostly there are none.
 func (u *Uplinks) AppendTwins(now time.Duration, w *wire.Writer) {
 	u.now = now
+	for _, o := range u.Presence.Overlaps() {
+		u.takeOverlap(overlap{o.ID, [2]run{{o.Runs[0].Session, o.Runs[0].Last}, {o.Runs[1].Session, o.Runs[1].Last}}})
+	}
 	u.rankOverlaps()
 	told := u.twins.overlaps
 	if others := len(told) - alwaysTold; others > 1 {

@@ -104,6 +104,7 @@ type Result struct {
 	Cause   string // a sentence, where the reason alone would mislead
 	Version item.Version
 	Created bool
+	Labels  Labels // of the saved write, if a repeat is answered from its receipt
 }
 
 // Waiting describes a queued write.

@@ -28,6 +28,8 @@ type arbiter struct {
 	writer   *Writer
 	disputes map[store.Index]*dispute
 	due      []*dispute
+	guessed  []*dispute    // judged by an age that no running clock has measured
+	agesAt   time.Duration // when to look at those
 }
 
 // dispute is an own item that has a version which is not known to be an ancestor of the held one.
@@ -39,6 +41,7 @@ type dispute struct {
 	asked    int                           // how often for a witness, since it was last decided
 	due      bool
 	decideAt time.Duration
+	judgedBy dating
 
 	// Twins whose times disagree would outbid each other for ever, so each signing waits twice as long as the last.
 	signAt, signPause time.Duration
@@ -145,7 +148,7 @@ func (a *arbiter) separate(held store.Body) {
 func (a *arbiter) written(i store.Index, w *write) {
 	c, notices := &w.sealed.Commit, a.shelf.Notices
 	seen := max(c.Parent, w.follows) >= w.over || slices.ContainsFunc(c.Ancestry, func(line item.Ancestor) bool { return line.Last == w.over })
-	if !seen && !c.Again {
+	if d := a.disputes[i]; !seen && (!c.Again || d != nil && d.rumour.version == w.over && d.rumour.mayHide) {
 		notices.Set(holding.VersionID{Key: w.key, Version: w.over}, holding.Kept) // its holders may be away for long
 	}
 	if old := w.Restores; old != nil && history.Outlives(c, old, a.Host.Flags) { // its holders may erase it before they hear of its notice
@@ -171,6 +174,7 @@ func (a *arbiter) written(i store.Index, w *write) {
 }
 
 func (a *arbiter) step() {
+	a.reopenRedated()
 	for _, d := range a.due {
 		if a.Now >= d.decideAt {
 			a.decide(d)
@@ -217,6 +221,7 @@ func (a *arbiter) decide(d *dispute) {
 		a.partners.AskToCompare(holder)
 	}
 	d.fates, d.waiting, d.asked, d.decideAt = decision.Fates, nil, 0, wire.Never
+	a.watchAge(d)
 }
 
 // awaitsWitness asks the holder of a long line of writes whether the held version only repeats one of them.

@@ -92,7 +92,7 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 		}
 		known = fresh
 	case known.ending == saved:
-		return nil, Result{Outcome: Saved, Version: known.version, Created: known.created}
+		return nil, Result{Outcome: Saved, Version: known.version, Created: known.created, Labels: known.labels}
 	case known.ending == emptied:
 		return nil, Result{Outcome: Emptied}
 	case known.ending == takenBack:

@@ -135,7 +135,7 @@ func (wr *Writer) Waiting(idempotencyKey string) (state Waiting) {
 		return state
 	}
 	repeats := r.ticket.Kind == order.Dated || r.ticket.Kind == order.Guessed
-	state = Waiting{MayBeSaved: repeats || r.version != 0, UndoesSent: r.undoesSent, FollowsQueued: r.about != keyHash{}}
+	state = Waiting{MayBeSaved: repeats || r.version != 0 || wr.mayBeForgotten(r), UndoesSent: r.undoesSent, FollowsQueued: r.about != keyHash{}}
 	if w == nil {
 		return state
 	}
@@ -146,6 +146,16 @@ func (wr *Writer) Waiting(idempotencyKey string) (state Waiting) {
 	state.MayBeRefused = w.IsConditional() || repeats || state.FollowsQueued
 	state.UndoesSent = state.UndoesSent || w.Delete && slices.ContainsFunc(wr.ahead(w), func(p *write) bool { return !p.Delete && p.mayHaveLeft() })
 	return state
+}
+
+// mayBeForgotten reports whether a run that this disk has forgotten may have saved a write. The signs are a folder that
+// has been copied since the write came, and a version that this disk has not signed where the write's would lie.
+func (wr *Writer) mayBeForgotten(r *receipt) bool {
+	if r.ticket.Seq == 0 || r.ticket.Run == wr.run {
+		return false
+	}
+	t := wr.tip(r.key)
+	return r.ticket.Latest <= wr.Store.WholeSince() && wr.Store.WholeSince() > 0 || t.Version >= r.ticket.From && (t.receipt == nil || t.receipt.version == 0)
 }
 
 // endQueued gives a queued write its result, once the disk has what its repeats will be answered from.

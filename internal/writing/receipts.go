@@ -57,6 +57,7 @@ type receipt struct {
 	overUnnamed bool           // that one left out writes which could still be repeated
 	undoesSent  bool           // one of those may have left the device
 	late        bool           // see isLate
+	labels      Labels         // as it was signed
 	settles     []item.Version // the conflicts that the owner knew of when it met the write as new
 
 	lastBefore order.Ticket  // what its ticket was drawn above. It is not noted on the disk
@@ -282,6 +283,7 @@ func (r *receipt) encode() (w wire.Writer) {
 	w.Raw(r.about[:])
 	w.Uint(r.ticket.Connection)
 	holding.WriteFlag(&w, r.late)
+	r.labels.write(&w)
 	for _, version := range r.settles {
 		holding.WriteVersion(&w, version)
 	}
@@ -304,6 +306,7 @@ func (r *receipt) decode(note []byte) (ok bool) {
 	}
 	if copy(r.about[:], in.Raw(len(r.about))); in.More() { // format 4 ended here
 		r.ticket.Connection, r.late = in.Uint(math.MaxUint64), holding.ReadFlag(&in)
+		r.labels.read(&in)
 	}
 	for in.More() {
 		r.settles = append(r.settles, holding.ReadVersion(&in))

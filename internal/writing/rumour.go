@@ -18,6 +18,7 @@ type rumour struct {
 	version    item.Version // the highest, or 0
 	since      time.Duration
 	hallmarked item.Version // the highest that is surely true, or 0. False news may since have covered it
+	mayHide    bool         // false or not, it may cover the news of an edit that an old disk has forgotten
 }
 
 // followRumour notes since when the commit of the highest version has been lacking, with other devices in reach.
@@ -35,6 +36,13 @@ func (a *arbiter) followRumour(d *dispute, saved []order.Saved) {
 	if r.hallmarked = unseen(r.hallmarked); r.version != unseen(e.Version) || a.Host.Alone() || a.Host.Twin() {
 		r.version, r.since = unseen(e.Version), a.Now
 	}
+	r.mayHide = r.version != 0 && !a.isConfirmed(a.HeldOf(e.Key))
+}
+
+// isConfirmed reports whether this run has signed a body, or has heard of the backup that it started with, which would have any later one.
+func (a *arbiter) isConfirmed(held store.Body) bool {
+	last, _, _, heard := a.Host.Word(held.Partner)
+	return a.writer.signed[a.KeyOf(held.Index)].Last == held.Version || heard && last > a.StartedAt && held.Since <= a.StartedAt
 }
 
 // overrules reports whether a write goes above the rumour: if that is known to be earlier, or to be false.

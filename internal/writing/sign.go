@@ -46,6 +46,7 @@ func (wr *Writer) sign(t turn) {
 	if !w.escaped {
 		w.created = e.Version == 0 || e.Deleted
 	}
+	w.labels = LabelsOf(c.Type, c.Place)
 	wr.receipts.sign(w.receipt, s.Version)
 	err = wr.shelf.Move(b, life.Sign, s)
 	wr.shelf.Date(b, w.timing)

@@ -12,6 +12,8 @@
 
 **Left.** That try, one with no base, or one that lands within those 2 s, looks exactly like a second writer's. Flagging those would give conflicts to writers who only race each other. `put`, `rm` and the page send conditions, which cover both.
 
+**A third attempt** took out those 2 s. The marked test then passes, but its requests are also, byte for byte and at the same times, those of a second writer that looked at the tip just before the correction. A whole disk would then conflict with itself, with no fault. An owner has only bytes and times to go by, so no fix keeps both promises. 100 seeds of the search did not show that cost, since a simulated look takes no time.
+
 **Cost.** A program that sends an outdated `Cairn-Sent-Over`, and not the tip, gets a conflict.
 
 **Test.** `TestAFirstTryThatWasHeldUpErasesNoCorrection` in `internal/custody`. `TestAHeldUpFirstTryThatLandsRightBehindItsCorrectionKeepsIt` is marked for what is left.

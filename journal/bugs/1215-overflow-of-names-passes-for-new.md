@@ -8,7 +8,9 @@
 
 **Fix, in part.** Both now count as unknown, so a first try with its own key and no current base is saved as a conflict. If the backup still has the older witness, the owner then puts the edit back on top.
 
-**Left.** That version begins a new chain, so a second such try counts as new. Flagging all for a day would turn each reading of a sensor into a displaced version.
+**Left.** That version begins a new chain, so a second such try counts as new. It has the same bytes as a new write, and only the lost disk could tell them apart.
+
+**Tried:** flagging all such tries for a day. The marked test passes. But each reading of a sensor that sends its own keys and no base is then displaced. With readings of about 2 KB and a budget of 1 MB, the 527th was refused as `no-room`, where all 1,200 are saved now. That was undone. Answering 428 would stop the same programs at once.
 
 **Cost.** After a lost disk, one conflict for each such item whose client sends its own key and no base.
 

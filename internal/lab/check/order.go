@@ -33,7 +33,7 @@ func (j *judge) checkOvertaken() {
 
 // metBefore reports whether the owner's disk could still tell at a time that a write had come before a saved one.
 func (j *judge) metBefore(w *attempts, saved *record.Op, at record.Ms) bool {
-	return w.firstEnd < j.writeOf(saved).firstSent && w.device == saved.Device &&
+	return w.firstEnd < j.writeOf(saved).firstSent && !j.writeOf(saved).maySeemBefore(w) && w.device == saved.Device &&
 		j.t.Device[saved.Device].Intact(j.it.Number, w.firstSent, at) && j.soleOwner(saved.Device, w.firstSent)
 }
 
@@ -76,6 +76,8 @@ func (j *judge) checkTop(top timeline.Version) {
 		return b.device == op.Device && b.touches(later.firstSent, j.it.Version(op.Version).Seen) && j.lostTrack(later.firstSent)
 	})
 	switch {
+	case later.maySeemBefore(winner):
+		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; both waited out one pause, which hid their order", op.Version, top.Number)
 	case !j.soleOwner(op.Device, since) || !j.t.RunsAtEnd(op.Device):
 		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; it had a twin or was lost for good, so nobody knows their order", op.Version, top.Number)
 	case j.t.Device[op.Device].Intact(j.it.Number, since, j.t.End) && !misdated, j.hasWitness(later, later) && j.hasWitness(winner, later):

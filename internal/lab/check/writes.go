@@ -11,6 +11,7 @@ import (
 // attempts sums up the requests that sent one body: a write and its repeats.
 type attempts struct {
 	firstSent record.Ms
+	unseen    record.Ms // as in record.Op, the most of any of them
 	firstEnd  record.Ms
 	lastEnd   record.Ms // Never if a device may still be working on one
 	acked     record.Ms // of the first "saved", or Never
@@ -29,6 +30,11 @@ type sending struct {
 // signed reports whether a commit may exist.
 func (a *attempts) signed() bool { return a.open > 0 || a.acked != timeline.Never }
 
+// maySeemBefore reports whether a write came in the same pause as an earlier one, and its device could not date it.
+func (a *attempts) maySeemBefore(earlier *attempts) bool {
+	return a.unseen > 0 && a.firstSent-a.unseen <= earlier.firstSent
+}
+
 func (j *judge) noteAttempt(op *record.Op) {
 	addAttempt(j.attempts, bodyOf(op), op)
 	if op.Kind == record.Delete {
@@ -46,6 +52,7 @@ func addAttempt[Key comparable](all map[Key]*attempts, key Key, op *record.Op) {
 		all[key] = a
 	}
 	a.firstSent, a.lastEnd = min(a.firstSent, op.Sent), max(a.lastEnd, op.End)
+	a.unseen = max(a.unseen, op.Unseen)
 	switch op.Outcome {
 	case record.Saved:
 		a.acked, a.lowest = min(a.acked, op.End), min(a.lowest, op.Version)

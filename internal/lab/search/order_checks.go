@@ -131,13 +131,21 @@ func (g *game) checkVersions(f *followed) {
 	}
 }
 
-// isKeptUnnamed is for the bytes of a deleted item whose owner has lost its disk, and then, from a tiny table, the names
+// isKeptUnnamed is for the bytes of a deleted item whose owner has lost its disk, and whose tiny table or full commit lacks the names
 // of that disk's writes. It must then keep what a first try without a base replaces, as a conflict. The checker knows no tables.
 func (g *game) isKeptUnnamed(f check.Finding) bool {
-	if f.Rule != "not-erased" || g.plan.TableRows == 0 || g.hasSoundDisk(g.Items[f.Item].Owner) {
+	if f.Rule != "not-erased" || g.hasSoundDisk(g.Items[f.Item].Owner) {
 		return false
 	}
 	writes := slices.DeleteFunc(slices.Clone(g.followed), func(w *followed) bool { return w.Item != f.Item })
-	baseless := slices.ContainsFunc(writes[min(len(writes), item.MaxPassed):], func(w *followed) bool { return w.WriteRequest.SentOver == 0 })
-	return baseless && g.toldOfDisplaced[int(f.Item)]
+	refused := 0
+	for n, w := range writes {
+		if overflowed := g.plan.TableRows != 0 && n >= item.MaxPassed || refused >= item.MaxOvertaken; overflowed && w.WriteRequest.SentOver == 0 {
+			return g.toldOfDisplaced[int(f.Item)]
+		}
+		if w.Outcome == record.NotSaved {
+			refused++
+		}
+	}
+	return false
 }

@@ -163,18 +163,19 @@ func TestTwoTwinsMeetWithNobodyElseAbout(t *testing.T) {
 	s.End()
 }
 
-// The twins cannot hear each other. The spare's write is stored and read, but its acknowledgement is lost.
+// The twins cannot hear each other, and the backup's word of them is lost. The spare's write is stored and read, but its acknowledgement is lost.
 func TestATwinsWriteIsOvertakenBeforeItIsAcknowledged(t *testing.T) {
 	t.Parallel()
 	const spare, opStored = colleague, 6
 	s := begin(t, crew(3, 3000))
 	s.chain(owner, backup, spare)
 	s.become(spare, owner)
+	s.Drop = s.tellsOfTwins
 	s.RunFor(20 * time.Second)
 	stored := false
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		stored = stored || frame.From == backup && s.carries(frame.Bytes, opStored)
-		return to == spare && stored
+		return to == spare && stored || s.tellsOfTwins(frame, to)
 	}
 	write := s.Edit(spare, note)
 	s.Within(5*time.Second, "the backup has stored it", func() bool { return stored })

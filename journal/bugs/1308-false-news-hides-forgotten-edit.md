@@ -1,0 +1,15 @@
+# 1308. False news has an old disk put its text on top, unflagged
+
+**Found** by a model reading the manual and the journal (R1.15).
+
+**Showed** in the test below: an image is put back while the edit's backup is away, and a false notice comes.
+
+**Cause.** The owner knew the news to be false, and took that to mean that its own text was the latest.
+
+**Fix.** Unless this run has signed that text, or has heard of the backup that it started with, readers are told of a conflict with the overruled number.
+
+**Left.** An edit that went to another backup leaves no sign. Nor does the row's other case, a queued write that an image replays after its slow clock was corrected: its disk and frames are those of a real first write. Both are flagged once the owner meets a holder.
+
+**Cost.** After false news, a whole disk whose backup is away also gets the flag, until the item's next write.
+
+**Test.** `TestTextThatOverrulesFalseNewsIsFlaggedWhileItsBackupIsUnheard` in `internal/custody`.
