@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"slices"
 
 	"example.com/cairn/client"
@@ -30,7 +31,7 @@ func (o *putOptions) nameSubject(s *session, d *draft, queued []client.QueuedWri
 	})
 	if !waits {
 		var err error
-		if seen, read, err = s.lastSeen(owner, name); err != nil {
+		if seen, read, err = s.lastSeen(owner, name, s.log); err != nil {
 			return err
 		}
 	}
@@ -48,7 +49,7 @@ func (o *putOptions) nameSubject(s *session, d *draft, queued []client.QueuedWri
 }
 
 // lastSeen returns the version of an item that this user last read or wrote, or else the one that the device lists, or 0.
-func (s *session) lastSeen(owner, name string) (version uint64, read bool, _ error) {
+func (s *session) lastSeen(owner, name string, log io.Writer) (version uint64, read bool, _ error) {
 	status, err := s.Status(s.ctx)
 	if err != nil {
 		return 0, false, err
@@ -80,7 +81,7 @@ func (s *session) lastSeen(owner, name string) (version uint64, read bool, _ err
 		return first, true, err
 	}
 	if floor < listed.Version {
-		fmt.Fprintf(s.log, "%s/%s has changed since you read it. This follow-up is about the version that you read, and will be shown as that.\n", owner, name)
+		fmt.Fprintf(log, "%s/%s has changed since you read it. This follow-up is about the version that you read, and will be shown as that.\n", owner, name)
 	}
 	return seen, true, err
 }

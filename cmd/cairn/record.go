@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -101,6 +102,14 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	self, err := s.Status(s.ctx)
 	if err != nil {
 		return err
+	}
+	about, read, err := s.lastSeen(record.Owner, record.Name, io.Discard)
+	if err != nil {
+		return err
+	}
+	if read && about <= record.After {
+		fmt.Fprintf(s.log, "A new record has taken this ID. This mark is for the deleted one, which you have read. To mark the new one, read \"cairn board\" first.\n")
+		record = board.Before(record)
 	}
 	reply := board.Reply{Kind: kind, Thread: record.FollowUps(), Device: self.Device, Status: args[1], Over: o.fields.Status}
 	floorOf := userFloors{}.ofMany(self.IncidentID)

@@ -85,6 +85,7 @@ func (g *gathering) savedRecord(t threads, l core.Listed) (_ schema.Record, isRe
 	}
 	it := t.itemJSON(l)
 	record.Item, record.Owner, record.Name, record.Place = &it, it.Owner, it.Name, it.Place
+	record.After = uint64(listedEntry(l).OthersUpTo())
 	if g.isBelowFloor(it.Owner, it.Name, it.Version) { // it may be another record by now, somewhere else
 		record.Place, it.FollowUps = nil, nil
 	}

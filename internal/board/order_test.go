@@ -13,6 +13,7 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 )
 
 // spoken is a follow-up as it truly was.
@@ -253,5 +254,18 @@ func TestAStepOnwardStillStandsOnceAllAgesAreGuessed(t *testing.T) {
 		if got := k.shown("ada"); got != c.want {
 			t.Errorf("%+v: %q", c, got)
 		}
+	}
+}
+
+// Bug 1271. Bo's clock was an hour slow as it wrote, and was put right before all devices restarted.
+func TestASlowClockHidesNoLaterFindOnceAllAgesAreGuessed(t *testing.T) {
+	k := newTalk("ada", "bo")
+	k.now = 2 * time.Hour
+	k.say("ada", "evacuated", false)
+	k.say("bo", "found", false).version -= 3600 << item.VersionRandomBits
+	k.meet("ada", "bo")
+	k.age = func(s *spoken, it *schema.Item) { it.AgeGuessed, it.AgeMs = true, it.AgeMs+ms(s.by == "bo", 3600_000) }
+	if judge := knownbug.Always(t, 1271, "^it shows evacuated$"); k.shown("ada") != "found evacuated" {
+		judge.Errorf("it shows %s", k.shown("ada"))
 	}
 }

@@ -22,6 +22,16 @@ type Reply struct {
 	ReadOwn string
 }
 
+// Before returns what is left of the record whose name a saved one has taken: the same thread, in which the other follow-ups count.
+func Before(r schema.Record) schema.Record {
+	it, thread := *r.Item, slices.Clone(r.FollowUps())
+	for i, f := range thread {
+		thread[i].Counts = !f.Counts && f.Subject != schema.SubjectNewer
+	}
+	it.FollowUps = schema.FollowUpsOf(thread)
+	return schema.Record{Owner: r.Owner, Name: r.Name, Item: &it}
+}
+
 // Label returns the first for its status that the device can write without erasing what another follow-up does:
 // that may be about an earlier record of this name, or take back more than this one does.
 func (r Reply) Label() string {

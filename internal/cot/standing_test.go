@@ -79,7 +79,7 @@ func TestMoreDevicesThanATypeCanNameEditInTurn(t *testing.T) {
 func TestTwoClocksThatErrAlikeEndNoLaterEmergency(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
 	word := func(owner, kind string, byPhone, byDevice time.Duration) Word {
-		w := WordOf(New("sos", kind, now.Add(byPhone)), owner, "phone").MadeAt(now.Add(byDevice)).AsLatest()
+		w := WordOf(New("sos", kind, now.Add(byPhone)), owner, "phone").MadeAt(now.Add(byDevice), now.Add(byDevice)).AsLatest()
 		return Listed(w.Owner, w.Name, w.Type(), 100, 1)
 	}
 	stands := func(adaAhead time.Duration) bool {

@@ -39,10 +39,10 @@ const (
 
 // Word is what one item says of its subject. The item's type has all of it, so the catalog shows what stands even while bodies are out of reach:
 //
-//	application/cot+xml;t=TIME;w=KIND.SAYS.HOME.CLIENT.SEEN;o=DATED.MADE;l=HOLDS.WAITED
+//	application/cot+xml;t=TIME;w=KIND.SAYS.HOME.CLIENT.SEEN;o=DATED.MADE.CAME;l=HOLDS.WAITED
 //
 // Numbers are milliseconds in base 36. SAYS, HOME and CLIENT are codes, and SEEN is a run of them. A "!" after CLIENT marks that client's latest.
-// DATED and MADE count from TIME, and only a word with a CLIENT has them.
+// DATED, MADE and CAME count from TIME, and only a word with a CLIENT has them.
 // An item of an earlier release has only its time there, and one that another program has written may have nothing.
 type Word struct {
 	Owner, Name string
@@ -59,6 +59,7 @@ type Word struct {
 	latest  bool      // it is what that client meant then, and no mere repeat of another's word
 	dated   time.Time // by that client, since At may have been moved past the words that it replaces
 	made    time.Time // by its device's clock
+	came    time.Time // to its device, likewise
 	seen    []string  // the ids of the words that it replaces
 	aware   bool      // it has such a list
 	fate    fate
@@ -93,15 +94,15 @@ func (w Word) Named(name string) Word {
 	return w
 }
 
-// MadeAt returns a new word with the time that its device's clock showed as its client made it.
-func (w Word) MadeAt(made time.Time) Word {
-	w.dated, w.made = w.At, time.UnixMilli(made.UnixMilli())
+// MadeAt returns a new word with the times that its device's clock showed as its client made it, and as it came.
+func (w Word) MadeAt(made, came time.Time) Word {
+	w.dated, w.made, w.came = w.At, time.UnixMilli(made.UnixMilli()), time.UnixMilli(came.UnixMilli())
 	return w
 }
 
-// FollowsOwn reports whether its client has made it after the other. Any clock may have been put back, so the client's and the devices' have to agree.
+// FollowsOwn reports whether its client has made it after the other. A clock may have been put back, and a word held up, so all their times have to agree.
 func (w Word) FollowsOwn(old Word) bool {
-	return w.client == old.client && !old.made.IsZero() && w.dated.After(old.dated) && !w.made.Before(old.made)
+	return w.client == old.client && !old.made.IsZero() && w.dated.After(old.dated) && !w.made.Before(old.made) && !w.came.Before(old.came)
 }
 
 // AsLatest returns a new word as one that replaces its client's earlier ones, at whichever device those were said.
@@ -166,8 +167,9 @@ func (w Word) Type() string {
 		client += latestMark
 	}
 	text := fmt.Sprintf("%s;w=%c.%s.%s.%s.%s", schema.EventTypeAt(w.At), w.Kind, w.Says, w.home, client, strings.Join(w.seen, ""))
-	if at := w.At.UnixMilli(); !w.made.IsZero() && w.Kind != Track {
-		text += ";o=" + strconv.FormatInt(w.dated.UnixMilli()-at, 36) + "." + strconv.FormatInt(w.made.UnixMilli()-at, 36)
+	if !w.made.IsZero() && w.Kind != Track {
+		offset := func(t time.Time) string { return strconv.FormatInt(t.UnixMilli()-w.At.UnixMilli(), 36) }
+		text += ";o=" + offset(w.dated) + "." + offset(w.made) + "." + offset(w.came)
 	}
 	if holds := max(w.Holds, 0); w.Kind == Track {
 		text += ";l=" + strconv.FormatInt(holds.Milliseconds(), 36) + "." + strconv.FormatInt(min(w.Waited, holds).Milliseconds(), 36)
@@ -192,8 +194,9 @@ func Listed(owner, name, contentType string, bytes int, version uint64) Word {
 		for id := range slices.Chunk([]byte(parts[4]), codeBytes) {
 			w.seen = append(w.seen, string(id))
 		}
-		if dated, made, has := strings.Cut(params["o"], "."); has {
-			w.dated, w.made = time.UnixMilli(w.At.UnixMilli()+number(dated)), time.UnixMilli(w.At.UnixMilli()+number(made))
+		if offsets := strings.Split(params["o"], "."); len(offsets) == 3 {
+			moment := func(i int) time.Time { return time.UnixMilli(w.At.UnixMilli() + number(offsets[i])) }
+			w.dated, w.made, w.came = moment(0), moment(1), moment(2)
 		}
 		holds, waited, _ := strings.Cut(params["l"], ".")
 		w.Holds, w.Waited = time.Duration(number(holds))*time.Millisecond, time.Duration(number(waited))*time.Millisecond

@@ -79,6 +79,14 @@ func follows(followUp, record Entry) bool {
 			about != 0 && about < record.SameAs.Version && followUp.NamedFirst == record.SameAs.Version)
 }
 
+// OthersUpTo returns the version up to which its name was that of other records, or 0.
+func (e Entry) OthersUpTo() item.Version {
+	if e.Kinship != item.NoKin {
+		return 0
+	}
+	return e.After
+}
+
 // Judge says which version a follow-up speaks of. If it does not name one, the ages tell, as far as they are known.
 func Judge(followUp, record Entry) schema.Bearing {
 	about, named := item.About(followUp.Type)
@@ -98,8 +106,5 @@ func Judge(followUp, record Entry) schema.Bearing {
 		return schema.Bearing{Subject: schema.SubjectNewer}
 	}
 	// Another record may lie between a version and the one that it repeats.
-	if record.Kinship != item.NoKin {
-		record.After = 0
-	}
-	return schema.Bearing{Subject: schema.SubjectEarlier, Counts: about > record.After && (record.first() == 0 || about < record.first())}
+	return schema.Bearing{Subject: schema.SubjectEarlier, Counts: about > record.OthersUpTo() && (record.first() == 0 || about < record.first())}
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/crewtest"
+	"example.com/cairn/internal/knownbug"
 )
 
 func TestThePageNeverGoesBackAtAnotherDevicesAddress(t *testing.T) {
@@ -34,4 +35,7 @@ func TestThePageNeverGoesBackAtAnotherDevicesAddress(t *testing.T) {
 	afresh.tap("Items")
 	afresh.tap("route")
 	afresh.see("Items and changes may be missing", "by the canal", "even if you saw them on another")
+	if afresh.holds(showing("by the canal")) {
+		knownbug.Expect(t, 1323, "^the page has gone back$").Error("the page has gone back")
+	}
 }

@@ -22,7 +22,7 @@ type memory struct {
 type lesson struct {
 	isOwn  bool     // it has said it in this session
 	sent   *receipt // first, in this session
-	told   *receipt // likewise, in the notice of a dispute
+	told   *receipt // last, in the notice of a dispute
 	before reading  // when an earlier session first had it, by the client's clock of that time
 }
 

@@ -19,16 +19,16 @@ func (c *session) hadSeen(r record, v view, word cot.Word) bool {
 	if l.isOwn { // a stream keeps its order
 		return true
 	}
-	// Its last word shows its clock too, so it can settle a dispute whatever its reports say. Words that have waited come without a pause.
+	// Until its next report, its own disputed word shows its clock too, so any clock can settle that. Words that have waited come without a pause.
+	clock, last := c.fastest.get(), c.lastWordOn(v.subject)
 	told, _ := c.receipts.reached(l.told)
-	if last := c.lastWordOn(v.subject); last.datesAfter(word, told) && c.receipts.arrived.Sub(last.at) > promptAck {
+	if last.at.After(clock.at) && told.After(last.at) && c.receipts.arrived.Sub(last.at) > promptAck && last.datesAfter(word, told) {
 		return true
 	}
 	reached, wasPrompt := c.receipts.reached(l.sent)
 	if c.writer() == "" {
-		return c.mayBeItsOwn(r, v, word, wasPrompt) || !reached.IsZero() && !madeBy(word).Before(c.guessedClock().shows(reached))
+		return c.mayBeItsOwn(r, v, word, wasPrompt) || !reached.IsZero() && !madeBy(word).Before(c.guessedClock(word).shows(reached))
 	}
-	clock := c.fastest.get()
 	if clock.datesAfter(word, reached) || clock.datesAfter(word, l.before.at) && !madeBy(word).Before(l.before.shown) {
 		return true
 	}
@@ -53,7 +53,7 @@ func (c *session) mayBeItsOwn(r record, v view, word cot.Word, reachedPromptly b
 		return false
 	}
 	since := later(c.receipts.arrived.Add(-clockSlack), r.entry.made.Add(-ageError))
-	return !madeBy(word).Before(c.guessedClock().shows(since)) || !madeBy(word).Before(reading{r.word.At, r.entry.made}.shows(since))
+	return !madeBy(word).Before(c.guessedClock(word).shows(since)) || !madeBy(word).Before(reading{r.word.At, r.entry.made}.shows(since))
 }
 
 // madeBy is the latest that a word's time can mean.
@@ -80,9 +80,14 @@ func (k reading) made(word cot.Word) time.Time {
 	return now.Add(min(word.At.Sub(k.shows(now)), 0))
 }
 
-func (c *session) guessedClock() reading {
+// guessedClock is this device's or its clients', whichever is nearer to the word's time.
+func (c *session) guessedClock(word cot.Word) reading {
 	now := time.Now()
-	return reading{now.Round(0).Add(c.itsClock().ahead), now}
+	shown := now.Round(0)
+	if clients := shown.Add(c.itsClock().ahead); word.At.Sub(clients).Abs() < word.At.Sub(shown).Abs() {
+		shown = clients
+	}
+	return reading{shown, now}
 }
 
 // fastestClock is the most that a client's clock can show, going by a session's reports.

@@ -117,7 +117,17 @@ func TestAPhonesHeldUpWordLeavesItsLaterOne(t *testing.T) {
 	heldUp := marker("house", "CLEAR", time.Now().Add(-6*time.Second))
 	s[1].connectAs("Crew").say(s, marker("house", "GAS", time.Now()))
 	old.say(s, heldUp)
-	s[1].draws("house", "GAS")
+	s[1].draws("house", "CLEAR", "GAS")
+	s[0].connect().see("house", "GAS")
+}
+
+// Bug 1298. Its clock was put back between two words that both had to wait.
+func TestAPhonesWaitingWordsDoNotGoByItsClockAlone(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	first, second := cancellation("sos", time.Now().Add(time.Hour)), emergency("sos", "TRAPPED", time.Now().Add(-time.Second))
+	s[0].connectAs("Crew").say(s, first)
+	s[1].connectAs("Crew").say(s, second)
+	s[1].draws("sos", "TRAPPED")
 }
 
 // Bug 1298.

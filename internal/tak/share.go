@@ -76,7 +76,7 @@ type draft struct {
 func (s *Server) draftOf(c *session, e event) (d draft) {
 	subject, word := keyOf(e.Subject()), cot.WordOf(e, s.self, c.writer())
 	if c.writer() != "" {
-		word = word.MadeAt(c.fastest.get().made(word))
+		word = word.MadeAt(c.fastest.get().made(word), time.Now())
 	}
 	all, v := s.shared.records(subject), s.shared.view(subject, c.knownAs())
 	if !v.isOutdated() && v.shown != nil && v.shown.Says(e) {

@@ -128,13 +128,14 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 		events = out.Bytes()
 	}
 	isTold := isTroubled && lasts
-	if isTold && was.told != trouble.Get("uid") {
+	isToldNow := isTold && was.told != trouble.Get("uid")
+	if isToldNow {
 		was.told, events = trouble.Get("uid"), append(events, clock.told(trouble).Bytes()...)
 	}
 	if key.picture == c.server.shared { // ahead of the sending, which the client may answer at once
 		receipt := c.receipts.expect(len(events))
 		defer c.receipts.sent(receipt)
-		c.teach(v, was.entry, isTold, receipt)
+		c.teach(v, was.entry, isTold, isToldNow, receipt)
 	}
 	c.shown[key] = was
 	c.mu.Unlock()
@@ -146,7 +147,7 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 }
 
 // teach notes the words that the client has once a receipt is in. It is sent no repeat, but has that from the moment when it would have been.
-func (c *session) teach(v view, shown *entry, isTold bool, receipt *receipt) {
+func (c *session) teach(v view, shown *entry, isTold, isToldNow bool, receipt *receipt) {
 	var has []cot.Word
 	if isTold {
 		has = v.standing.words()
@@ -158,8 +159,8 @@ func (c *session) teach(v view, shown *entry, isTold bool, receipt *receipt) {
 		return !slices.ContainsFunc(has, func(had cot.Word) bool { return had.Content() == w.Content() })
 	})
 	c.memory.learn(v.subject, v.all.words(), words, func(l *lesson) {
-		if l.sent = cmp.Or(l.sent, receipt); isTold {
-			l.told = cmp.Or(l.told, receipt)
+		if l.sent = cmp.Or(l.sent, receipt); isToldNow || isTold && l.told == nil {
+			l.told = receipt
 		}
 	})
 }
@@ -221,7 +222,7 @@ func (c *session) has(e *entry, dated time.Time, needsItBack bool) {
 	defer c.mu.Unlock()
 	key := shownKey{c.server.shared, keyOf(e.subject)}
 	was := c.shown[key]
-	was.said = reading{dated, time.Now()}
+	was.said, was.told = reading{dated, time.Now()}, "" // so it hears if that has settled nothing
 	c.memory.learn(key.subject, key.picture.records(key.subject).words(), []cot.Word{e.word}, func(l *lesson) { l.isOwn = true })
 	switch {
 	case !e.isFor(c.names):

@@ -100,6 +100,9 @@ func (l *layer) finding() Finding {
 	if isSlitMask(positions) {
 		return Finding{Remark: "it seems to be a mask around the world, whose subject cannot be told from its outline"}
 	}
+	if hasSlit(positions) {
+		return Finding{Remark: "it seems to be a mask, whose subject cannot be told from its outline"}
+	}
 	isAstray := astrayAmong(positions)
 	var covered []position
 	for i, p := range positions {

@@ -86,6 +86,30 @@ func isSlitMask(positions []position) bool {
 	return reachesIn
 }
 
+// hasSlit reports whether a layer is one vast outline that runs far in or out, and back beside itself. That is a lesser mask, or a zone with a corridor.
+func hasSlit(positions []position) bool {
+	const narrowTimes, fewestLong, mostLong = 20, 5, 100 // a slit and a frame have five long edges, and no drawn mask has a hundred
+	shapes := slices.Collect(shapesOf(positions))
+	if len(shapes) != 1 {
+		return false
+	}
+	long := longEdgesOf(shapes[0])
+	if len(long) < fewestLong || len(long) > mostLong {
+		return false
+	}
+	metres := func(a, b [2]float64) float64 {
+		return position{lat: a[0], lon: a[1]}.place().MetresFrom(position{lat: b[0], lon: b[1]}.place())
+	}
+	for in := range long {
+		for out := range long {
+			if narrowTimes*max(metres(in.from, out.to), metres(in.to, out.from)) < metres(in.from, in.to) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // subjectOf returns the box of what vast outlines surround, if that is a speck within them. They stay in the extent, as they may be true zones.
 func subjectOf(positions []position) (_ item.Extent, found bool) {
 	var vast, rest []position

@@ -66,3 +66,16 @@ func TestAMaskWhoseSlitHasTwoSidesGivesNoPlace(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+// Bug 1325.
+func TestALesserMaskWhoseSlitHasTwoSidesGivesNoPlace(t *testing.T) {
+	const ring = "[[[-10,35], [9.97,53.53], [9.97,53.55], [9.99,53.55], [9.99,53.53], [-9.99,35], [40,35], [40,70], [-10,70], [-10,35]]]"
+	if got := Of([]byte(geometry("Polygon", ring))); got.Place.Known || !strings.Contains(got.Remark, "a mask") {
+		t.Errorf("%+v", got)
+	}
+	for _, zone := range []string{rectangle(0, 53, 20, 53.01), "[[0,40], [20,40], [20,60], [10,50], [0,60], [0,40]]"} {
+		if got := Of([]byte(geometry("Polygon", "["+zone+"]"))); !got.Place.Known {
+			t.Errorf("%s gives %+v", zone, got)
+		}
+	}
+}

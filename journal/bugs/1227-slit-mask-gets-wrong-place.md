@@ -2,4 +2,4 @@
 
 [514](514-mask-of-one-ring.md) left it. A lone outline round the world that reaches in to something now gives no place, and `put` says why. `TestAMaskWhoseSlitHasTwoSidesGivesNoPlace` shows it.
 
-Such a mask over less than the world cannot be told from a zone of that shape, and is still placed at the middle of its extent.
+Such a mask over less than the world is [1325](1325-lesser-slit-mask.md).

@@ -5,3 +5,5 @@ A model testing the fix of [1064](1064-board-goes-back.md) from outside found it
 The note of a follow-up's name was made only as it got its first floor. It is now made whenever it is seen and the notes lack it. `TestAFollowUpThatHadAFloorAlreadyIsMissedOnceItHasBeenSeenOnTheBoard` shows it.
 
 **Cost.** A record's notes are read for each of its follow-ups. A floor's folder is named by a hash, so one that has not been seen since the upgrade guards only against an older version of that follow-up, and not against its absence.
+
+**Open.** `TestAFollowUpThatWasLastSeenBeforeTheUpgradeIsMissed` in `client` is marked for that. No fix is possible: the device lacks the name, and the user has kept only its hash.

@@ -16,7 +16,7 @@
 
 - A word that reaches a phone and is answered 0.1 s later gives the same bytes whether or not a person has looked. So an acknowledgement within 1 s counts from the sending.
 - A clock that is put back by less than the time between two reports gives the same bytes as a report that is held up as long. The server takes it for the second. Edits within that time of a word's arrival are then disputed, until the client connects again.
-- Words that all come equally late, over a connection that carries the other way at once, give the same bytes as a slow clock. A second such word settles the dispute that the first has raised.
+- Words that all come equally late, over a connection that carries the other way at once, give the same bytes as a slow clock. A second such word settles the dispute that the first has raised, if it comes after the notice and no report lies between.
 - Clients that never report themselves: [1301](1301-unreported-clients-count-as-one.md).
 
 **Not chosen**, on paper: counting from the acknowledgement always. TCP delays it until the client's next bytes, so every quick answer would be disputed. **Failed:** remembering only the words that were for this client. A forward of the same content to another then stayed in dispute.
@@ -24,3 +24,4 @@
 **Cost.** A program that sends without reading no longer replaces a phone's word, but disputes it. A waiting edit disputes a repeat that was made while its phone was away. Each change costs about nine system calls for each client.
 
 **Test.** The first five of `internal/tak/seen_test.go` fail without the fix. `TestAWordThatWasSentInVainIsNotTakenForSeen` drops packets at a real socket, and replaces a unit test of the deleted rule.
+`TestPhonesThatComeAndGoReplaceJustWhatTheyHadSeen` draws reconnects, dead links, waiting words, set clocks, repeats and programs, and judges by what each phone had really received.

@@ -44,6 +44,7 @@ type Record struct {
 	ID       string        `json:"id"`
 	Owner    string        `json:"owner"`
 	Name     string        `json:"name"`
+	After    uint64        `json:"after,omitempty"` // versions up to this were other records of its name
 	Place    *Place        `json:"place"`
 	USNG     string        `json:"usng"`
 	Fields   *RecordFields `json:"fields"` // nil if its body is the Problem

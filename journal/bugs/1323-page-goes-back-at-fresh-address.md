@@ -1,0 +1,9 @@
+# 1323. The page can go back to an older version at an address that is typed afresh
+
+**Open.** This is the remnant R2.8, which a model found as it listed the promises.
+
+**Shows** when somebody has read an item on one device's page, and types the address of another device that is cut off.
+
+**Cause.** A browser keeps each address's floors apart. [155](155-documents-disagree.md) shows that no page can tell this reader from a new one, and lists the options. One host name for all devices would share the floors, but needs a name service on each phone's network, which Cairn does not run. It was not tried.
+
+**Test.** The end of `TestThePageNeverGoesBackAtAnotherDevicesAddress` in `internal/page` is marked.
