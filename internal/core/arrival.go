@@ -146,7 +146,7 @@ func (n *Node) pursue(i store.Index, wanted bool) {
 // keepWithinBudget evicts copies for the transfers that were asked for, or drops transfers if backups leave no room.
 func (n *Node) keepWithinBudget() {
 	if budget := n.config.BudgetBytes; n.usedBytes() > budget {
-		n.transfers.Shed(n.now)
+		n.transfers.Shed(n.now, n.uplinks.PartialBytes())
 		n.cache.MakeRoom(n.usedBytes()-n.store.UsedBytes()-(budget-n.view.BudgetBytes), -1)
 		n.transfers.Confine(int(max(budget-n.store.UsedBytes(), 0)))
 		n.uplinks.Confine(int(budget-n.store.UsedBytes()) - n.transfers.ScratchUsed())

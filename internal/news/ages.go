@@ -18,6 +18,8 @@ const (
 	maxSurveyed = 64 // guesses
 	// oldestAwaitedFor is the time for a few surveys, after which no neighbour is taken to have measured the oldest.
 	oldestAwaitedFor = 3 * surveyEvery
+	// hopError is what rounding and a frame's usual wait may do to an age.
+	hopError = ageUnit + transit
 )
 
 // ages is the part of the catalog's ages that running clocks have not measured.
@@ -143,9 +145,11 @@ func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
 	if n.awaitsOldest(now, i, same) {
 		return
 	}
+	m := v.remarks
+	m.blur += max((v.SavedAt-n.Store.Entry(i).SavedAt).Abs()-hopError, 0) // what is too little to correct adds up from start to start
 	// The drift of two clocks over a long age is too much for a far shorter one.
 	vouchedUpTo := max(now-(now-v.SavedAt)/4, n.Store.Entry(i).SavedAt)
-	n.redate(now, func(other store.Index) bool { return same(other) && n.Store.Entry(other).SavedAt <= vouchedUpTo }, 0, v.remarks)
+	n.redate(now, func(other store.Index) bool { return same(other) && n.Store.Entry(other).SavedAt <= vouchedUpTo }, 0, m)
 	n.noteGuesses()
 }
 

@@ -8,7 +8,8 @@ import (
 )
 
 // Nobody can tell how a link's round trip is split between its directions, so an age that crosses it can be out by half of it.
-// That is its blur. It adds up from link to link, and goes wherever the age goes. A start forgets it, and makes every age a guess.
+// That is its blur. It adds up from link to link, and goes wherever the age goes.
+// So does a difference from a measured age that was too small to correct. A start forgets it, and makes every age a guess.
 
 const (
 	// An age is promised within 2 s + 1%. Links may take so much of each, and hops and drift have the rest.

@@ -81,8 +81,13 @@ func (t *Transfers) ProgressOf(ref Ref, deltas bool) (best Progress, ok bool) {
 }
 
 // Shed gives up the partial transfers that nobody is sending for this device any more, while they take more than their own room.
-func (t *Transfers) Shed(now time.Duration) {
-	t.partials.remove(func(p *partial) bool { return t.ScratchUsed() > t.ScratchBytes && now > p.askedAt+askedFor })
+// Bodies that are coming by link have so many bytes of that room, and deltas give way to those too.
+func (t *Transfers) Shed(now time.Duration, byLink int) {
+	room := t.ScratchBytes - byLink
+	t.partials.remove(func(p *partial) bool { return t.ScratchUsed() > room && now > p.askedAt+askedFor })
+	if byLink > 0 {
+		t.deltas.trim(max(room-t.partials.bytes, 0))
+	}
 }
 
 // Confine keeps partial transfers and deltas within so many bytes, giving up last what was asked for and can fit.

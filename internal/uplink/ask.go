@@ -105,7 +105,7 @@ type asking struct {
 	stirred  bool
 	allAt    time.Duration // when a look takes in all wants again
 	wants    []weighed
-	via      []item.DeviceID // by item: the far end that brought the news of its version, or 0
+	via      []item.DeviceID // by item: the far end that brought the news of its version as that spread, or 0
 	base     base
 }
 
@@ -227,7 +227,7 @@ func (u *Uplinks) place(w Want) (placed bool) {
 	placed = true
 	for l := range u.working {
 		// A far end that wants it as much is seeking it already, and this may be only the echo of its want.
-		theirs := l.requests.of[c.Key]
+		theirs := u.requestOf(l.id, c.Key)
 		if (len(likely) == 0 || slices.Contains(likely, l)) && (theirs == nil || !theirs.covers(u.now, &c) || theirs.reads < w.Reads) {
 			placed = u.askOn(l, c) && placed
 		}
@@ -241,7 +241,7 @@ func (u *Uplinks) sources(w Want, c *claim) (likely []*link) {
 	if p := u.partialOf(c.Ref); p != nil && u.find(p.from) != nil {
 		return []*link{u.find(p.from)}
 	}
-	untried := func(l *link) bool { return l != nil && l.requests.of[c.Key] == nil && !l.asks.inVain(u.now, c.Ref) }
+	untried := func(l *link) bool { return l != nil && u.requestOf(l.id, c.Key) == nil && !l.asks.inVain(u.now, c.Ref) }
 	if via := u.asking.via; int(w.Index) < len(via) && untried(u.to(via[w.Index])) {
 		return []*link{u.to(via[w.Index])}
 	}

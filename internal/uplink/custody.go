@@ -20,6 +20,8 @@ const (
 	bulletinParts = 8
 	// While news waits, bulletins get a byte for so many of its, and save up at most maxCredit.
 	newsPerBulletin, maxCredit = 3, 1000
+	// Other letters go first, but while anything waits behind them they get a byte for each of its, and may be so far ahead.
+	maxLead = 2 * wire.MaxMessageBytes
 )
 
 // Letter is a message about backups.
@@ -35,6 +37,7 @@ type mail struct {
 	waiting []*letter
 	pauses  map[string]time.Duration // until when a subject of bulletins rests
 	credit  int                      // bytes of bulletins that may go ahead of news
+	lead    int                      // bytes of other letters that what waits behind them has yet to match
 }
 
 type letter struct {
@@ -73,7 +76,7 @@ func (u *Uplinks) tellLetters(l *link, d *draft, bulletins bool) {
 		if !e.Bulletin && u.now > e.postedAt+letterWait {
 			return true
 		}
-		if _, rests := m.pauses[e.Subject]; rests || e.Bulletin != bulletins || d.room() <= 0 {
+		if _, rests := m.pauses[e.Subject]; rests || e.Bulletin != bulletins || d.room() <= 0 || !e.Bulletin && m.lead+len(e.Bytes) > maxLead {
 			return false
 		}
 		var w wire.Writer
@@ -81,9 +84,19 @@ func (u *Uplinks) tellLetters(l *link, d *draft, bulletins bool) {
 		w.Raw(e.Bytes)
 		if d.add(kindCustody, w); e.Bulletin {
 			m.pauses[e.Subject] = u.now + 2*l.roundTrip + bulletinParts*l.timeFor(len(w))
+		} else {
+			m.lead += len(w)
 		}
 		return true
 	})
+}
+
+// settleLead follows so many bytes of all else. If those have left room, nothing waits, and the letters have the link.
+func (u *Uplinks) settleLead(l *link, d *draft, bytes int) {
+	if l.mail.lead = max(l.mail.lead-bytes, 0); d.room() >= leastPiece {
+		l.mail.lead = 0
+		u.tellLetters(l, d, false)
+	}
 }
 
 // tellDue adds the comparison and the news that is not urgent, and the bulletins before or after those.

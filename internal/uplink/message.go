@@ -83,6 +83,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 	if l.far == nil || len(l.errands) > 0 || l.full() {
 		return
 	}
+	before := len(d.Writer)
 	u.tellNews(l, d, urgentNews)
 	u.tellWants(l, d, Written) // a few bytes, for a body that comes the other way
 	u.tellDue(l, d)
@@ -92,6 +93,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 	u.tellWords(l, d)
 	u.tellWants(l, d, Filling)
 	u.serve(l, d, Filling)
+	u.settleLead(l, d, len(d.Writer)-before)
 }
 
 func (u *Uplinks) tellWords(l *link, d *draft) {

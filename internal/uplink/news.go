@@ -224,7 +224,9 @@ func (u *Uplinks) hearNotices(l *link, sentAt time.Duration, r *wire.Reader) {
 		case news.Misdated:
 			l.backlog.add(u.now, i, place{lane: ages})
 		case news.Fresh:
-			u.asking.cameBy(i, l.id)
+			if u.Store.Entry(i).SavedAt > u.StartedAt { // older news comes from whoever connects first, even from a dead end
+				u.asking.cameBy(i, l.id)
+			}
 			l.backlog.filling.repeated = 0
 			l.backlog.move(i, place{})
 		case news.Known:

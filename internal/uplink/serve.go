@@ -60,6 +60,16 @@ func (rs *requests) remove(ref transfer.Ref) {
 	}
 }
 
+// requestOf returns a far end's request, on whichever connection it came, or nil.
+func (u *Uplinks) requestOf(farEnd item.DeviceID, key item.Key) (latest *request) {
+	for l := range u.working {
+		if q := l.requests.of[key]; l.id == farEnd && q != nil && (latest == nil || q.until > latest.until) {
+			latest = q
+		}
+	}
+	return latest
+}
+
 func (u *Uplinks) hearWant(l *link, sentAt time.Duration, r *wire.Reader) {
 	q := &request{claim: claim{Ref: readRef(r), class: Class(r.Uint(uint64(Written))), reads: math.Float32frombits(uint32(r.Fixed(2)) << 16)}}
 	q.until, q.deadline = sentAt+min(r.Age(timeUnit), longestWait), sentAt+min(r.Age(timeUnit), longestWait)

@@ -16,3 +16,6 @@ In the one that was traced, all three heard the want three times, and sent nothi
 **Open.** In the three seeds left, one read took 2.6 to 3.5 s. In two, the reader had spent its allowance for wants on the reads before, and asked 2 s late. In the third it had just started, and its first want went unanswered.
 
 **Test.** `TestAGroupOnItsOwnLeavesNoReadWaitingOnIdleAir` fails if a read misses, or if the holders sit on a want for 2.5 s. Without the fix it fails on 17 seeds of 30, and with it on none of 60. A slow read is still marked as a known bug, and showed on seed 2.
+
+**Tried since.** It has not gone: 3 of about 95 seeds had a read of 2.5 to 2.8 s. Refunding the allowance for a want that idle air met at once left one of them, so that was not kept.
+On seed 65 the first read is refused as `catching-up`, with the refund and without. That was not traced.

@@ -51,3 +51,5 @@ The doubt lasted about as long as 21 calls, so we took the neighbour for one mar
 
 **Tests.** `TestASilentNeighboursOnlyStateIsExplainedOnceItsNewsHasCome` and `TestAGapToASilentNeighbourClosesOnTheWordOfOneWhoIsLevelWithIt` each fail without their rule.
 `TestAnAlarmCountsFromAFirstFrame` and `TestAnAlarmComesInTimeThoughAMateWithoutTheNewsFades` guard the promise. `TestFreshNewsOfALongSilentNeighbourRaisesNoAlarm` is marked.
+
+**Judged on paper since.** Counting a mate only while its states still come would not pass the marked test, in which the mate fades as the edit is made. The holder's own state would have to date its newest changes. That has not been built.

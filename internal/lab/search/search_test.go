@@ -40,14 +40,27 @@ func TestWideSeedsOfFixedBugs(t *testing.T) {
 	searchWidely(t, Search{First: 330, Seeds: 1}, Search{First: 338, Seeds: 1}, Search{First: 352, Seeds: 1}, Search{First: 520, Seeds: 1}, Search{First: 1167, Seeds: 1})
 }
 
+// The single seeds once showed bugs 1316 to 1318, and may be redrawn.
+func TestChainedSeedsBreakNoPromise(t *testing.T) {
+	longtest.Slow(t)
+	for first, seeds := range map[uint64]int{1: 20, 54000565: 1, 54001277: 1, 54001701: 1, 54002303: 1} {
+		expectNoFailure(t, Search{First: first, Seeds: seeds, Chain: true})
+	}
+}
+
+func expectNoFailure(t testing.TB, s Search) {
+	s.Workers = runtime.GOMAXPROCS(0)
+	for _, f := range s.Run(t.Context()).Failures {
+		for _, finding := range f.Findings {
+			t.Errorf("%s\n%s", s.Replay(f.Seed), finding)
+		}
+	}
+}
+
 func searchWidely(t testing.TB, searches ...Search) {
 	for _, s := range searches {
-		s.Wide, s.Workers = true, runtime.GOMAXPROCS(0)
-		for _, f := range s.Run(t.Context()).Failures {
-			for _, finding := range f.Findings {
-				t.Errorf("%s\n%s", s.Replay(f.Seed), finding)
-			}
-		}
+		s.Wide = true
+		expectNoFailure(t, s)
 	}
 }
 

@@ -176,3 +176,18 @@ func TestSmallErrorsOfManyStartsDoNotAddUp(t *testing.T) {
 	s.RunFor(time.Minute)
 	s.expectAge(note, savedAt, owner)
 }
+
+func TestSmallErrorsDoNotAddUpWhereDevicesStartByTurns(t *testing.T) { // bug 1319
+	t.Parallel()
+	s := begin(t, crew(2, 3000))
+	s.Save(owner, note)
+	savedAt := s.Now()
+	for n := range 24 {
+		device := n % 2
+		s.Flush(device)
+		s.restartWithClock(-time.Duration(1+n/2)*700*time.Millisecond, device)
+		s.RunFor(8 * time.Second)
+		listed := s.listing(device, note)
+		s.expectRightOrMarked(listed.Age, listed.Caveats, savedAt)
+	}
+}

@@ -1,0 +1,102 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/wire"
+)
+
+// Reads of what is at another site, which must get through while the links have room.
+
+func TestAReadDoesNotAskOnlyTheLinkThatBroughtTheNews(t *testing.T) { // bug 1316
+	t.Parallel()
+	const van = 1
+	sc := simtest.Row(2, simtest.Together, 500)
+	sc.Seed = seed
+	hub := addBase(sc, van)
+	leaf := addBase(sc, hub)
+	s := onDemand(t, sc)
+	edit := s.Save(owner, 0)
+	s.awaitNews(10*time.Second, leaf, edit)
+	s.Play(hub, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Paths[0].Cut = true
+	s.awaitNews(30*time.Second, hub, edit)
+	s.Paths[0].Cut = false
+	s.RunFor(time.Minute)
+	s.Get(hub, 0)
+	s.End()
+}
+
+func TestALinkKeepsItsPaceWhenItsPathHasBecomeSlower(t *testing.T) { // bug 1317
+	t.Parallel()
+	s := onDemand(t, twoSites(simtest.Together, 100_000))
+	s.RunFor(10 * time.Second)
+	s.Paths[0].Queued[0] = 800 * time.Millisecond
+	s.RunFor(time.Minute)
+	read := s.Read(eastVan, eastVan, 0)
+	read.ReadRequest.Wait = 15 * time.Second // it takes 3 s of the path
+	s.Expect(read, record.OK)
+	s.End()
+}
+
+func TestAStalledTransferGivesWayToABodyThatComesByLink(t *testing.T) { // bug 1318
+	t.Parallel()
+	sc := twoSites(simtest.Together, 200_000)
+	sc.Links[0].BitsPerS = 2_000_000
+	sc.Specials = append(sc.Specials, scenario.Special{Device: eastVan, CopyBudgetBytes: 500_000})
+	addItems(sc, eastReader, "maps/", 10, 20_000)
+	photo := addItems(sc, eastReader, "photos/", 1, 150_000)[0]
+	s := onDemand(t, sc)
+	lacks := s.keep(eastVan, "maps/") // so that it has nothing to evict
+	s.Within(time.Minute, "the maps are here", func() bool { return lacks() == 0 })
+	pieces := 0
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		if to != eastVan || !s.carriesKind(frame, wire.Piece) && !s.carriesKind(frame, wire.Sum) {
+			return false
+		}
+		pieces++
+		return pieces > 20
+	}
+	if s.Await(s.ReadPatiently(eastVan, photo)).Served() || pieces == 0 {
+		t.Fatal("no transfer has stalled, so this shows nothing")
+	}
+	s.walk(hill, eastReader, eastMate, eastMate+1)
+	s.RunFor(10 * time.Second)
+	s.Expect(s.ReadPatiently(eastVan, 0), record.OK)
+	if carried := s.Counters()["link_body_bytes"]; carried > 210_000 {
+		t.Errorf("the link has carried %d bytes", carried)
+	}
+	s.Close()
+}
+
+// The holders of all that the base has forgotten claim it back, through the van and ahead of the news.
+func TestCustodysMessagesLeaveASlowLinkRoomForNews(t *testing.T) { // bug 1315
+	t.Parallel()
+	const rosters, all = 10, 610
+	sc := twoSites(simtest.Together, notes(all, 20)...)
+	base := addBase(sc)
+	sc.Links = []scenario.Link{satellite(base, eastVan), satellite(base, westVan)}
+	for n := range sc.Items {
+		sc.Items[n].Owner, sc.Items[n].Exists = base, false
+	}
+	s := onDemand(t, sc)
+	s.Paths[1].Cut = true
+	s.RunFor(30 * time.Second)
+	s.editMany(0, all)
+	s.Play(base, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Play(eastVan, scenario.Kill, scenario.Start)
+	s.Paths[0].Cut, s.Paths[1].Cut, s.Paths[0].Limit = true, false, core.MinLinkBitsPerSecond
+	s.Within(time.Minute, "the base is level", func() bool { return s.Status(base).Level })
+	s.editMany(0, rosters)
+	s.Paths[0].Cut = false
+	for end, n := s.Now()+110*time.Second, rosters; n < all; n++ {
+		s.Within(end-s.Now(), "the news has crossed", func() bool { return s.listedAt(base, n) > 0 })
+	}
+	s.Close()
+}
