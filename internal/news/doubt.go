@@ -85,7 +85,13 @@ func (n *News) InDoubt() bool { return n.doubted != 0 || len(n.deafAhead) > 0 }
 
 // Doubts reports that the device may have lacked news of an owner's items for so long that its copies may not be served.
 func (n *News) Doubts(owner item.DeviceID) bool {
-	return n.doubted.has(owner) || slices.Contains(n.deafAhead, owner)
+	return n.doubted.has(owner) || n.mayBeBeyondAsking(owner)
+}
+
+// mayBeBeyondAsking reports whether an owner's news may have long been on a neighbour that hears no question. One that
+// hears nobody recites what it holds. One that hears others sees no need to, so it may hold anybody's.
+func (n *News) mayBeBeyondAsking(owner item.DeviceID) bool {
+	return n.unrecited || slices.Contains(n.deafAhead, owner)
 }
 
 // doubtedNow adds the neighbours' latest word to the last verdict, so that an alarm and its end do not wait for a tick at every hop.
@@ -103,7 +109,7 @@ func (n *News) judge(now time.Duration) {
 	v := &n.verdict
 	*v = verdict{behindFor: n.lateness.age(now)}
 	v.add(now, now-n.start.lateBy(now), nil)
-	n.deafAhead = n.deafAhead[:0]
+	n.deafAhead, n.unrecited = n.deafAhead[:0], false
 	for _, g := range n.gaps.list {
 		if g.counts = n.bearsOnPromise(now, g); g.counts {
 			n.weighGap(now, g, v)
@@ -122,10 +128,10 @@ func (n *News) judge(now time.Duration) {
 func (n *News) bearsOnPromise(now time.Duration, g *gap) bool {
 	l := n.Links.Link(g.peer)
 	n.weighLink(now, g, l)
-	// A link that works one way joins no island, so it says nothing of other owners' news.
+	// A link that works one way raises no alarm, or one broken radio would stop an island.
 	if l != nil && l.OneWay() {
 		if g.richer && n.Links.Steady(l) && now > g.since+doubtAfter {
-			n.deafAhead = append(n.deafAhead, g.peer)
+			n.deafAhead, n.unrecited = append(n.deafAhead, g.peer), n.unrecited || l.HearsAnybody()
 		}
 		return false
 	}

@@ -116,6 +116,7 @@ type News struct {
 	toldDoubted owners          // in the last state
 	wantsProof  bool            // of the sender of the last state
 	deafAhead   []item.DeviceID // neighbours that have more, and have long been unable to hear a question
+	unrecited   bool            // one of them hears others
 }
 
 // New starts with the catalog in the store.

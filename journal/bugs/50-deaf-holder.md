@@ -11,6 +11,6 @@ Its neighbours take the newer versions from them, and mark those ages as lower b
 
 **Cost.** A lone device uses up to a twentieth of the channel for this: about 25 bytes an item every 4 s.
 
-**Left.** A holder that hears some devices, but none of the reader's island, does not recite. Such a link joins no island.
+**Left.** A holder that hears some devices, but none of the reader's island, does not recite: [bug 1322](1322-holder-hears-only-others.md).
 
 **Test.** `TestAHolderThatHearsNothingStillRetiresOldCopies` in the stories. Its three cases failed before, and pass on 100 seeds.

@@ -114,3 +114,25 @@ func (s story) bringsNews(frame medium.Delivery) bool {
 	}
 	return false
 }
+
+func TestAHolderThatHearsOnlyOthersLeavesNoOldCopyServed(t *testing.T) { // bug 1322
+	t.Parallel()
+	s := begin(t, crew(4, 3000))
+	s.Expect(s.ReadPatiently(colleague, note), record.OK)
+	s.walk(hill, colleague)
+	edit := s.Save(owner, note)
+	s.Expect(s.ReadPatiently(backup, note), record.OK)
+	s.RunFor(time.Minute)
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return frame.From == colleague || frame.From == newcomer && to == colleague
+	}
+	s.walk(hill, backup, newcomer)
+	s.RunFor(59 * time.Second)
+	for range 60 {
+		if s.RunFor(time.Second); s.servesOlderThan(edit, colleague) {
+			t.Fatalf("at %v the old version is still served", s.Now())
+		}
+	}
+	s.Drop = nil
+	s.Within(30*time.Second, "it serves the edit", func() bool { return s.Await(s.Read(colleague, colleague, note)).Version == edit.Version })
+}

@@ -12,9 +12,7 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// Open bugs by which an old version outlasts the minute.
-
-const stillServed = "the old version is still served"
+// An open bug by which an old version outlasts the minute.
 
 func (s story) servesOlderThan(edit *sim.Call, device int) bool {
 	got := s.peek(device, int(edit.Item))
@@ -43,25 +41,7 @@ func TestADeviceInDoubtDoesNotServeOnTheWordOfAnImage(t *testing.T) {
 	if !s.Status(backup).Behind {
 		t.Fatal("the news is not stuck, so this shows nothing")
 	}
-	if judge := knownbug.Expect(t, 1321, stillServed); s.servesOlderThan(edit, backup) {
-		judge.Errorf(stillServed)
-	}
-}
-
-func TestAHolderThatHearsOnlyOthersStillRetiresOldCopies(t *testing.T) {
-	t.Parallel()
-	s := begin(t, crew(4, 3000))
-	s.Expect(s.ReadPatiently(colleague, note), record.OK)
-	s.walk(hill, colleague)
-	edit := s.Save(owner, note)
-	s.Expect(s.ReadPatiently(backup, note), record.OK)
-	s.RunFor(time.Minute)
-	s.Drop = func(frame medium.Delivery, to int) bool {
-		return frame.From == colleague || frame.From == newcomer && to == colleague
-	}
-	s.walk(hill, backup, newcomer)
-	s.RunFor(2 * time.Minute)
-	if judge := knownbug.Expect(t, 1322, stillServed); s.servesOlderThan(edit, colleague) {
-		judge.Errorf(stillServed)
+	if judge := knownbug.Always(t, 1321, `^version \d+ is still not served, and an older one is$`); s.servesOlderThan(edit, backup) {
+		judge.Errorf("version %d is still not served, and an older one is", edit.Version)
 	}
 }

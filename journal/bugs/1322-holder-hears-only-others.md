@@ -1,0 +1,14 @@
+# 1322. An old copy was served for good beside a holder that hears only others
+
+**Fixed.** **Found** by a model reading the journal (R2.6), and shown in the simulator.
+
+**Cause.** A neighbour that cannot be asked cast doubt only on its own items. For the rest we relied on [its recital](50-deaf-holder.md), which only a device that hears nobody makes.
+
+**Fix.** If it hears others, and has been ahead for 40 s, the device that hears it doubts all owners. That raises no alarm (`news/doubt.go`).
+
+We did not have every holder recite. That costs air everywhere, and no rate would cover a full disk in a minute.
+
+**Cost.** A device whose transmitter has failed, and that has missed some news, refuses what nobody vouches for until it is heard again. Its status names the cause.
+`harbor --crews 12 --seconds 500 --measure-from 200 --seed 1` misses 28.95% and saves 99.5% in 5 s, with the fix and without. Neither run reports any `catching-up`.
+
+**Test.** `TestAHolderThatHearsOnlyOthersLeavesNoOldCopyServed`. Its story served the old copy on 6 seeds of 6, and now does on none of 20.
