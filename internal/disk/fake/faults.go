@@ -78,6 +78,15 @@ func commonPrefix(a, b []byte) (n int) {
 	return n
 }
 
+// Synced returns a copy with only what no crash can take.
+func (d *Disk) Synced() *Disk {
+	synced := d.pool.NewDisk(0)
+	for name, f := range d.durable {
+		synced.files[name] = &file{now: f.synced.clipped(), synced: f.synced.clipped()}
+	}
+	return synced
+}
+
 // Wipe empties the disk. A snapshot stays.
 func (d *Disk) Wipe() { d.replace(nil) }
 
@@ -108,8 +117,8 @@ func durableCopy(files map[string]*file) map[string]*file {
 	return copied
 }
 
-// SetFull makes writes fail part of the way with ENOSPC, or succeed again.
-func (d *Disk) SetFull(full bool) { d.full = full }
+// SetFull makes writes fail part of the way with ENOSPC, or succeed again. Either ends a Fill.
+func (d *Disk) SetFull(full bool) { d.full, d.capacity = full, 0 }
 
 // FailSyncs makes syncs fail with EIO, or succeed again.
 func (d *Disk) FailSyncs(fail bool) { d.failSyncs = fail }

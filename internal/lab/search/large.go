@@ -76,7 +76,7 @@ func (g *game) checkLarge(call *sim.Call, span sim.Span) {
 }
 
 func (g *game) wasSpoilt(device int) bool {
-	return slices.ContainsFunc(g.Faults, func(f scenario.Fault) bool {
+	return slices.Contains(g.rotten, device) || slices.ContainsFunc(g.Faults, func(f scenario.Fault) bool {
 		return f.Device == device && f.At <= g.Now() && (f.Kind == scenario.Damage || f.Kind == scenario.Lose)
 	})
 }

@@ -38,6 +38,9 @@ type Plan struct {
 	Order     bool // it has the draws of withOrder, and its owners' disks are checked as it goes
 	TableRows int  // as in core.Config
 
+	Holders bool // it has the draws of withHolders, and pins are held against the disks as it goes
+	deeds   []deed
+
 	Wide   bool // it may have links, a large body, low batteries and devices that fail together, and has an aftermath
 	East   int  // the first device of the second site, or 0
 	Ranges []Range

@@ -27,6 +27,9 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 	}
 	defer s.Close()
 	g := &game{Sim: s, plan: p, large: map[record.Digest][]byte{}, settled: map[int]bool{}, toldOfDisplaced: map[int]bool{}}
+	if p.Holders {
+		g.watch = watchHolders(g)
+	}
 	g.playRequests()
 	g.runTo(p.Storm + lastQueued)
 	s.QueuesHeld = true // a write that waits for room may be saved at any time, and would end the calm
@@ -54,6 +57,8 @@ type game struct {
 	settled         map[int]bool // by item in conflict: its owner has saved a new write
 	followed        []*followed  // in the order of their first requests
 	toldOfDisplaced map[int]bool // by item: its last final read was
+	watch           *watch       // nil unless the plan is for that
+	rotten          []int        // devices on which a chunk was damaged
 	findings        []check.Finding
 }
 
@@ -114,6 +119,9 @@ func (g *game) playRequests() {
 	}
 	for _, t := range g.plan.Troubles {
 		requests = append(requests, request{t.At, func() { t.play(g.Sim) }})
+	}
+	for _, d := range g.plan.deeds {
+		requests = append(requests, request{d.at, func() { d.do(g) }})
 	}
 	slices.SortStableFunc(requests, func(a, b request) int { return cmp.Compare(a.at, b.at) })
 	for _, next := range requests {
@@ -219,6 +227,7 @@ type Search struct {
 	Workers int
 	Wide    bool   // as in Plan
 	Order   bool   // as in Plan
+	Holders bool   // as in Plan
 	Chain   bool   // each plan gets a chain of linked sites
 	Dir     string // for the records of a single seed, or empty
 	// Progress, if set, is called after each seed, one call at a time. The failure may be nil.
@@ -236,6 +245,9 @@ func (s Search) Replay(seed uint64) string {
 	}
 	if s.Chain {
 		command += " --chain"
+	}
+	if s.Holders {
+		command += " --holders"
 	}
 	return command
 }
@@ -255,6 +267,9 @@ func (s Search) Run(ctx context.Context) Totals {
 			}
 			if s.Chain {
 				plan = plan.chained()
+			}
+			if s.Holders {
+				plan = plan.withHolders()
 			}
 			r, err := plan.Play(s.Dir)
 			mutex.Lock()

@@ -105,3 +105,12 @@ func TestSeedsOfFixedBugs(t *testing.T) {
 		}
 	}
 }
+
+func TestSeedsOfHoldersBreakNoPromise(t *testing.T) {
+	longtest.Slow(t)
+	search := Search{First: 1, Seeds: 10, Holders: true}
+	if longtest.Wanted() {
+		search.Seeds = 100
+	}
+	searchWidely(t, search)
+}

@@ -68,6 +68,9 @@ func (s *Sim) Play(device int, kinds ...scenario.FaultKind) {
 func (s *Sim) ruin(err error) { s.err = cmp.Or(s.err, err) }
 
 func (s *Sim) played(d *device, kind string, arg float64) {
+	if s.OnFault != nil {
+		s.OnFault(d.index, kind)
+	}
 	s.recorder.Fault(record.Fault{At: record.MsOf(s.Now()), Kind: kind, Device: int32(d.index), Arg: arg})
 }
 

@@ -50,6 +50,9 @@ type Sim struct {
 	Drop func(frame medium.Delivery, to int) bool
 	// OnSend, if set, sees every frame that a node hands to its radio.
 	OnSend func(from int, frame core.Frame)
+	// OnFault and OnHoldings, if set, see those as they are recorded.
+	OnFault    func(device int, kind string)
+	OnHoldings func(device int, holdings []core.Holding)
 	// QueuesHeld stops all outboxes from trying their writes.
 	QueuesHeld bool
 	// Paths are the scenario's links over IP.
@@ -220,6 +223,9 @@ func (s *Sim) collect(d *device) {
 			if s.air.Send(d.index, frame.Bytes, frame.Purpose) {
 				s.recorder.Sent(s.Now(), d.index, frame.Bytes, frame.Purpose)
 			}
+		}
+		if s.OnHoldings != nil {
+			s.OnHoldings(d.index, out.Holdings)
 		}
 		s.recorder.Reported(s.Now(), d.index, out.Holdings, out.Regroups)
 		clear(out.Frames)
