@@ -12,6 +12,9 @@ import (
 // slowestPull bounds the pause between two requests, which grows while nothing comes.
 const slowestPull = 3 * time.Second
 
+// maxPulls lets two neighbours place all that they can at once.
+const maxPulls = 2 * maxErrands
+
 // pull asks one neighbour for a version of which this device is to become the second holder.
 type pull struct {
 	transfer.Ref
@@ -31,7 +34,7 @@ type pull struct {
 func (x *Exchange) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID, eager bool) {
 	if p := x.pull(ref); p != nil {
 		p.from, p.regain, p.queued, p.due = from, false, !eager, now
-	} else if x.Abandon(ref.Key); len(x.pulls) < maxErrands {
+	} else if x.Abandon(ref.Key); len(x.pulls) < maxPulls {
 		x.pulls = append(x.pulls, &pull{Ref: ref, from: from, queued: !eager, due: now, since: now, began: now})
 	}
 }

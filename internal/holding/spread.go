@@ -31,7 +31,7 @@ const (
 	// If so many peers have not overheard a body, the others are not asked.
 	triesForThird = 3
 	// smallPerRepair bodies that fit in a frame count as one: they wait for their handshakes, which share frames, and not for the air.
-	smallPerRepair = 6
+	smallPerRepair = 9
 	// repairRest keeps a body that nobody would take from holding up the others.
 	repairRest = 5 * time.Second
 	// RedirectAfter lets a transfer end that the neighbours have only just overheard.
@@ -224,7 +224,7 @@ func (s *spread) load(n aim.Need) float64 {
 	var large, small, open, bytes float64
 	for _, p := range s.underWay {
 		if open++; p.Size > wire.MaxMessageBytes {
-			open++ // it is repeated for longer
+			open += 2 // it is repeated for longer
 		}
 		if p.need.Pace < n.Pace || n.Free() && !p.need.Free() || s.Now >= p.Began+askLapse && !s.Host.Pulled(p.Staged.Key()) {
 			continue

@@ -6,7 +6,7 @@
 And with any processor time, as in the simulator, 60 handshakes at once left half of the air idle.
 
 **Fix.** The sums are kept item by item (`holding/tally.go`). A device rests for 50 ms after a review for each thousand bodies, up to a second, and meanwhile goes on with the repairs that it has listed (`holding/carry_on.go`).
-Twice as many small repairs are under way at once.
+Three times as many small repairs are under way at once, and a taker pulls twice as many bodies.
 
 | 12,000 notes on a simulated pair, whose backup is wiped | Back in a minute | Processor time for it, s |
 | --- | --- | --- |
@@ -14,7 +14,7 @@ Twice as many small repairs are under way at once.
 | with the sums and the rest | 5,162 | 7 |
 | and 200 at once | 10,519 | 11 |
 
-We kept 120 at once, since a taker pulls at most 256 bodies and should serve two senders. In a crew of six that brought back 7,800 after the backup's loss, and 9,600 after the owner's.
+We first kept 120 at once. That left too little slack: after other changes, the story's 7,000 notes took over a minute on two seeds of six. With the 180 that we kept, they take 41 to 50 s.
 
 **Cost.** With over a thousand pinned bodies, other steps of custody may wait for the rest. Below that no review is put off.
 
