@@ -51,6 +51,7 @@ The last five columns are seconds of frames that devices within its sensing rang
 So no survivor had idle air, but **talk alone offered more than the whole channel**: about three eighths of it news, a third beacons and a fifth custody's. Repairs would have fitted without it. Refusing every write would free too little.
 
 We followed the first two survivors second by second. Each knew of the loss in time, and had takers waiting for most of its minute, but sent almost nothing.
+**Tried:** four repairs may speak at once in a jam too, whatever their deadlines. That lost 243 versions, 99 of them without excuse, and was not kept. **Left to try:** fewer beacons and less news beside an endangered repair.
 
 The run also broke *converged* 52 times: 44 deletions' bytes were erased late, and 8 outdated versions were on offer. All 8 were pinned backups, which a device lists [even in doubt](49-doubt-sends-backup.md). We did not check whether those devices were in doubt.
 
