@@ -32,6 +32,8 @@ type request struct {
 	base    transfer.Base
 	perByte float32
 	seeking bool
+	again   bool // it has been sought a second time
+	arrived bool // since it was last sought
 	absent  bool // it could not be sent, and nobody waits, so it is passed over until the next look
 	isChunk bool
 
@@ -111,9 +113,25 @@ func (u *Uplinks) reviewRequests(l *link) {
 		case q.data == nil && !q.stands(u.now), known && u.Store.Entry(i).Version > q.Version:
 			rs.remove(q.Ref)
 		case q.data != nil || !known || u.refOf(i) != q.Ref || !u.lacks(i) || u.Transfers.Has(q.Ref):
-		case !q.seeking:
-			q.seeking = true
+		case !q.seeking, q.arrived && u.now < q.deadline && u.hasTurn(l, q):
+			q.seeking, q.arrived, q.again = true, false, q.seeking
 			u.Host.Fetch(i, q.deadline)
+		}
+	}
+}
+
+// hasTurn reports whether a version that was evicted would now be sent at once. Any sooner, it would only evict the next.
+func (u *Uplinks) hasTurn(l *link, q *request) bool {
+	return !slices.ContainsFunc(l.requests.list, func(other *request) bool {
+		return other != q && u.now < other.deadline && (other.again && !other.arrived || u.canSend(other))
+	})
+}
+
+// Arrived follows a version by any way. It may be evicted before its turn on a link, and must then be sought again.
+func (u *Uplinks) Arrived(key item.Key) {
+	for _, l := range u.open {
+		if q := l.requests.of[key]; q != nil {
+			q.arrived = true
 		}
 	}
 }

@@ -9,6 +9,6 @@
 We did not have every holder recite. That costs air everywhere, and no rate would cover a full disk in a minute.
 
 **Cost.** A device whose transmitter has failed, and that has missed some news, refuses what nobody vouches for until it is heard again. Its status names the cause.
-`harbor --crews 12 --seconds 500 --measure-from 200 --seed 1` misses 28.95% and saves 99.5% in 5 s, with the fix and without. Neither run reports any `catching-up`.
+`harbor --crews 12 --seconds 500 --measure-from 200 --seed 1` misses 28.95%, refuses 0.001% as `catching-up` and saves 99.5% in 5 s, with the fix and without.
 
 **Test.** `TestAHolderThatHearsOnlyOthersLeavesNoOldCopyServed`. Its story served the old copy on 6 seeds of 6, and now does on none of 20.

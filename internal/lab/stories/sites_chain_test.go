@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/wire"
 )
@@ -99,4 +100,24 @@ func TestCustodysMessagesLeaveASlowLinkRoomForNews(t *testing.T) { // bug 1315
 		s.Within(end-s.Now(), "the news has crossed", func() bool { return s.listedAt(base, n) > 0 })
 	}
 	s.Close()
+}
+
+func TestAHubSeeksAgainWhatItDroppedBeforeSendingItOn(t *testing.T) { // bug 1328
+	t.Parallel()
+	sc := twoSites(simtest.Together, notes(9, 180_000)...)
+	sc.Links = nil
+	addBase(sc, owner, eastVan)
+	sc.Specials[0].CopyBudgetBytes = 500_000
+	sc.Links[0].BitsPerS, sc.Links[0].RoundTrip, sc.Links[1].BitsPerS = 20_000_000, 0, 1_000_000
+	s := onDemand(t, sc)
+	s.RunFor(10 * time.Second)
+	var reads []*sim.Call
+	for n := range sc.Items {
+		reads = append(reads, s.Read(eastVan, eastVan, n))
+		reads[n].ReadRequest.Wait = 45 * time.Second // all take 13 s of the slower link
+	}
+	for _, read := range reads {
+		s.Expect(read, record.OK)
+	}
+	s.End()
 }
