@@ -64,7 +64,6 @@ type pipe struct {
 type flight struct {
 	sentAt time.Duration
 	bytes  int
-	alone  bool // it left with no more than minWindow under way
 	cargo
 }
 
@@ -150,7 +149,7 @@ func (p *pipe) seal(now time.Duration, messages []byte, c cargo) []byte {
 	if len(messages) == 0 {
 		cost = 0 // it is acknowledged only in passing, and must not fill the window meanwhile
 	}
-	p.flying, p.inFlight = append(p.flying, flight{now, cost, p.inFlight+cost <= minWindow, c}), p.inFlight+cost
+	p.flying, p.inFlight = append(p.flying, flight{now, cost, c}), p.inFlight+cost
 	return w
 }
 
@@ -180,7 +179,7 @@ func (p *pipe) acknowledge(now time.Duration, packets int, held, stamp time.Dura
 	if p.roundTrip <= p.clock.doubt(now) {
 		p.clock = farClock{now - p.roundTrip/2 - stamp, p.roundTrip, now}
 	}
-	if p.quickest = min(p.quickest, p.roundTrip); p.window == minWindow || last.alone {
+	if p.quickest = min(p.quickest, p.roundTrip); p.window == minWindow {
 		p.quickest = p.roundTrip // so little makes no queue: the path itself has become slower
 	}
 	// The window doubles in each round trip until a queue forms. From then on it moves in proportion to the queue's distance from its target.

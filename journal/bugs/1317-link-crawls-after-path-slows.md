@@ -1,13 +1,12 @@
-# 1317. A link crawled once its path had become slower
+# 1317. A link crawls once its path has become slower
 
-**Fixed.** **Found** by `lab search --chain`, on 3 of its first 3,000 seeds. A body of 35 to 80 KB did not cross an idle link in 20 s.
+**Open.** **Found** by `lab search --chain`, on 3 of its first 3,000 seeds. A body of 35 to 80 KB did not cross an idle link in 20 s.
 
 **Cause.** Other traffic had added under a second to the round trip. The link took that for a queue of its own, and shrank its window towards 600 bytes before it would believe otherwise.
 
-**Fix.** A packet that left with no more than that under way has made no queue, so its round trip is the path's (`uplink/pipe.go`).
+**Tried, and undone.** Taking the round trip of a packet that left with so little under way for the path's own mended those seeds. But `TestBaseWithAnEmptyDiskIsFilledByAllItsLinksTogether` then failed on 4 seeds of 5, probably since such a packet also measures the far end's queue.
+On two of them a site would have served an old version after the minute, with no doubt. **That was not traced**, and a slower fill should not cause it, so it may be a bug of its own.
 
-**Cost.** A link yields less to other traffic that was there first.
+**Not tried.** The same rule only while both directions are idle.
 
-**Left.** A path that slows in the middle of a transfer still shrinks the window.
-
-**Test.** `TestALinkKeepsItsPaceWhenItsPathHasBecomeSlower` failed before.
+**Test.** `TestALinkKeepsItsPaceWhenItsPathHasBecomeSlower` is marked.

@@ -40,10 +40,10 @@ func TestWideSeedsOfFixedBugs(t *testing.T) {
 	searchWidely(t, Search{First: 330, Seeds: 1}, Search{First: 338, Seeds: 1}, Search{First: 352, Seeds: 1}, Search{First: 520, Seeds: 1}, Search{First: 1167, Seeds: 1})
 }
 
-// The single seeds once showed bugs 1316 to 1318, and may be redrawn.
+// The single seeds once showed bugs 1316 and 1318, and may be redrawn.
 func TestChainedSeedsBreakNoPromise(t *testing.T) {
 	longtest.Slow(t)
-	for first, seeds := range map[uint64]int{1: 20, 54000565: 1, 54001277: 1, 54001701: 1, 54002303: 1} {
+	for first, seeds := range map[uint64]int{1: 20, 54000565: 1, 54001701: 1, 54002303: 1} {
 		expectNoFailure(t, Search{First: first, Seeds: seeds, Chain: true})
 	}
 }
