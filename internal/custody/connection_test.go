@@ -38,3 +38,19 @@ func TestARepeatMovesNoEditBehindItsCorrectionOnTheSameConnection(t *testing.T) 
 		t.Errorf("the edit gets %+v, and its correction %+v", c.results[1000], c.results[1001])
 	}
 }
+
+func TestACorrectionWhoseRepeatCameFirstStaysBehindItsEdit(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	c.run(20 * time.Second)
+	edit, correction, sent := firstTry("gate is safe", "a"), firstTry("gas leak", "b"), c.now
+	edit.Arrived, edit.Connection = owner.clock(), 7
+	c.step()
+	owner.expect(writing.Saved, firstTry("not searched", "c"))
+	c.run(time.Second)
+	owner.writer().Note(c.repeatOf(correction, sent))
+	correction.Arrived, correction.Connection = edit.Arrived+1, 7
+	owner.expect(writing.Saved, edit)
+	owner.expect(writing.Saved, correction)
+	c.expectOnTop("gas leak")
+}

@@ -113,8 +113,11 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 
 // ticket gives a write its ticket, or corrects that by one more request.
 func (wr *Writer) ticket(known *receipt, r Request) {
-	before := known.ticket
-	switch try := wr.tryOf(r); {
+	before, try := known.ticket, wr.tryOf(r)
+	if signed := wr.receipts.byVersion[holding.VersionID{Key: known.key, Version: wr.signed[known.key].Last}]; signed != nil && known.request != 0 {
+		try = try.Behind(wr.run, signed.ticket)
+	}
+	switch {
 	case before.Seq != 0:
 		if r.Ticket.Seq == 0 && !r.Inherited {
 			try.Blind = wr.isBlindSince(before.Run)
@@ -129,9 +132,6 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 			if try.Base = max(try.Base, base); try.Kind != order.Dated {
 				try.Kind = order.Guessed
 			}
-		}
-		if signed := wr.receipts.byVersion[holding.VersionID{Key: known.key, Version: wr.signed[known.key].Last}]; signed != nil && known.request != 0 {
-			try = try.Behind(wr.run, signed.ticket)
 		}
 		try.Random = wr.Rand.Uint64()
 		known.lastBefore = wr.receipts.last[known.key]

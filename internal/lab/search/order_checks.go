@@ -131,10 +131,13 @@ func (g *game) checkVersions(f *followed) {
 	}
 }
 
-// isKeptUnnamed is for the bytes of a deleted item whose owner has lost its disk, and whose tiny table or full commit lacks the names
+// isKeptUnnamed is for the bytes of a deleted item whose owner has lost a disk or had a twin, and whose tiny table or full commit lacks the names
 // of that disk's writes. It must then keep what a first try without a base replaces, as a conflict. The checker knows no tables.
 func (g *game) isKeptUnnamed(f check.Finding) bool {
-	if f.Rule != "not-erased" || g.hasSoundDisk(g.Items[f.Item].Owner) {
+	twinned := func(fault scenario.Fault) bool {
+		return fault.Kind == scenario.Become && int(fault.Arg) == g.Items[f.Item].Owner
+	}
+	if f.Rule != "not-erased" || g.hasSoundDisk(g.Items[f.Item].Owner) && !slices.ContainsFunc(g.Faults, twinned) {
 		return false
 	}
 	writes := slices.DeleteFunc(slices.Clone(g.followed), func(w *followed) bool { return w.Item != f.Item })
