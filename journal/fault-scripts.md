@@ -36,3 +36,5 @@ Nine were played again and held: those two with random bodies, `full_list_stalls
 | `alike_hash_hides_edit` | aims the other way: after the edit, it searches a third owner's version with the same hash, and imports that on both sides | The reader has the edit at its first read, 10 s after its return |
 
 **At 929612e8,** 23 of the 28 scripts of order hold as they stand. The other five stop in their set-up, as in the first table, and their copies hold.
+
+**Of the sets Devices and Tools,** 26 of 27 held after bug 1283. `upgrade_on_full_disk_keeps_format` stopped in its set-up, since its folder is in memory and [1202](bugs/1202-owner-in-memory-saves-on-one-disk.md) then needs two other disks. With `CAIRN_TRUST_MEMORY=1` it holds.

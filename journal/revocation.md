@@ -54,3 +54,12 @@ everybody that the replacement's disk was lost. Each device instead gives up wha
 ## Unpacking
 
 The index is written twice. A spreadsheet that saves a CSV changes its separators, numbers and quotes, so `restore` reads only the JSON.
+
+## Leads that were no bugs
+
+These were judged by reading.
+
+| Lead | Why not |
+| --- | --- |
+| picture.md's first example fails with no position | The command says to give `--place LAT,LON`, and now the manual does too |
+| R3.15: the catalog only grows, and the list ends at 80 names | Both are stated bounds that refuse with their cause. Nothing was changed. A finder can reach the first, which is [1285](bugs/1285-invented-names-outlast-revocation.md) |

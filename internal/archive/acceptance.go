@@ -14,6 +14,7 @@ const acceptanceStart = "cairn accepted\n"
 type versionHead struct {
 	recordHead
 	acceptance []byte // see core.Node.Acceptance, or nil
+	summed     bool   // its record has a checksum, without which it passes for intact
 }
 
 func cutAcceptance(content []byte) (acceptance []byte, found bool) {

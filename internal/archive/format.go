@@ -217,7 +217,7 @@ func (c *Contents) readFile(file *bufio.Reader, incidentID string, take versionT
 			c.Gaps = append(c.Gaps, gaps)
 		} else if word, found := cutAcceptance(content); found && intact {
 			acceptance = word
-		} else if err := take(c.Files, versionHead{head, acceptance}, content, intact); err != nil {
+		} else if err := take(c.Files, versionHead{head, acceptance, summed}, content, intact); err != nil {
 			return err
 		} else if acceptance = nil; !isChunk(content) {
 			c.Versions++

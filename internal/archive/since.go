@@ -33,7 +33,7 @@ func incidentOf(file *bufio.Reader) string {
 	return string(line[bytes.LastIndexByte(line, ' ')+1:])
 }
 
-// Add reads an export, or several that were joined. A damaged version does not count as carried.
+// Add reads an export, or several that were joined. A damaged version does not count as carried, nor one that may be.
 func (c *Carried) Add(export io.Reader) error {
 	file := bufio.NewReader(export)
 	if c.highest == nil {
@@ -44,7 +44,7 @@ func (c *Carried) Add(export io.Reader) error {
 	var acceptance []byte
 	_, err := readVersions(file, c.incidentID, func(_ int, head versionHead, sealed []byte, intact bool) error {
 		switch s, err := item.Parse(sealed); {
-		case !intact || err != nil:
+		case !intact || !head.summed || err != nil:
 			return nil
 		case !s.IsChunk():
 			last, lacking, acceptance = s, s.List().Chunks, head.acceptance

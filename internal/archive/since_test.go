@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -16,7 +18,7 @@ func TestAFindersHigherVersionOnTheStickKeepsNoOtherFromBeingCarried(t *testing.
 	export := func(signer *identity.Identity, version item.Version, acceptance []byte) *bytes.Buffer {
 		var file bytes.Buffer
 		sealed := signer.Seal(item.Commit{Name: "note", Version: version}, []byte("text")).Bytes
-		if err := errors.Join(writeFirstLine(&file, signer.IncidentID), writeVersion(&file, versionHead{headOf(Age{}, time.Now()), acceptance}, sealed), writeEnd(&file)); err != nil {
+		if err := errors.Join(writeFirstLine(&file, signer.IncidentID), writeVersion(&file, versionHead{headOf(Age{}, time.Now()), acceptance, true}, sealed), writeEnd(&file)); err != nil {
 			t.Fatal(err)
 		}
 		return &file
@@ -27,6 +29,30 @@ func TestAFindersHigherVersionOnTheStickKeepsNoOtherFromBeingCarried(t *testing.
 		err := errors.Join(stick.Add(export(lost, 9, nil)), stick.Omit(&left, next))
 		if got, readErr := Read(&left); got.Versions != 1 || err != nil || readErr != nil {
 			t.Errorf("%s version is left out: %+v, %v, %v", name, got, err, readErr)
+		}
+	}
+}
+
+func TestNoDamagedVersionOfAnExportWithoutChecksumsCountsAsCarried(t *testing.T) { // bug 1326
+	whole, err := os.ReadFile("../node/testdata/41fce4a/shift.cairn")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var first []byte
+	_, err = readVersions(bufio.NewReader(bytes.NewReader(whole)), "82abfd39e0bce7f4", func(_ int, _ versionHead, sealed []byte, _ bool) error {
+		if s, _ := item.Parse(sealed); first == nil && s.Size > 0 {
+			first = bytes.Clone(sealed)
+		}
+		return nil
+	})
+	for part, at := range map[string]int{"commit": len(first) / 2, "body": len(first) - 1} {
+		damaged := bytes.Clone(whole)
+		damaged[bytes.Index(whole, first)+at] ^= 1
+		var stick Carried
+		var left bytes.Buffer
+		err := errors.Join(err, stick.Add(bytes.NewReader(damaged)), stick.Omit(&left, bytes.NewReader(whole)))
+		if !bytes.Contains(left.Bytes(), first) || err != nil {
+			t.Errorf("a version with a damaged %s is not carried again: %v", part, err)
 		}
 	}
 }
