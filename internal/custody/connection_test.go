@@ -54,3 +54,21 @@ func TestACorrectionWhoseRepeatCameFirstStaysBehindItsEdit(t *testing.T) {
 	owner.expect(writing.Saved, correction)
 	c.expectOnTop("gas leak")
 }
+
+func TestAQueuedCorrectionWhoseRepeatCameFirstStaysBehindItsEdit(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	c.run(20 * time.Second)
+	edit, correction, sent, arrived := firstTry("gate is safe", "a"), firstTry("gas leak", "b"), c.now, owner.clock()
+	c.step()
+	owner.expect(writing.Saved, firstTry("not searched", "c"))
+	c.run(time.Second)
+	owner.writer().Note(c.repeatOf(correction, sent))
+	for n, r := range []writing.Request{edit, correction} {
+		r.Arrived, r.Connection = arrived+time.Duration(n), 7
+		r.Ticket, _ = owner.writer().Accept(r)
+		owner.writer().Queue(uint64(1000+n), r)
+	}
+	c.run(time.Minute)
+	c.expectOnTop("gas leak")
+}

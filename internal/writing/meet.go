@@ -117,6 +117,11 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 	if signed := wr.receipts.byVersion[holding.VersionID{Key: known.key, Version: wr.signed[known.key].Last}]; signed != nil && known.request != 0 {
 		try = try.Behind(wr.run, signed.ticket)
 	}
+	for _, ahead := range wr.queues[known.key] { // that can give a connection's requests one time, and they are read in their order
+		if t := ahead.ticket; ahead.receipt != known && try.Kind == order.First && try.Connection != 0 && t.Connection == try.Connection && t.Run == wr.run {
+			try.Arrived = max(try.Arrived, t.Latest+1)
+		}
+	}
 	switch {
 	case before.Seq != 0:
 		if r.Ticket.Seq == 0 && !r.Inherited {

@@ -8,6 +8,6 @@
 
 **Fix.** A write goes ahead of every waiting one that is proven later, wherever that stands.
 
-**A second way** showed on seed 52214720. A first try that came within 50 ms of a signed write is moved just behind that. One whose repeat had been read first was not, and so passed those before it on its connection. Now both are.
+**A second way** showed on seed 52214720. A first try that came within 50 ms of a signed write is moved just behind that. One whose repeat had been read first was not, and so passed those before it on its connection. Now both are. The seed still failed then: they got one time, and the repeat had the lower count. So each is also dated after those that wait from its connection.
 
-**Tests.** `TestARepeatMovesNoEditBehindItsCorrectionOnTheSameConnection` and `TestACorrectionWhoseRepeatCameFirstStaysBehindItsEdit` in `internal/custody`.
+**Tests.** `TestARepeatMovesNoEditBehindItsCorrectionOnTheSameConnection`, `TestAQueuedCorrectionWhoseRepeatCameFirstStaysBehindItsEdit` and `TestACorrectionWhoseRepeatCameFirstStaysBehindItsEdit` in `internal/custody`.
