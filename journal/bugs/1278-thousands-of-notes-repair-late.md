@@ -21,3 +21,5 @@ We first kept 120 at once. That left too little slack: after other changes, the 
 **Left.** More than about 8,000 notes still take over a minute. Each costs about 150 bytes of handshakes and 100 of surveys, so one handshake for a whole batch would be the next step.
 
 **Test.** `TestSevenThousandNotesAreRepairedInTheMinuteWithFewReviews`. Without the rest, the owner looks at all its notes every 50 ms. The new counter `reviews` shows that.
+
+**Slow cards.** A model testing this fix from outside found that a card whose syncs take 0.25 s gets only about 2,800 notes in the minute. `TestThousandsOfNotesAreRepairedInTheMinuteOnACardWithNoJournal` is marked for that. No fix has been tried yet.

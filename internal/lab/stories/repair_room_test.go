@@ -62,3 +62,26 @@ func TestWritesLeaveASmallCrewThatRoomToo(t *testing.T) {
 		judge.Errorf("%d photos have one holder", single)
 	}
 }
+
+// Bug 1329. The third device could take neither's items, so holding writes back would gain nothing.
+func TestATinyThirdDeviceHoldsNoPairBack(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const photos, bytes = 52, 100_000
+	sc := crew(3)
+	sc.CopyBudgetBytes = 6_000_000
+	sc.Specials = []scenario.Special{{Device: 2, CopyBudgetBytes: 500_000}}
+	items := addItems(sc, owner, "photos/", photos, bytes)
+	s := beginUnder(t, "lru", unwritten(sc))
+	refused := 0
+	for _, photo := range items {
+		if s.Await(s.Write(owner, owner, photo, bytes)).Outcome != record.Saved {
+			refused++
+		}
+		s.RunFor(time.Second)
+	}
+	if refused > 0 {
+		knownbug.Expect(t, 1329, "^photos refused: 1$").Errorf("photos refused: %d", refused)
+	}
+	s.End()
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/longtest"
 )
@@ -101,4 +102,20 @@ func (s story) singles(device int) (listed int) {
 		_, _ = fmt.Sscanf(risk, "Saved versions with no second holder known: %d.", &listed) // most are other risks
 	}
 	return listed
+}
+
+func TestThousandsOfNotesAreRepairedInTheMinuteOnACardWithNoJournal(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const notes = 4000
+	judge := knownbug.Always(t, 1278, `^violations: \d+, survives/late-repair \d+\n`)
+	sc := addNotes(crew(2), notes, 100)
+	sc.SyncMs = 250
+	s := begin(t, sc)
+	s.RemoveJournal(backup)
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Within(2*time.Minute, "every note has a backup again", func() bool { return s.Status(backup).Backups == notes })
+	s.RunFor(5 * time.Second)
+	s.T = judge
+	s.End()
 }
