@@ -1,0 +1,34 @@
+package search
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/longtest"
+)
+
+// A change to the node may redraw these, so a pass proves no fix.
+func TestChainedSeedsOfOpenBugs(t *testing.T) {
+	longtest.Slow(t)
+	for _, c := range []struct {
+		seed uint64
+		bug  int
+		rule string
+	}{
+		{54100389, 1316, "converged/unreadable-at-end"},
+		{54200246, 1333, "survives/displaced-lost"},
+		{54200363, 1333, "survives/displaced-on-one-disk"},
+		{54200757, 1333, "survives/needless-conflict"},
+		{54202008, 1333, "converged/not-erased"},
+	} {
+		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
+			judge := knownbug.Expect(t, c.bug, "^"+c.rule+" ")
+			for _, f := range (Search{First: c.seed, Seeds: 1, Workers: 1, Chain: true}).Run(t.Context()).Failures {
+				for _, finding := range f.Findings {
+					judge.Errorf("%s", finding)
+				}
+			}
+		})
+	}
+}
