@@ -126,6 +126,10 @@ func (wr *Writer) advance(key item.Key) {
 			wr.stopPlacing(other)
 		}
 	}
+	if wr.trying == nil && t.queued && !t.held && !wr.awaitsSubject(t) { // a direct write has made way for it
+		wr.changed = true
+		wr.WakeBy(wr.Now + PollEvery)
+	}
 	if w := wr.trying; w != nil && w.key == key && w != t.write { // news has changed whose turn it is
 		wr.changed = true
 	}

@@ -149,3 +149,17 @@ func TestAWriteThatHasLostItsKeeperHoldsUpNoEditThatFits(t *testing.T) { // bug 
 		})
 	}
 }
+
+func TestAQueuedEditIsTriedOnceAWriteWithoutAKeeperMakesWay(t *testing.T) {
+	s := besideSmallBudget(t, noise.Bytes(smallBudget/4))
+	s.putLarge(otherPhoto(2*smallBudget), time.Minute)
+	s.Within(time.Minute, "a part has crossed", func() bool { return s.chunkBytes(backup) > smallBudget/2 })
+	s.walk(harbour, backup)
+	note := s.Edit(owner, largeItem)
+	note.Queue = true
+	s.Within(3*time.Minute, "the edit is saved", func() bool { return note.Dequeued.Version != 0 })
+	s.walk(camp, backup)
+	s.RunFor(11 * time.Minute)
+	s.expectToRead(note, owner, backup, colleague)
+	s.End()
+}
