@@ -14,6 +14,8 @@
 | In virtual time | all 15 rules of *converged* and *survives* | `version-lost`, `late-repair`, `displaced-lost`, `not-erased`, `still-serving` |
 | On processes | also `phantom-version`, `latest-not-on-top` and `wrong-age` | `slow-repair`, `still-serving`, `displaced-lost` |
 
+A quarter of the plan (10 crews, seed 7) then broke only `version-lost`, 22 times, beside 159 excused findings.
+
 **Not done.** Neither plan of 640 devices was played again, so they may now fail on a rule that their marks used to hide. CI plays neither. Of the 89 losses, 69 are still unread.
 
 **Cost.** In the lab, a device in doubt looks at its deletions each tick. Other devices make no such reports.

@@ -65,6 +65,15 @@ func (s *Sim) Repeat(c *Call) *Call {
 	return s.dispatch(&Call{Op: c.repeated(s.Now()), WriteCall: &WriteCall{WriteRequest: request}})
 }
 
+// SentBefore records that a new write was first handed over so long ago, in a sending that its node never got.
+// It leaves the request as it is.
+func (s *Sim) SentBefore(c *Call, ago time.Duration) {
+	c.Start = record.MsOf(s.Now() - ago)
+	first := c.repeated(s.Now() - ago)
+	first.End, first.Age = first.Sent, 1
+	s.recorder.Op(first)
+}
+
 func (c *Call) repeated(at time.Duration) record.Op {
 	return record.Op{Kind: c.Kind, Client: c.Client, Device: c.Device, Item: c.Item, Digest: c.Digest, Start: c.Start, Sent: record.MsOf(at)}
 }

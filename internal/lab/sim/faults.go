@@ -144,6 +144,9 @@ func (s *Sim) swapDisk(d *device, f scenario.Fault) {
 	}
 	if f.Kind == scenario.Become {
 		d.identity = s.Identities[f.Arg]
+		if named := s.DevicesOf([]string{d.identity.Device}); len(named) > 0 { // a replacement has the name of the device that was lost
+			f.Arg = int64(named[0])
+		}
 	}
 	s.played(d, string(f.Kind), float64(f.Arg))
 }

@@ -265,6 +265,9 @@ func (s *Sim) Finish(calm bool) (*report.Report, error) {
 	return report.Finish(s.recorder.Writer, record.Ending{End: record.MsOf(s.Now()), Inspected: true, Calm: calm})
 }
 
+// Finished reports whether Finish has been called.
+func (s *Sim) Finished() bool { return s.finishing }
+
 func (s *Sim) inspectDisks() error {
 	found := make([][]record.Body, len(s.devices))
 	var group errgroup.Group

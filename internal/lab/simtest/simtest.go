@@ -40,9 +40,11 @@ func Row(devices int, spacingM float64, sizes ...int) *scenario.Scenario {
 type Script struct {
 	*sim.Sim
 	T testing.TB
+
+	breaches *[]breach
 }
 
-// Start starts the devices.
+// Start starts the devices. A script is checked only if it calls End, EndTogether or Close.
 func Start(t testing.TB, sc *scenario.Scenario, options sim.Options) Script {
 	t.Helper()
 	s, err := sim.New(sc, options)
@@ -50,7 +52,7 @@ func Start(t testing.TB, sc *scenario.Scenario, options sim.Options) Script {
 		t.Fatal(err)
 	}
 	t.Cleanup(s.Close)
-	return Script{s, t}
+	return Script{s, t, new([]breach)}
 }
 
 // Begin starts the devices, and gives them ten seconds to meet.
@@ -134,30 +136,5 @@ func (s Script) Within(limit time.Duration, what string, happened func() bool) {
 		if s.Now()+lookEvery > end {
 			s.T.Fatalf("at %v, after %v, it is still not true that %s (%v)", s.Now(), limit, what, s.Err())
 		}
-	}
-}
-
-// End has the checker judge the whole script.
-func (s Script) End() {
-	s.T.Helper()
-	s.check(false)
-}
-
-// EndTogether lets the devices, which must be in one island, rest. Then every
-// item must also have converged, and lie on two of them.
-func (s Script) EndTogether() {
-	s.T.Helper()
-	s.RunFor(70 * time.Second)
-	s.check(true)
-}
-
-func (s Script) check(calm bool) {
-	s.T.Helper()
-	r, err := s.Finish(calm)
-	if err != nil {
-		s.T.Fatal(err)
-	}
-	if r.Failed() {
-		s.T.Fatal(r.Verdict(10))
 	}
 }

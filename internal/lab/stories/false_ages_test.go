@@ -16,6 +16,7 @@ func TestAnOwnerVouchesOnlyForWhatItsDiskHasSaved(t *testing.T) {
 	sc := crew(4, 3000, 3000)
 	sc.Items[photo].Exists = false
 	s := begin(t, sc)
+	t.Cleanup(s.Close)
 	s.Expect(s.ReadPatiently(colleague, note), record.OK)
 	s.Expect(s.ReadPatiently(far, note), record.OK)
 	s.walk(hill, colleague, far)
@@ -61,6 +62,7 @@ func (s story) repeatUnderForgottenEdit(holder int) (editedAt time.Duration) {
 	s.RunFor(10 * time.Second)
 	repeat := s.Edit(owner, note)
 	repeat.WriteRequest.First, repeat.WriteRequest.RepeatAfter = false, s.Now()-sentAt
+	s.SentBefore(repeat, s.Now()-sentAt)
 	s.Expect(repeat, record.Saved)
 	return editedAt
 }
@@ -69,6 +71,7 @@ func (s story) repeatUnderForgottenEdit(holder int) (editedAt time.Duration) {
 func TestAnOwnerDoesNotVouchForARepeatFromBeforeItsDisk(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
+	t.Cleanup(s.Close)
 	s.Play(colleague, scenario.Kill, scenario.Wipe)
 	editedAt := s.repeatUnderForgottenEdit(backup)
 	s.RunFor(20 * time.Second)
@@ -92,6 +95,7 @@ func TestAnOldTextThatIsSignedAgainMakesNoDiskSeemOlder(t *testing.T) {
 	t.Parallel()
 	const other = 1
 	s := begin(t, crew(4, 3000, 3000))
+	t.Cleanup(s.Close)
 	s.Play(colleague, scenario.Kill, scenario.Wipe)
 	s.Play(newcomer, scenario.Kill)
 	first := s.Save(owner, other)
@@ -121,6 +125,7 @@ func TestAnOldTextThatIsSignedAgainMakesNoDiskSeemOlder(t *testing.T) {
 func TestAnOwnerWhoseDiskWasPutBackVouchesForNothingThatItForgot(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
+	t.Cleanup(s.Close)
 	s.Expect(s.ReadPatiently(colleague, note), record.OK)
 	s.walk(hill, colleague)
 	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
@@ -139,6 +144,7 @@ func TestAnOwnerWhoseDiskWasPutBackVouchesForNothingThatItForgot(t *testing.T) {
 func TestAnOwnerThatHasRestartedVouchesAgainOnceItHasItsHoldersNews(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
+	t.Cleanup(s.Close)
 	s.Play(owner, scenario.Kill, scenario.Start)
 	s.RunFor(time.Minute)
 	for _, device := range []int{owner, colleague} {
@@ -154,6 +160,7 @@ func TestDoubtSparesWhatAnOwnerVouchedForBeforeItLostItsDisk(t *testing.T) {
 	sc := crew(4, 3000)
 	sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: "notes/b", Bytes: 3000, Exists: true})
 	s := begin(t, sc)
+	t.Cleanup(s.Close)
 	s.Get(colleague, note)
 	s.Get(colleague, neighbours)
 	s.Drop = func(frame medium.Delivery, to int) bool {
@@ -174,6 +181,7 @@ func TestANeighboursGuessChangesNoYoungerAge(t *testing.T) {
 	t.Parallel()
 	const first, second = 0, 1
 	s := begin(t, crew(4, 3000, 3000))
+	t.Cleanup(s.Close)
 	s.Play(colleague, scenario.Kill)
 	s.Save(owner, first)
 	s.RunFor(15 * time.Second)
@@ -193,6 +201,7 @@ func TestANeighboursGuessChangesNoYoungerAge(t *testing.T) {
 func TestAnAgeThatAClockHasBentIsRightOrMarked(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(2, 3000))
+	t.Cleanup(s.Close)
 	s.Save(owner, note)
 	savedAt := s.Now()
 	s.restartWithClock(time.Hour, owner, backup)
@@ -205,6 +214,7 @@ func TestAnAgeThatAClockHasBentIsRightOrMarked(t *testing.T) {
 func TestAGuessIsMarkedOnEveryDeviceUntilAMeasuredAgeComes(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 3000))
+	t.Cleanup(s.Close)
 	s.Play(newcomer, scenario.Kill, scenario.Wipe)
 	s.Save(owner, note)
 	s.RunFor(10 * time.Second)
@@ -227,6 +237,7 @@ func TestAnOwnerInDoubtServesNothingUnderAWriteThatANeighbourMayHaveSaved(t *tes
 	t.Parallel()
 	const other = 1
 	s := begin(t, crew(2, 3000, 3000))
+	t.Cleanup(s.Close)
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		return to == owner && s.knows(backup, note) > s.knows(owner, note) && s.bringsNews(frame)
 	}
@@ -240,6 +251,7 @@ func TestAnOwnerInDoubtServesNothingUnderAWriteThatANeighbourMayHaveSaved(t *tes
 func TestAWipedOwnerInDoubtServesNoneOfItsEarlierItems(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
+	t.Cleanup(s.Close)
 	s.Get(colleague, note)
 	s.walk(hill, colleague)
 	edit := s.Save(owner, note)
@@ -248,6 +260,7 @@ func TestAWipedOwnerInDoubtServesNoneOfItsEarlierItems(t *testing.T) {
 	s.Play(owner, scenario.Start)
 	s.RunFor(30 * time.Second)
 	s.Expect(s.Read(colleague, owner, note), record.OK)
+	s.MayBreak("survives/late-repair", "all of the backup's custody messages are lost, on a link that counts as good", backup)
 	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == backup && s.bringsNews(frame) }
 	s.Play(backup, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
 	s.Place(backup, beside(hill, backup))
@@ -260,6 +273,8 @@ func TestAWipedOwnerInDoubtServesNoneOfItsEarlierItems(t *testing.T) {
 func TestAnImportMakesNoOldVersionLookChecked(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
+	t.Cleanup(s.Close)
+	s.MayBreak("whole/wrong-age", "the import gives only a lower bound of the age, and the records show no import")
 	exported := s.Get(owner, note).ReadResult.Sealed
 	s.Play(colleague, scenario.Kill, scenario.Wipe)
 	s.Save(owner, note)
@@ -287,6 +302,7 @@ func TestNoChangedClockLetsAWipedOwnerVouchForWhatItForgot(t *testing.T) {
 	}{"the owner's gains an hour": {owner, time.Hour}, "the reader's loses most of its time off": {colleague, -9 * time.Minute}} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(3, 3000))
+			t.Cleanup(s.Close)
 			s.Save(owner, note)
 			s.Get(colleague, note)
 			s.Flush(colleague)
@@ -318,11 +334,14 @@ func TestNoChangedClockLetsAWipedOwnerVouchForWhatItForgot(t *testing.T) {
 func TestAnOwnerInDoubtServesNoEarlierItemUntilItHasItsHoldersNews(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(2, 3000))
+	t.Cleanup(s.Close)
 	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 	s.RunFor(10 * time.Second)
 	edit := s.Save(owner, note)
 	s.Play(owner, scenario.Kill, scenario.Rollback)
 	s.Play(backup, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
+	s.MayBreak("converged/still-serving", lastCopyInDoubt, owner)
+	s.MayBreak("survives/late-repair", "all of the backup's custody messages are lost, on a link that counts as good", backup)
 	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == backup && s.bringsNews(frame) }
 	s.Play(owner, scenario.Start)
 	s.RunFor(time.Minute)
@@ -338,6 +357,7 @@ func TestAnOwnerThatStartsWithoutAClockStillSparesItsOldestItemsFromDoubt(t *tes
 	sc := crew(4, 3000, 3000)
 	sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: "notes/b", Bytes: 3000, Exists: true})
 	s := begin(t, sc)
+	t.Cleanup(s.Close)
 	s.Save(owner, note)
 	s.RunFor(15 * time.Minute)
 	s.Save(owner, later)
@@ -366,6 +386,7 @@ func TestAnOwnerVouchesForWhatItHasSignedWithASlowClock(t *testing.T) {
 	sc := crew(3, 3000)
 	sc.Items[note].Exists = false
 	s := begin(t, sc)
+	t.Cleanup(s.Close)
 	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
 	s.RunFor(10 * time.Second)
 	s.setClock(owner, -24*time.Hour)
@@ -383,6 +404,7 @@ func TestAnOwnerInDoubtServesWhatItHasJustSavedAtOnce(t *testing.T) {
 	sc := crew(4, 3000)
 	sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: "notes/b", Bytes: 3000, Exists: true})
 	s := begin(t, sc)
+	t.Cleanup(s.Close)
 	s.Play(backup, scenario.Kill)
 	s.Play(owner, scenario.Kill, scenario.Start)
 	s.RunFor(10 * time.Second)
@@ -402,6 +424,7 @@ func TestAnOwnerThatCrashedInAWriteVouchesAgain(t *testing.T) {
 	const photo = 1
 	for after := 20 * time.Millisecond; after < 2*time.Second; after += after / 2 {
 		s := begin(t, crew(3, 3000, 200_000))
+		t.Cleanup(s.Close)
 		s.Edit(owner, photo)
 		s.RunFor(after)
 		s.Play(owner, scenario.Kill, scenario.Start)
@@ -418,6 +441,7 @@ func checkedAfterTwoWrongClocks(t *testing.T, seed uint64, slowFor time.Duration
 	sc := crew(4, 3000)
 	sc.Seed = seed
 	s := begin(t, sc)
+	t.Cleanup(s.Close)
 	s.Play(newcomer, scenario.Kill)
 	s.setClock(owner, 24*time.Hour)
 	s.Save(owner, note)
@@ -474,6 +498,7 @@ func TestAWipedOwnerVouchesForNothingForgottenThoughItsReaderHasRestartedToo(t *
 func TestACheckThatAnImageCouldHaveMadeIsOnlyALowerBound(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
+	t.Cleanup(s.Close)
 	s.walk(hill, colleague)
 	s.Play(owner, scenario.Kill, scenario.Snapshot)
 	s.Place(owner, beside(hill, owner))

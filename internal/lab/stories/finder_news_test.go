@@ -18,6 +18,7 @@ import (
 func TestFalseNewsOfAnAbsentOwnersItemEndsWithARevocation(t *testing.T) {
 	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
+	t.Cleanup(b.Close)
 	write, v := b.Save(owner, note), b.newSpeaker()
 	b.Play(owner, scenario.Kill)
 	b.spreadRumour(v, item.Version(write.Version)+1<<30)
@@ -37,6 +38,7 @@ func TestFalseNewsOfAnAbsentOwnersItemEndsWithARevocation(t *testing.T) {
 func TestTrueNewsOfAnAbsentOwnersItemOutlastsARevocation(t *testing.T) {
 	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
+	t.Cleanup(b.Close)
 	b.Get(colleague, note)
 	b.forgetEditOutOfReach()
 	b.Play(owner, scenario.Kill)
@@ -51,6 +53,7 @@ func TestInventedOwnersKeepOutNoRealOneAfterARevocation(t *testing.T) {
 	sc := crew(3, 500)
 	sc.Items[note].Exists = false
 	b := begin(t, sc).withBase()
+	t.Cleanup(b.Close)
 	v := b.newSpeaker()
 	const described, perMessage = 1, 50
 	for first := 0; first < store.MaxOwners; first += perMessage {
@@ -79,6 +82,7 @@ func TestAWipedDeviceTakesNothingFromAFinderBesideANeighbourThatKnows(t *testing
 	t.Parallel()
 	const accomplice = 4
 	b := begin(t, crew(5, 5000)).withBase()
+	t.Cleanup(b.Close)
 	b.Save(owner, note)
 	b.walk(hill, owner, accomplice)
 	b.revoke(owner, colleague)

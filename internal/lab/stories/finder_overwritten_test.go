@@ -15,6 +15,7 @@ func TestASparesWriteOverAFindersErasesOnlyThatOne(t *testing.T) { // bug 1203
 	for name, deletes := range map[string]bool{"a deletion": true, "an edit": false} {
 		t.Run(name, func(t *testing.T) {
 			b := begin(t, crew(4, 5000)).withBase()
+			t.Cleanup(b.Close)
 			correction := b.Save(owner, note)
 			b.Play(newcomer, scenario.Kill, scenario.Wipe)
 			b.walk(hill, owner, newcomer)

@@ -23,6 +23,7 @@ func (s story) deleteAtTheTop(v *speaker, finder *identity.Identity) {
 	notice.Uint(deletionForm)
 	notice.Bytes(deletion(sort.Search(int(item.MaxVersion), func(below int) bool { return s.Identities[backup].Verify(deletion(below)) == nil })).Bytes)
 	notice.Age(0, time.Second)
+	s.MayBreak("whole/never-written", "the deletion is forged with the owner's key")
 	v.say(wire.Notices, notice)
 	s.RunFor(5 * time.Second)
 	s.Expect(s.Read(colleague, colleague, note), record.Deleted)
@@ -31,6 +32,7 @@ func (s story) deleteAtTheTop(v *speaker, finder *identity.Identity) {
 func TestAReplacementWritesAboveWhateverTheFinderHasSigned(t *testing.T) {
 	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
+	t.Cleanup(b.Close)
 	v := b.newSpeaker()
 	b.Play(owner, scenario.Kill)
 	b.deleteAtTheTop(v, b.Identities[owner])
@@ -51,6 +53,9 @@ func TestWhatAWipedDeviceTakesFromAFinderErasesNothing(t *testing.T) {
 	for name, deletes := range map[string]bool{"a deletion": true, "an edit": false} {
 		t.Run(name, func(t *testing.T) {
 			b := begin(t, crew(4, 5000)).withBase()
+			t.Cleanup(b.Close)
+			const why = "what a revoked key writes over is kept as displaced, and the records show no revocation"
+			b.MayBreak("survives/needless-conflict", why)
 			write := b.Save(owner, note)
 			b.walk(hill, owner)
 			b.revoke(owner, colleague)
@@ -60,6 +65,7 @@ func TestWhatAWipedDeviceTakesFromAFinderErasesNothing(t *testing.T) {
 			b.Play(newcomer, scenario.Start)
 			b.RunFor(15 * time.Second)
 			if deletes {
+				b.MayBreak("converged/not-erased", why)
 				b.Expect(b.Delete(owner, owner, note), record.Saved)
 			} else {
 				b.Save(owner, note)
@@ -94,6 +100,7 @@ func TestWhatAWipedDeviceTakesFromAFinderErasesNothing(t *testing.T) {
 func TestADeletionFromBeforeTheRevocationErasesAndIsFlagged(t *testing.T) {
 	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
+	t.Cleanup(b.Close)
 	write := b.Save(owner, note)
 	b.Expect(b.Delete(owner, owner, note), record.Saved)
 	b.RunFor(10 * time.Second)
@@ -108,6 +115,7 @@ func TestADeletionFromBeforeTheRevocationErasesAndIsFlagged(t *testing.T) {
 func TestFalseNewsIsAnsweredWithinAMinute(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
+	t.Cleanup(s.Close)
 	write, v := s.Save(owner, note), s.newSpeaker()
 	s.RunFor(time.Minute)
 	s.spreadRumour(v, item.Version(write.Version)+1<<30)
@@ -120,6 +128,7 @@ func TestFalseNewsIsAnsweredWithinAMinute(t *testing.T) {
 func TestFalseNewsIsAnsweredByAnOwnerThatHasRestarted(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
+	t.Cleanup(s.Close)
 	write, v := s.Save(owner, note), s.newSpeaker()
 	s.Play(owner, scenario.Kill, scenario.Start)
 	s.RunFor(time.Minute)
@@ -133,6 +142,7 @@ func TestFalseNewsIsAnsweredByAnOwnerThatHasRestarted(t *testing.T) {
 func TestAListFromAnOlderFolderNamesTheSpareThatItMisses(t *testing.T) {
 	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
+	t.Cleanup(b.Close)
 	b.Play(owner, scenario.Kill)
 	b.revoke(owner, colleague)
 	b.awaitRevocation(10*time.Second, backup, colleague, newcomer)

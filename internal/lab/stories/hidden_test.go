@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -86,7 +85,7 @@ func (j jam) play(t *testing.T, seed uint64) (lastOld, caughtUp time.Duration) {
 		}
 	}
 	s := story{simtest.Start(t, sc, sim.Options{Workers: 1})}
-	defer s.Close()
+	defer s.Sim.Close() // unchecked: bug 1134
 	s.Place(backup, mobility.Point{Y: 1})
 	s.RunFor(8 * time.Second)
 	var old uint64
@@ -125,10 +124,18 @@ func (j jam) play(t *testing.T, seed uint64) (lastOld, caughtUp time.Duration) {
 	if !slices.Contains(s.Holders(note, old), reader) {
 		t.Fatal("the reader has no old copy to serve")
 	}
-	s.Drop = func(frame medium.Delivery, to int) bool {
-		return s.Now() < met+j.unlucky && (to == reader && frame.From < reader || to < reader && frame.From == reader)
+	cut := j.unlucky > 0
+	for holder := 0; cut && holder < reader; holder++ {
+		s.Inject(scenario.Fault{Kind: scenario.Deaf, Device: reader, Arg: int64(holder)})
+		s.Inject(scenario.Fault{Kind: scenario.Deaf, Device: holder, Arg: reader})
 	}
 	for ; caughtUp < 150*time.Second; caughtUp = s.Now() - met {
+		if cut && caughtUp >= j.unlucky {
+			cut = false
+			for device := range reader + 1 {
+				s.Play(device, scenario.AirOK)
+			}
+		}
 		behind := false
 		for d := reader; d <= reader+j.mates; d++ {
 			if s.knows(d, note) != edit.Version {

@@ -84,8 +84,11 @@ func TestAForgottenEditComesBackOverThreeHopsWithItsAge(t *testing.T) {
 func TestAnAgeCountsFromWhenTheWriteWasHandedOver(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
+	t.Cleanup(s.Close)
 	write := s.Edit(owner, note)
 	write.WriteRequest.Waited = 5 * time.Minute
+	s.SentBefore(write, write.WriteRequest.Waited)
+	s.MayBreak("survives/saved-over-later", "the write is dated before the run, and so before the version that the lab has put there", owner)
 	s.Expect(write, record.Saved)
 	s.RunFor(5 * time.Second)
 	s.expectAge(note, time.Duration(write.Sent)*time.Millisecond-5*time.Minute, owner, backup, colleague)
@@ -114,6 +117,7 @@ func TestADisplacedVersionKeepsTwoHoldersAndEveryReaderIsTold(t *testing.T) {
 	t.Parallel()
 	const latecomer = 4
 	s := begin(t, crew(5, 5000))
+	t.Cleanup(s.Close)
 	s.Play(latecomer, scenario.Kill)
 	s.walk(harbour, colleague, newcomer)
 	forgotten := s.Save(owner, note)
@@ -248,6 +252,7 @@ func TestADeletionOfQueuedWritesLeavesNoGapInALongHistory(t *testing.T) {
 
 func TestAFirstTryThatMayHaveBeenResentLosesNothingByASlowClock(t *testing.T) {
 	s := begin(t, crew(3, 300))
+	t.Cleanup(s.Close)
 	s.walk(harbour, colleague)
 	for range 20 {
 		s.Save(owner, note)

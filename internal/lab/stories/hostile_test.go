@@ -53,6 +53,7 @@ func TestADeviceWithoutTheIncidentsKeyLearnsAndChangesNothing(t *testing.T) {
 	t.Parallel()
 	const outsider = newcomer
 	s := begin(t, crew(4, 5000))
+	t.Cleanup(s.Close)
 	s.restartAs(outsider, enrolElsewhere(t, s.Owner(note)))
 
 	// It records all that is sent. Nothing in that can be read.
@@ -112,6 +113,7 @@ func TestADeviceWithTheKeyCannotWriteAnothersItem(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(4, 5000))
+			t.Cleanup(s.Close)
 			write := s.Save(owner, note)
 			s.Play(owner, scenario.Kill)
 			s.RunFor(time.Minute)
@@ -132,6 +134,7 @@ func TestADeviceWithTheKeyCannotWriteAnothersItem(t *testing.T) {
 func TestADeviceWithTheKeyCannotDeleteAnothersItem(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
+	t.Cleanup(s.Close)
 	write, v := s.Save(owner, note), s.newSpeaker()
 	s.Play(owner, scenario.Kill)
 	announceDeletion := func(signer *identity.Identity) {
@@ -148,6 +151,9 @@ func TestADeviceWithTheKeyCannotDeleteAnothersItem(t *testing.T) {
 	s.expectUntouched(write, backup, colleague)
 
 	// The same notice works with the owner's signature, so nothing else was wrong with it.
+	for _, rule := range []string{"whole/never-written", "true-holdings/not-on-disk", "survives/needless-conflict"} {
+		s.MayBreak(rule, "a deletion that is forged with the owner's key has no write, no body and no parent")
+	}
 	announceDeletion(s.Identities[owner])
 	s.Expect(s.Read(colleague, colleague, note), record.Deleted)
 }

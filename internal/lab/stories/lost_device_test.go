@@ -81,6 +81,7 @@ func upTo(first, end int) (devices []int) {
 func TestNothingIsSentForRevocationsUntilThereIsOne(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
+	t.Cleanup(s.Close)
 	s.restartAs(newcomer, enrolElsewhere(t, "stranger"))
 	cipher, frames := wire.NewCipher(s.Identities[owner].RadioKey, 0, 0), 0
 	s.OnSend = func(_ int, frame core.Frame) {
@@ -99,6 +100,7 @@ func TestARevokedDeviceIsShutOutAndItsDiskCountsAsLost(t *testing.T) {
 	sc := crew(5, 5000, 5000)
 	sc.Items[1].Owner = backup // which has its backup on the device that is lost
 	b := begin(t, sc).withBase()
+	t.Cleanup(b.Close)
 	write, sound := b.Save(owner, note), upTo(backup, 5)
 	b.revoke(owner, newcomer)
 	b.awaitRevocation(2*time.Second, upTo(0, 5)...)
@@ -129,6 +131,7 @@ func TestARevokedDeviceIsShutOutAndItsDiskCountsAsLost(t *testing.T) {
 func TestAThiefWhoIgnoresTheRevocationChangesNothing(t *testing.T) {
 	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
+	t.Cleanup(b.Close)
 	write := b.Save(owner, note)
 	b.Play(owner, scenario.Kill)
 	deletion := b.Identities[owner].Seal(item.Commit{Name: b.Items[note].Name, Version: item.Version(write.Version + 1), Deleted: true}, nil)
@@ -159,6 +162,7 @@ func TestAnIslandThatWasAwayCatchesUpAndKeepsWhatItHadAccepted(t *testing.T) {
 	t.Parallel()
 	const secondLoss, messenger, laggard = 4, 5, 6
 	b := begin(t, crew(7, 5000, 5000)).withBase()
+	t.Cleanup(b.Close)
 	b.walk(harbour, owner, backup, colleague)
 	b.revoke(owner, newcomer)
 	b.awaitRevocation(2*time.Second, messenger, laggard)
@@ -183,6 +187,8 @@ func TestAReplacementIsNoTwinAndTakesOverTheItems(t *testing.T) {
 	t.Parallel()
 	const spare = 4
 	b := begin(t, crew(5, 5000, 5000)).withBase()
+	t.Cleanup(b.Close)
+	b.MayBreak("converged/still-serving", "a revoked device runs on beside the others, who tell it nothing", owner)
 	first := b.Save(owner, note)
 	if _, err := b.incident.Revoke(b.Owner(note)); err != nil {
 		t.Fatal(err)
@@ -217,6 +223,7 @@ func TestAReplacementsWriteEndsAboveAThiefsLaterOne(t *testing.T) {
 	t.Parallel()
 	const spare = 4
 	b := begin(t, crew(5, 5000)).withBase()
+	t.Cleanup(b.Close)
 	b.walk(harbour, owner, colleague)
 	b.revoke(owner, backup)
 	b.replace(owner, spare)
@@ -235,6 +242,7 @@ func TestARevocationCrossesBusyHops(t *testing.T) {
 	const devices, crewSize = 9 * 8, 8
 	sc := simtest.Row(devices, 0, slices.Repeat([]int{100_000}, 40)...)
 	b := story{simtest.Begin(t, sc)}.withBase()
+	t.Cleanup(b.Close)
 	for device := range devices {
 		b.Place(device, beside(camp, 9*(device/crewSize)))
 	}
@@ -254,6 +262,7 @@ func TestARevocationReachesACrowd(t *testing.T) {
 	longtest.Slow(t)
 	const devices = 200
 	b := story{simtest.Begin(t, simtest.Row(devices, 0.4, 100))}.withBase()
+	t.Cleanup(b.Close)
 	b.RunFor(20 * time.Second)
 	b.revoke(devices-1, 0)
 	t.Log("it took", b.awaitRevocation(30*time.Second, upTo(0, devices-1)...))

@@ -19,6 +19,7 @@ func TestTinyNotesStayWithinTheBudgetOnADiskOfBlocks(t *testing.T) {
 		sc.Items = append(sc.Items, scenario.Item{Owner: owner, Name: fmt.Sprint("notes/", n), Bytes: 10})
 	}
 	s := begin(t, sc)
+	t.Cleanup(s.Close)
 	for n := range notes {
 		s.Await(s.Write(owner, owner, n, 10))
 	}
@@ -35,6 +36,7 @@ func TestTinyNotesStayWithinTheBudgetOnADiskOfBlocks(t *testing.T) {
 func TestAKeepOutlivesTheLog(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
+	t.Cleanup(s.Close)
 	s.walk(hill, colleague)
 	s.keep(colleague, "hazards/")
 	s.RunFor(15 * time.Second)
@@ -54,6 +56,7 @@ func TestDisplacedBodiesThatFillABudgetAreKeptUntilTheyAreDiscarded(t *testing.T
 	sc.CopyBudgetBytes = 2_000_000
 	sc.Items = append(sc.Items, scenario.Item{Owner: owner, Name: "victims", Bytes: bytes})
 	s := beginUnder(t, "lru", sc)
+	t.Cleanup(s.Close)
 	s.Play(owner, scenario.Kill, scenario.Wipe)
 	s.Play(colleague, scenario.Kill, scenario.Wipe)
 	s.walk(hill, owner, colleague)
@@ -62,7 +65,8 @@ func TestDisplacedBodiesThatFillABudgetAreKeptUntilTheyAreDiscarded(t *testing.T
 	s.RunFor(10 * time.Second)
 	for n := range maps {
 		write := s.Edit(owner, n)
-		write.WriteRequest.Body, write.Unrecorded = []byte("see the new map"), true
+		write.WriteRequest.Body = []byte("see the new map")
+		write.Digest = record.DigestOf(write.WriteRequest.Body)
 		s.Expect(write, record.Saved)
 	}
 	s.Play(colleague, scenario.Kill)
@@ -78,6 +82,7 @@ func TestDisplacedBodiesThatFillABudgetAreKeptUntilTheyAreDiscarded(t *testing.T
 	if here := len(s.Status(owner).Displaced); len(displaced) != maps || here != maps {
 		t.Fatalf("%d bodies are left on the backup, and %d on the owner", len(displaced), here)
 	}
+	s.MayBreak("survives/displaced-lost", "one is discarded, and the records show no discard", backup)
 	if found, err := s.Node(owner).DiscardDisplaced(displaced[0].Owner, displaced[0].Name, displaced[0].Version); !found || err != nil {
 		t.Fatalf("discarding gave %v, %v", found, err)
 	}

@@ -11,10 +11,14 @@ import (
 	"example.com/cairn/internal/longtest"
 )
 
+// lastCopyInDoubt is an exception that the checker cannot see, since one report stands for both serving and sending.
+const lastCopyInDoubt = "what may be a last copy stays on offer to a new backup, though reads of it are refused"
+
 // The backup cannot tell that its version is outdated, and it may be the last copy.
 func TestALastCopyThatIsRepairedInDoubtIsNeverServedAndGoesWithTheNews(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 3000))
+	t.Cleanup(s.Close)
 	old := s.Get(backup, note).Version
 	s.Play(newcomer, scenario.Kill, scenario.Wipe)
 	s.walk(hill, backup, newcomer)
@@ -22,6 +26,7 @@ func TestALastCopyThatIsRepairedInDoubtIsNeverServedAndGoesWithTheNews(t *testin
 	s.Play(owner, scenario.Kill)
 	s.RunFor(30 * time.Minute)                       // after which the backup takes the owner for lost
 	s.Play(colleague, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
+	s.MayBreak("converged/still-serving", lastCopyInDoubt, backup)
 	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == colleague && s.bringsNews(frame) }
 	s.Place(colleague, beside(hill, colleague))
 	s.RunFor(70 * time.Second)

@@ -44,4 +44,7 @@ func TestADeviceInDoubtDoesNotServeOnTheWordOfAnImage(t *testing.T) {
 	if judge := knownbug.Always(t, 1321, `^version \d+ is still not served, and an older one is$`); s.servesOlderThan(edit, backup) {
 		judge.Errorf("version %d is still not served, and an older one is", edit.Version)
 	}
+	// The repair may be late too, since all of the colleague's custody messages are lost.
+	s.T = knownbug.Expect(t, 1321, `^violations: \d, converged/still-serving 2(, survives/late-repair 1)?\n`)
+	s.End()
 }

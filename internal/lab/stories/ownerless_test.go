@@ -12,6 +12,7 @@ import (
 func TestACopyIsPinnedOnceBothItsHoldersAreGoneForGood(t *testing.T) {
 	t.Parallel()
 	b := begin(t, crew(4, 3000)).withBase()
+	t.Cleanup(b.Close)
 	b.Get(colleague, note)
 	for _, lost := range []int{owner, backup} {
 		b.Play(lost, scenario.Kill, scenario.Wipe)
@@ -24,6 +25,7 @@ func TestAHandedOverCopyGetsASecondHolderOnceItsOwnerIsRevoked(t *testing.T) {
 	t.Parallel()
 	const leaves, stays, other = 2, 3, 4
 	b := begin(t, crew(5, 3000)).withBase()
+	t.Cleanup(b.Close)
 	b.Get(leaves, note)
 	for _, lost := range []int{owner, backup} {
 		b.Play(lost, scenario.Kill, scenario.Wipe)
@@ -40,6 +42,7 @@ func TestARevokedOwnersCopiesAreNotPinnedBesideItsBackups(t *testing.T) {
 	t.Parallel()
 	const devices = 8
 	b := begin(t, crew(devices, 3000)).withBase()
+	t.Cleanup(b.Close)
 	for device := colleague; device < devices; device++ {
 		b.Get(device, note)
 	}
@@ -64,6 +67,7 @@ func TestTheLastCopyOfASilentOwnersItemOutlastsThoseThatAreRead(t *testing.T) {
 		notes = append(notes, addItems(sc, device, "notes/", 20, 30_000)...)
 	}
 	s := begin(t, sc)
+	t.Cleanup(s.Close)
 	s.RunFor(time.Minute)
 	s.Get(colleague, note)
 	for _, lost := range []int{owner, backup} {

@@ -160,10 +160,9 @@ func TestAVehicleCollectsWhatItLacksFromEachCrewThatItMeets(t *testing.T) {
 		theirs = append(theirs, items)
 	}
 	vehicle := addCrew(sc, 1, mobility.Point{X: -2000})[0]
+	sc.Specials = []scenario.Special{{Device: vehicle, CopyBudgetBytes: large}}
 	s := begin(t, sc)
-	s.Play(vehicle, scenario.Kill)
-	s.CopyBudgetBytes = large
-	s.Play(vehicle, scenario.Start)
+	t.Cleanup(s.Close)
 	s.RunFor(2 * time.Minute)
 	collected := 0
 	for n, stop := range stops {

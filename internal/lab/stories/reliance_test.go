@@ -87,6 +87,7 @@ func TestAThirdGivesWayOnlyOnFreshWordOfBothPartners(t *testing.T) {
 			if c.before(s); s.Node(colleague).Evict(1000) != c.givesWay {
 				t.Errorf("it gave way: %v", !c.givesWay)
 			}
+			s.RunFor(time.Second) // the node reports the eviction at its next step
 		})
 	}
 }
@@ -246,6 +247,7 @@ func TestALowBatteryCountsAThirdOnlyForSoundBytes(t *testing.T) {
 	for name, large := range map[string]bool{"small": false, "large": true} {
 		t.Run(name, func(t *testing.T) {
 			s, photo := begin(t, addNotes(crew(3, 200_000), notes, 50)), noise.Bytes(900_000)
+			t.Cleanup(s.Close)
 			if large {
 				s.walk(hill, colleague)
 				s.saveLarge(photo)

@@ -22,6 +22,7 @@ func fillAndLoseOne(t *testing.T, devices int) (filled float64, single int) {
 	note := addItems(sc, owner, "hazards/", 1, 200)[0]
 	sc.CopyBudgetBytes = budget
 	s := beginUnder(t, "lru", unwritten(sc))
+	t.Cleanup(s.Close)
 	versions := map[int]uint64{}
 	for n := range note {
 		write := s.Write(n%devices, n%devices, n, bytes)

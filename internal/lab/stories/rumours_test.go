@@ -24,6 +24,7 @@ func (s story) spreadRumourWith(v *speaker, version item.Version, hallmark item.
 	notice.Int(int64(version))
 	notice.Fixed(uint64(hallmark), item.HallmarkBytes)
 	notice.Uint(2 * uint64(age/ageUnit))
+	s.MayBreak("saved/announced-early", "forged news retires a version that has no successor")
 	v.say(wire.Notices, notice)
 	s.RunFor(5 * time.Second)
 }
@@ -31,6 +32,7 @@ func (s story) spreadRumourWith(v *speaker, version item.Version, hallmark item.
 func TestAnOwnerOverrulesFalseNewsOfWhatItHasWrittenSinceItsStart(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
+	t.Cleanup(s.Close)
 	write, v := s.Save(owner, note), s.newSpeaker()
 	for range 2 {
 		s.RunFor(time.Minute)
@@ -44,6 +46,8 @@ func TestAnOwnerOverrulesFalseNewsOfWhatItHasWrittenSinceItsStart(t *testing.T) 
 func TestFalseNewsCannotUseUpAnItemsVersions(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
+	t.Cleanup(s.Close)
+	s.MayBreak("survives/needless-conflict", "the owner writes over a version that forged news has made up")
 	write, v := s.Save(owner, note), s.newSpeaker()
 	s.spreadRumour(v, item.MaxVersion)
 	s.expectUntouched(write, owner, backup, colleague)
@@ -99,6 +103,7 @@ func TestNewsOfATwinsWriteIsNotTakenForFalse(t *testing.T) {
 func bringTwinsNews(t *testing.T, switchedOff bool) {
 	const spare = newcomer
 	s := begin(t, crew(4, 5000))
+	t.Cleanup(s.Close)
 	s.Save(owner, note)
 	s.walk(hill, owner)
 	s.Drop = func(frame medium.Delivery, to int) bool { return frame.Purpose == "data" && to == colleague }
@@ -129,6 +134,7 @@ func TestAnOwnerKnowsFalseNewsWhateverItHasForgotten(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(4, 5000))
+			t.Cleanup(s.Close)
 			write, v := s.Save(owner, note), s.newSpeaker()
 			// It claims to be from this run, from before the start, or from before the write. It has no hallmark, or the last true one.
 			for n, age := range []time.Duration{0, 90 * time.Second, 90 * time.Second, time.Hour} {
@@ -151,6 +157,8 @@ func TestAnOwnerKnowsFalseNewsWhateverItHasForgotten(t *testing.T) {
 func TestFalseNewsOfAnUnmarkedVersionIsOverruledOnlyIfItCannotBeTrue(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
+	t.Cleanup(s.Close)
+	s.MayBreak("survives/needless-conflict", "the owner writes over a version that forged news has made up")
 	first, v := s.Get(colleague, note), s.newSpeaker()
 	s.spreadRumour(v, item.Version(first.Version)+1<<30)
 	if s.RunFor(55 * time.Second); s.Get(colleague, note).Digest != first.Digest {
@@ -167,6 +175,7 @@ func TestFalseNewsOfAnUnmarkedVersionIsOverruledOnlyIfItCannotBeTrue(t *testing.
 func TestFalseNewsDoesNotPutAnOldTextAboveAForgottenEdit(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
+	t.Cleanup(s.Close)
 	latest := s.forgetEditOutOfReach()
 	s.RunFor(time.Minute)
 	s.spreadRumour(s.newSpeaker(), item.Version(latest.Version)+1<<30)

@@ -17,6 +17,7 @@ func instantLink(a, b int) scenario.Link { return scenario.Link{A: a, B: b, Bits
 
 // queueAll holds up what each link's dialler sends, so that an age loses over a second on each.
 func (s story) queueAll() {
+	s.mayBlurAges()
 	for _, path := range s.Paths {
 		path.Queued[0] = 2300 * time.Millisecond
 	}

@@ -154,6 +154,11 @@ func TestTheMinuteDoesNotBeginAnewOnEachLink(t *testing.T) { // bug 1042
 	}
 }
 
+// mayBlurAges is for a story that itself holds each age to being right or marked.
+func (s story) mayBlurAges() {
+	s.MayBreak("whole/wrong-age", "queues on links put ages out, and the records do not show that an age is marked for it")
+}
+
 func TestAnAgeThatLinksMayHavePutOutIsMarked(t *testing.T) { // bug 1044
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -174,6 +179,9 @@ func TestAnAgeThatLinksMayHavePutOutIsMarked(t *testing.T) { // bug 1044
 			s, reader := story{simtest.Start(t, sc, sim.Options{})}, clerks[4]
 			for _, path := range s.Paths {
 				path.Queued = c.queued
+			}
+			if c.queued != [2]time.Duration{} {
+				s.mayBlurAges()
 			}
 			s.awaitLinks()
 			s.RunFor(20 * time.Second)

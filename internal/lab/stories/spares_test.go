@@ -15,6 +15,7 @@ const spare = 4
 // replaceUnheard gives the owner a spare, while the newcomer is away with the finder and does not hear of it.
 func replaceUnheard(t *testing.T) base {
 	b := begin(t, crew(5, 5000)).withBase()
+	t.Cleanup(b.Close)
 	b.walk(hill, owner, newcomer)
 	b.revoke(owner, colleague)
 	b.awaitRevocation(10*time.Second, backup, colleague, spare)
@@ -66,6 +67,7 @@ func TestARepeatOnAWipedSpareIsInConflictWithAFindersLaterWrite(t *testing.T) {
 	repeat := b.Edit(spare, note)
 	repeat.WriteRequest.First = false
 	repeat.WriteRequest.RepeatAfter, repeat.WriteRequest.SentOver = b.Now()-sentAt, item.Version(sentOver)
+	b.SentBefore(repeat, b.Now()-sentAt)
 	b.Expect(repeat, record.Saved)
 	b.walk(camp, newcomer)
 	b.RunFor(time.Minute)
@@ -90,6 +92,7 @@ func TestARepeatOnAWipedSpareIsInConflictWithAFindersLaterWrite(t *testing.T) {
 func TestALostDevicesWriteKeepsItsFlagWhenASpareSignsItAgain(t *testing.T) {
 	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
+	t.Cleanup(b.Close)
 	b.walk(hill, newcomer)
 	earlier := b.Save(owner, note)
 	b.Play(owner, scenario.Kill, scenario.Wipe)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -54,6 +55,7 @@ func TestASurvivorWhoseDiskTakesNoWritesRepairs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const notes = 40
 			s := beginUnder(t, "lru", addNotes(crew(3), notes, 5000))
+			t.Cleanup(s.Close)
 			s.walk(hill, colleague)
 			fail(s)
 			s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
@@ -82,6 +84,8 @@ func TestARollbackTooFarAwayForAnAuditIsRepaired(t *testing.T) {
 	s.Within(3*time.Minute, "word has come all the way, and the owner has made a new backup", func() bool {
 		return slices.ContainsFunc(between, func(device int) bool { return s.Status(device).Backups > 0 })
 	})
+	s.T = knownbug.Expect(t, 1327, `^violations: 1, survives/late-repair 1\n`)
+	s.End()
 }
 
 func TestASignedWriteThatFitsNowhereLetsTheVersionBeneathItBeRepaired(t *testing.T) {
@@ -93,10 +97,12 @@ func TestASignedWriteThatFitsNowhereLetsTheVersionBeneathItBeRepaired(t *testing
 		sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: fmt.Sprint("map", n), Bytes: 175_000, Exists: true})
 	}
 	s := begin(t, sc)
+	t.Cleanup(s.Close)
 	saved := s.Save(owner, note)
 	write := s.Edit(owner, note)
-	write.WriteRequest.Body, write.Unrecorded = noise.Bytes(200_000), true
+	write.WriteRequest.Body = noise.Bytes(200_000)
 	rand.NewChaCha8([32]byte{1}).Read(write.WriteRequest.Body)
+	write.Digest = record.DigestOf(write.WriteRequest.Body)
 	s.RunUntil(5*time.Second, func() bool { return s.risks(owner, "no other device has confirmed") })
 	s.Play(backup, scenario.Kill, scenario.Wipe)
 	s.Expect(write, record.Unconfirmed)
@@ -115,6 +121,7 @@ func TestWhatLiesOnACardThatHangsGetsAnotherHolder(t *testing.T) {
 	for name, hung := range map[string]int{"owner": owner, "backup": backup} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(3, 3000))
+			t.Cleanup(s.Close)
 			s.RunFor(time.Minute)
 			s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: hung, Arg: time.Hour.Milliseconds()})
 			s.RunFor(2 * time.Minute)

@@ -17,6 +17,7 @@ func TestATwinsLaterWriteIsKeptAsAConflict(t *testing.T) {
 	for _, clock := range []time.Duration{0, -5 * time.Hour, 5 * time.Hour} {
 		t.Run(fmt.Sprint("the clock is off by ", clock), func(t *testing.T) {
 			s := begin(t, crew(3, 1000))
+			t.Cleanup(s.Close)
 			s.walk(hill, owner)
 			s.become(twin, owner)
 			s.queue()
@@ -40,6 +41,7 @@ func TestAHoldersClockDoesNotSettleAForkBetweenTwins(t *testing.T) {
 	for _, twinsClock := range []time.Duration{0, -time.Hour} {
 		t.Run(fmt.Sprint("the twin's clock is off by ", twinsClock), func(t *testing.T) {
 			s := begin(t, crew(4, 1000))
+			t.Cleanup(s.Close)
 			s.walk(hill, owner, newcomer)
 			s.setClock(twin, twinsClock)
 			s.become(twin, owner)

@@ -14,8 +14,10 @@ import (
 func TestAnOwnerVouchesForNoVersionThatItsUnconfirmedWriteMayHaveReplaced(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
+	t.Cleanup(s.Close)
 	old := s.Get(colleague, note).Version
 	saved := false
+	s.MayBreak("converged/still-serving", lastCopyInDoubt, owner)
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		_, messages := s.open(frame.Bytes)
 		for kind := range wire.Messages(messages) {

@@ -16,6 +16,7 @@ import (
 func TestReadyCountsNoTornCopy(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
+	t.Cleanup(s.Close)
 	s.Get(colleague, note)
 	s.RunFor(time.Minute)
 	folder := s.Disk(colleague)
@@ -34,6 +35,7 @@ func TestReadyCountsNoTornCopy(t *testing.T) {
 func TestReadyCountsNothingThatDoubtWithholds(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
+	t.Cleanup(s.Close)
 	s.Get(colleague, note)
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		_, messages := s.open(frame.Bytes)

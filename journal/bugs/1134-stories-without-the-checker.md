@@ -1,0 +1,46 @@
+# 1134. Many stories never called the checker
+
+This is one part of that bug; [the planted acknowledgement](1134-planted-early-acknowledgement.md) is another. **Found** by a model reading the tests.
+
+**Cause.** A story was checked only if it called `End`.
+
+**Partly fixed.** `Close` now ends a script in the checker, and 164 more places call it. No line of the checker or the node changed.
+`TestAClosedScriptIsHeldToEveryRuleThatItHasNotNamed` fails without it.
+
+About thirty stories then failed. One shows a new bug, [1327](1327-late-repair-over-twenty-hops.md). In the story of open bug 1321 the checker finds that bug too, so its ending is marked.
+
+## Stories that went round the recorder
+
+| What the checker did not see | Now |
+|---|---|
+| that a replacement has the lost device's name | `become` is recorded with that name |
+| writes with a body of the story's own | recorded with their digest |
+| the first sending of a write that is dated earlier | `Sim.SentBefore` |
+| a deaf radio and a cut link, played with `Drop` | played as the faults `Deafen` and `Deaf` |
+| a vehicle's budget, changed over a restart | in the scenario from the start |
+| an eviction in a story's last line | the story runs a second more |
+
+## Rules that stories name with `MayBreak`
+
+| Story plays | Rules |
+|---|---|
+| forged news | `announced-early`; in two stories `needless-conflict` |
+| changed frames under the right key | those two, `wrong-age`, `unreported-copy` |
+| a deletion forged with the owner's key | `never-written`; in one story `not-on-disk`, `needless-conflict` |
+| a revoked device that runs on, or writes | `still-serving` on it; `needless-conflict`, `not-erased` |
+| a possible last copy in doubt, which the promises let go to a new backup | `still-serving` on that device. The stories assert that it serves no old version |
+| the loss of all of a backup's custody messages on a good link | `late-repair` on it |
+| a discard | `displaced-lost` on the backup |
+| an import, or queues on links, after which ages are marked | `wrong-age` |
+| a write dated before the run | `saved-over-later` on the owner |
+
+## What is left
+
+- The ending is not automatic, so a story can still leave it out, and some do. To make it so, have `simtest.Start` register the script's `Close`. That was tried on seeds 1 to 6, but held back because the run with `CAIRN_LONG=1` did not finish in time.
+- `jam.play` is unchecked: only a few of the 1,000 long rounds of `TestNoOutdatedCopyOutlastsAMinuteBesideHiddenSenders` were played with the checker.
+- Revocations, discards, imports and the mark of a guessed age are within the promises, but not in the records. Those stories therefore name a rule where the checker should know better.
+- `MayBreak` does not fail when its rule holds, since some depend on the seed.
+- A script that has failed or was skipped is not checked. A fatal symptom under `knownbug` skips it.
+- No second model has read the changes to the stories.
+
+**Cost.** One run of the checker for each script, which was not measured.
