@@ -183,15 +183,15 @@ type answer struct {
 
 // exchange gives up on a device that makes no progress for much longer than it was told to wait.
 func (c *Client) exchange(ctx context.Context, r request, wait time.Duration) (a answer, err error) {
-	watched, stall, done := untilSilent(ctx, wait+answerGrace)
-	defer done()
-	r.moved = func() { stall.Reset(wait + answerGrace) }
-	response, err := c.send(watched, r)
+	stall := untilSilent(ctx, wait+answerGrace)
+	defer stall.end()
+	r.moved = stall.moved
+	response, err := c.send(stall.ctx, r)
 	if err == nil {
 		response.Body = movingBody{response.Body, r.moved}
 		a, err = c.readAnswer(response)
 	}
-	if err != nil && watched.Err() != nil && ctx.Err() == nil {
+	if err != nil && stall.ctx.Err() != nil && ctx.Err() == nil {
 		err = c.noAnswer(context.DeadlineExceeded)
 	}
 	return a, err

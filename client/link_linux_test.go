@@ -51,7 +51,11 @@ func (c slowConn) Read(p []byte) (int, error) {
 func overHTTP2(t *testing.T) (*client.Client, *atomic.Bool) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(schema.HeaderIncident, "flood")
-		if _, err := io.Copy(io.Discard, r.Body); err == nil && r.Method == http.MethodPut {
+		if r.URL.Path == "/v1/outbox" { // it stands for a request that waits behind a body
+			<-r.Context().Done()
+		} else if _, err := io.Copy(io.Discard, r.Body); err != nil {
+			t.Error("a body was cut:", err)
+		} else if r.Method == http.MethodPut {
 			version(5)(w, r)
 		} else {
 			io.WriteString(w, "{}")
@@ -95,6 +99,8 @@ func TestAWriteGoesOnWhileASlowLinkCarriesIt(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	device, _ := overHTTP2(t)
+	must(device.Status(t.Context()))
+	go device.Outbox(t.Context())
 	if _, err := device.Put(t.Context(), "map", make([]byte, 250_000), client.WriteOptions{Wait: time.Second}); err != nil {
 		t.Error(err)
 	}

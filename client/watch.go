@@ -83,15 +83,16 @@ func (w *watcher) isOutdated(it *Item) bool {
 
 // follow opens one stream and relays it. It gives up on a device that has hung, whose connection stays open.
 func (w *watcher) follow(ctx context.Context, c *Client, query url.Values) (wanted bool, _ error) {
-	ctx, silence, done := untilSilent(ctx, longestSilence)
-	defer done()
-	stream, err := c.openAnswer(ctx, request{method: http.MethodGet, path: "/v1/watch", query: query})
+	silence := untilSilent(ctx, longestSilence)
+	defer silence.end()
+	stream, err := c.openAnswer(silence.ctx, request{method: http.MethodGet, path: "/v1/watch", query: query})
 	if err != nil {
 		return false, err
 	}
 	defer stream.Body.Close()
 	w.incident = stream.Header.Get(schema.HeaderIncident)
-	return w.relay(timedReader{stream.Body, silence}), nil
+	silence.moved()
+	return w.relay(timedReader{stream.Body, silence.Timer}), nil
 }
 
 // timedReader runs a timer while it waits for the device, and not while its caller is busy.

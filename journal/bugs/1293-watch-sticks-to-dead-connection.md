@@ -6,8 +6,11 @@
 
 **Fix.** A request that ends by silence closes its connection (`client/silence.go`). The tester's watch is back after 31 s.
 
+**The first form caused a new bug,** which a model testing it from outside found. On a slow link, `put`'s own look at its progress waited behind its body, fell silent, and closed the connection under it.
+A request now leaves its connection to any other whose body has moved. `TestAWriteGoesOnWhileASlowLinkCarriesIt` fails without that.
+
 **Not chosen.** HTTP/2's pings need a transport of our own, and would not cover a program that gives its own.
 
-**Cost.** Other requests on that connection end too, as unanswered.
+**Cost.** Other requests that wait on that connection end too, as unanswered.
 
 **Test.** `TestAConnectionThatHasFallenSilentIsNotUsedAgain` failed before.
