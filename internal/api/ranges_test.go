@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 )
 
 func TestNoRangeContinuesABodyThatOnlyADrawnNumberNames(t *testing.T) {
@@ -19,5 +20,16 @@ func TestNoRangeContinuesABodyThatOnlyADrawnNumberNames(t *testing.T) {
 				t.Errorf("%s: %+v gets a part: %v", name, a, partial)
 			}
 		}
+	}
+}
+
+// A device whose budget is smaller than the body can read it only in parts.
+func TestAnUndatedWritesBodyCanBeReadInGuardedRanges(t *testing.T) {
+	undated := item.Commit{Version: 7, Size: 2 * item.MaxBodyBytes}
+	undated.Extra = undated.Extra.With(item.TagUndated, "")
+	resumed := asked{ranges: "bytes=10-19", ifSame: entityTag(7)}
+	judge := knownbug.Always(t, 1341, "^it needs the whole body$")
+	if _, _, partial := resumed.part(&undated); !partial {
+		judge.Error("it needs the whole body")
 	}
 }
