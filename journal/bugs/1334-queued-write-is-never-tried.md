@@ -8,4 +8,4 @@
 
 **Fix.** It also does when it is trying none, and the turn is a queued write's.
 
-**Test.** `TestAQueuedEditIsTriedOnceAWriteWithoutAKeeperMakesWay` in `internal/lab/stories`.
+**Tests.** `TestAQueuedEditIsTriedOnceAWriteWithoutAKeeperMakesWay` in `internal/lab/stories`. `TestAQueuedWriteIsTriedOnceItMayPassASignedOne` plays both cases as they were found. All fail without the fix.

@@ -164,3 +164,39 @@ func TestAQueuedEditIsTriedOnceAWriteWithoutAKeeperMakesWay(t *testing.T) {
 	s.expectToRead(note, owner, backup, colleague)
 	s.End()
 }
+
+func TestAQueuedWriteIsTriedOnceItMayPassASignedOne(t *testing.T) { // bug 1334
+	t.Parallel()
+	strand := func(t *testing.T) (story, *sim.Call) {
+		s := besideSmallBudget(t, noise.Bytes(smallBudget/4))
+		s.walk(harbour, colleague)
+		s.RunFor(time.Minute)
+		photo := s.putLarge(otherPhoto(2*smallBudget), time.Minute)
+		s.Within(time.Minute, "a part has crossed", func() bool { return s.chunkBytes(backup) > smallBudget/2 })
+		s.walk(harbour, backup)
+		return s, photo
+	}
+	t.Run("an edit, after a refusal", func(t *testing.T) {
+		s, photo := strand(t)
+		s.Expect(photo, record.Unconfirmed)
+		note := s.Edit(owner, largeItem)
+		note.Queue = true
+		s.Expect(note, record.Unconfirmed)
+		s.walk(camp, colleague)
+		s.walk(camp, backup)
+		s.RunFor(time.Minute)
+		s.expectToRead(note, owner, backup, colleague)
+		s.End()
+	})
+	t.Run("a deletion, after the client has left", func(t *testing.T) {
+		s, photo := strand(t)
+		deletion := s.Delete(owner, owner, largeItem)
+		deletion.Queue = true
+		s.Expect(deletion, record.Unconfirmed)
+		s.Expect(photo, record.Unconfirmed)
+		s.walk(camp, backup)
+		s.RunFor(time.Minute)
+		s.Expect(s.Read(backup, backup, largeItem), record.Deleted)
+		s.End()
+	})
+}
