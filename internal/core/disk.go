@@ -124,12 +124,12 @@ func (n *Node) passingFor(w *waiter, i store.Index, s *item.Sealed) *item.Sealed
 	if s == nil {
 		s = w.disk.passing
 	}
-	held, holds := n.store.Held(i)
 	if s == nil || s.Version != n.store.Entry(i).Version || w.Wait == 0 { // which asks only what this device holds
 		return nil
 	}
 	// Older bytes must not be served after these have been.
-	if holds && held.Version < s.Version {
+	n.keeper.MakeWayForRead(i, s)
+	if held, holds := n.store.Held(i); holds && held.Version < s.Version {
 		if held.Role != store.Copy {
 			return nil
 		}

@@ -26,6 +26,13 @@ func (h *Holder) Arrived(i store.Index, s *item.Sealed) {
 	}
 }
 
+// MakeWayForRead lets go of a pin abroad that Arrived has kept until a large successor is whole, since a part of that is to be read now.
+func (h *Holder) MakeWayForRead(i store.Index, s *item.Sealed) {
+	if held, _ := h.Store.Held(i); s.IsLarge() && !h.Owns(i) && held.Role == store.Pinned && held.Version < s.Version {
+		h.Shelf.supersede(i, &s.Commit)
+	}
+}
+
 // Admit stores a verified body of the catalog's version in the role that it deserves.
 // The caller has called Arrived and made room.
 func (h *Holder) Admit(now time.Duration, i store.Index, s *item.Sealed) error {

@@ -9,6 +9,8 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/store"
 )
 
@@ -175,5 +177,20 @@ func TestAnOwnerLeavesThePinAbroadUntilItsEditIsThere(t *testing.T) {
 	s.Within(10*time.Minute, "the old pin goes", func() bool {
 		return !slices.ContainsFunc(s.pinsOn(theMap, others...), func(v uint64) bool { return v < edit.Version })
 	})
+	s.End()
+}
+
+// Bug 1335.
+func TestAPinAbroadHoldsUpNoReadOfALargeEdit(t *testing.T) {
+	t.Parallel()
+	s, _, others := beginAbroad(t)
+	s.RunFor(5 * time.Second)
+	s.saveLarge(noise.Bytes(6_000_000))
+	holder := others[slices.IndexFunc(others, func(device int) bool { return s.backupsOn(device) > 0 })]
+	s.Place(holder, beside(camp, holder))
+	s.RunFor(4 * time.Second)
+	read := s.readLarge(holder, 5*time.Second)
+	read.ReadRequest.Span = sim.Span{0, 10}
+	s.Expect(read, record.OK).ReadResult.Taken()
 	s.End()
 }
