@@ -107,11 +107,15 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	if read && about <= record.After {
+	isOfEarlier := read && about <= record.After
+	if isOfEarlier {
 		fmt.Fprintf(s.log, "A new record has taken this ID. This mark is for the deleted one, which you have read. To mark the new one, read \"cairn board\" first.\n")
 		record = board.Before(record)
 	}
 	reply := board.Reply{Kind: kind, Thread: record.FollowUps(), Device: self.Device, Status: args[1], Over: o.fields.Status}
+	if isOfEarlier || record.Item != nil && record.Item.Deleted {
+		reply.OfDeleted = about
+	}
 	floorOf := userFloors{}.ofMany(self.IncidentID)
 	reply.Read = func(it client.Item) uint64 {
 		floor, id := floorOf(it.Owner, it.Name), client.ItemID{Incident: self.IncidentID, Owner: it.Owner, Name: it.Name}

@@ -16,6 +16,9 @@ type Reply struct {
 	Status string
 	Over   string // the status that it takes back, or ""
 
+	// OfDeleted is the version that it is about, if that record is deleted. The thread then mixes the follow-ups of all deleted records of its name.
+	OfDeleted uint64
+
 	// Read gives the version of a follow-up that the writer last read or wrote, or 0.
 	Read func(schema.Item) uint64
 	// ReadOwn is the status in the record's body, if the writer has read that.
@@ -39,11 +42,21 @@ func (r Reply) Label() string {
 	for n, label := 2, r.Status; ; n, label = n+1, fmt.Sprintf("%s (%d)", r.Status, n) {
 		if !slices.ContainsFunc(r.Thread, func(f schema.FollowUp) bool {
 			w, stands := wordOf(r.Kind, f)
-			return stands && w.By == r.Device && item.Look(f.Label) == item.Look(label) && !isReplaced(f, r.Thread) && (!f.Counts || w.over > over)
+			return stands && w.By == r.Device && item.Look(f.Label) == item.Look(label) && !isReplaced(f, r.Thread) && (!f.Counts || w.over > over || r.mayBeOfAnother(f))
 		}) {
 			return label
 		}
 	}
+}
+
+func (r Reply) mayBeOfAnother(f schema.FollowUp) bool {
+	var about item.Version
+	if f.Item != nil {
+		about, _ = item.About(f.Item.Type)
+	} else {
+		about, _ = item.About(f.Queued.Type)
+	}
+	return r.OfDeleted != 0 && uint64(about) != r.OfDeleted
 }
 
 // Parameters returns those for its type, and the words on the device that it does not name and that nothing has replaced.

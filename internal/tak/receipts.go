@@ -86,6 +86,12 @@ func (all *receipts) reached(r *receipt) (at time.Time, wasPrompt bool) {
 	return r.reached, r.reached.Equal(r.sent)
 }
 
+func (all *receipts) arrival() time.Time {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.arrived
+}
+
 func (all *receipts) end() {
 	all.mu.Lock()
 	defer all.mu.Unlock()

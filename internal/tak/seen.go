@@ -22,14 +22,21 @@ func (c *session) hadSeen(r record, v view, word cot.Word) bool {
 	// Until its next report, its own disputed word shows its clock too, so any clock can settle that. Words that have waited come without a pause.
 	clock, last := c.fastest.get(), c.lastWordOn(v.subject)
 	told, _ := c.receipts.reached(l.told)
-	if last.at.After(clock.at) && told.After(last.at) && c.receipts.arrived.Sub(last.at) > promptAck && last.datesAfter(word, told) {
+	if last.at.After(clock.at) && told.After(last.at) && c.receipts.arrival().Sub(last.at) > promptAck && last.datesAfter(word, told) {
 		return true
 	}
 	reached, wasPrompt := c.receipts.reached(l.sent)
 	if c.writer() == "" {
 		return c.mayBeItsOwn(r, v, word, wasPrompt) || !reached.IsZero() && !madeBy(word).Before(c.guessedClock(word).shows(reached))
 	}
-	if clock.datesAfter(word, reached) || clock.datesAfter(word, l.before.at) && !madeBy(word).Before(l.before.shown) {
+	// A report that has waited makes this session's clock look slow, so the word may have its time from the earlier session's.
+	if clock.isPast(word, l.before.at) && l.before.isPast(word, l.before.at) && (clock.mayHaveDated(word) || l.before.mayHaveDated(word)) {
+		return true
+	}
+	if c.fastest.isCatchingUp() { // so it makes a word that has waited look new
+		clock = reading{}
+	}
+	if clock.datesAfter(word, reached) {
 		return true
 	}
 	if !r.word.SharesClientWith(word) {
@@ -52,7 +59,7 @@ func (c *session) mayBeItsOwn(r record, v view, word cot.Word, reachedPromptly b
 	if !stands && (r.word.Owner != word.Owner || !r.entry.isFor(c.knownAs()) && word.Kind != cot.Ending) {
 		return false
 	}
-	since := later(c.receipts.arrived.Add(-clockSlack), r.entry.made.Add(-ageError))
+	since := later(c.receipts.arrival().Add(-clockSlack), r.entry.made.Add(-ageError))
 	return !madeBy(word).Before(c.guessedClock(word).shows(since)) || !madeBy(word).Before(reading{r.word.At, r.entry.made}.shows(since))
 }
 
@@ -69,9 +76,17 @@ type reading struct{ shown, at time.Time }
 
 func (k reading) shows(at time.Time) time.Time { return k.shown.Add(at.Sub(k.at)) }
 
-// datesAfter does not hold for a word that this clock puts in the future, since that has its time from another.
 func (k reading) datesAfter(word cot.Word, moment time.Time) bool {
-	return !k.at.IsZero() && !moment.IsZero() && !madeBy(word).Before(k.shows(moment)) && word.At.Before(k.shows(time.Now().Add(ageError)))
+	return k.isPast(word, moment) && k.mayHaveDated(word)
+}
+
+func (k reading) isPast(word cot.Word, moment time.Time) bool {
+	return !k.at.IsZero() && !moment.IsZero() && !madeBy(word).Before(k.shows(moment))
+}
+
+// mayHaveDated does not hold for a word that this clock puts in the future, since that has its time from another.
+func (k reading) mayHaveDated(word cot.Word) bool {
+	return word.At.Before(k.shows(time.Now().Add(ageError)))
 }
 
 // made returns when a word was made by this device's wall clock.
@@ -95,7 +110,9 @@ func (c *session) guessedClock(word cot.Word) reading {
 type fastestClock struct {
 	mu      sync.Mutex
 	reading reading
-	last    time.Time // the time of the last report
+	last    time.Time    // the time of the last report
+	base    reading      // as of its last leap forward, or else its first report
+	leapt   [2]time.Time // when it made its last two leaps, the earlier first
 }
 
 // maxDrift is the part of all time by which a client's clock may fall behind.
@@ -111,6 +128,20 @@ func (f *fastestClock) set(reported time.Time) {
 		f.reading.shown = later(reported, was.shows(now).Add(-putBack-now.Sub(was.at)/maxDrift))
 	}
 	f.last = reported
+	switch gained := f.reading.shown.Sub(f.base.shows(now)); {
+	case was.at.IsZero() || gained < 0:
+		f.base = f.reading
+	case gained > ageError:
+		f.base, f.leapt = f.reading, [2]time.Time{f.leapt[1], now}
+	}
+}
+
+// isCatchingUp reports whether the reports outrun real time, as a backlog's do, and have not reached this device's clock.
+// A clock that is set leaps only once.
+func (f *fastestClock) isCatchingUp() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Since(f.leapt[0]) < clockSlack && f.reading.shown.Sub(f.reading.at).Abs() > ageError
 }
 
 func (f *fastestClock) get() reading {

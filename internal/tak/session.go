@@ -65,12 +65,12 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 		}
 	}
 	senders.Go(func() { c.follow(ctx) })
-	for e, err := range cot.Events(c) {
+	for e, err := range cot.Events(c.opened()) {
 		if err == nil {
 			c.isBusy.Store(true)
 			err = s.take(ctx, c, e)
-			c.isBusy.Store(false)
 		}
+		c.isBusy.Store(false)
 		if ctx.Err() != nil {
 			return
 		}

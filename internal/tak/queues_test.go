@@ -1,0 +1,64 @@
+package tak
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/knownbug"
+)
+
+// Bug 1336.
+func TestAReportThatHasWaitedDisputesNothingThatItsPhoneHad(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	crew, chief := s[0].connectAs("Crew"), s[0].connectAs("Chief")
+	chief.say(s, marker("house", "NEW", time.Now()), marker("road", "SHUT", time.Now()))
+	crew.see("house", "NEW")
+	crew.see("road", "SHUT")
+	crew.settle()
+	crew.say(s, report("phone-Crew", "Crew"))
+	s[0].hangUp(crew)
+	chief.say(s, marker("shed", "GAS", time.Now()))
+	now := time.Now()
+	s[0].connect().say(s, reportAt("phone-Crew", "Crew", now.Add(-time.Minute)), marker("house", "CLEAR", now), deletion("road", now), marker("shed", "CLEAR", now))
+	s[1].draws("house", "CLEAR")
+	s[1].draws("road")
+	s[1].draws("shed", "CLEAR", "GAS")
+}
+
+// Bug 1337.
+func TestACancellationAheadOfItsPhonesReportEndsItsEmergency(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	crew := s[0].connectAs("Crew")
+	crew.say(s, emergency("sos", "TRAPPED", time.Now()))
+	s[0].hangUp(crew)
+	s[0].connectAs("Chief").say(s, marker("shed", "GAS", time.Now()))
+	time.Sleep(ageError)
+	s[0].connect().say(s, cancellation("sos", time.Now()), marker("shed", "CLEAR", time.Now().Add(-time.Minute)), report("phone-Crew", "Crew"))
+	s[1].draws("sos")
+	s[1].draws("shed", "CLEAR", "GAS")
+}
+
+// Bug 1339.
+func TestAnEditInABacklogOfReportsReplacesNothingShownSince(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[0].connectAs("Chief").say(s, marker("house", "GAS", time.Now()))
+	crew := s[0].connectAhead("Crew", -time.Hour)
+	crew.see("house", "GAS")
+	crew.settle()
+	made := time.Now().Add(-30 * time.Minute)
+	crew.say(s, reportAt("phone-Crew", "Crew", made.Add(-10*time.Minute)), reportAt("phone-Crew", "Crew", made), marker("house", "CLEAR", made))
+	s[1].draws("house", "CLEAR", "GAS")
+}
+
+// Bug 1340.
+func TestALiveEditAfterALateFirstReportIsNotDisputed(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[0].connectAs("Chief").say(s, marker("house", "UNSEARCHED", time.Now()))
+	crew := s[0].connectAhead("Crew", -time.Minute)
+	crew.see("house", "UNSEARCHED")
+	crew.say(s, marker("house", "CLEAR", time.Now()))
+	if strings.Contains(s[1].features("house"), "UNSEARCHED") {
+		knownbug.Expect(t, 1340, "^the seen word is disputed$").Error("the seen word is disputed")
+	}
+}
