@@ -150,7 +150,7 @@ func (c *Checker) judgeRoom(broken, excused *findings) {
 // setAside returns the bytes of other owners' displaced bodies on a device's disk.
 func (c *Checker) setAside(device int32) (bytes int64) {
 	for b := range c.t.Bodies.All() {
-		if b.Device == device && b.SetAside && c.t.Items[b.Item].Owner != device {
+		if b.Device == device && b.SetAside && !b.Bare && c.t.Items[b.Item].Owner != device {
 			bytes += int64(b.Bytes)
 		}
 	}

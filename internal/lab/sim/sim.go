@@ -150,7 +150,7 @@ func (s *Sim) Disk(device int) *fake.Disk { return s.devices[device].disk }
 func (s *Sim) Holds(device, item int) (versions []uint64) {
 	bodies, _ := s.InspectWith(device, s.Disk(device), s.digests.of) // a fake disk reads every file that it lists
 	for _, body := range bodies {
-		if int(body.Item) == item {
+		if int(body.Item) == item && !body.Bare {
 			versions = append(versions, body.Version)
 		}
 	}
