@@ -8,6 +8,6 @@
 
 **Cost.** 4 bytes in such a standing.
 
-**Left.** A device that has itself written during the outage has another sum, as an old disk would, and still waits for the comparison. Comparing its own items first would end that.
+**Left.** A device that has itself written during the outage has another sum, as an old disk would, and still waits for the comparison. Comparing its own items first would end that. `TestAStartAfterWritingInAnOutageDoesNotWaitForTheWholeComparison` is marked.
 
 **Test.** `TestAStartOnAWholeDiskDoesNotWaitForTheWholeComparison` failed before.

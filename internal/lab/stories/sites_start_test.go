@@ -6,6 +6,7 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -218,7 +219,8 @@ func TestAResetDoesNotEndAStartsWaitForItsOwnItems(t *testing.T) { // bug 1290
 	s.Close()
 }
 
-func TestAStartOnAWholeDiskDoesNotWaitForTheWholeComparison(t *testing.T) { // bug 1291
+// beginBusyOutage returns once each site has saved thousands of notes with their slow link down.
+func beginBusyOutage(t *testing.T) (_ story, vansItem int) {
 	t.Parallel()
 	longtest.Slow(t)
 	const each = 4000
@@ -231,11 +233,32 @@ func TestAStartOnAWholeDiskDoesNotWaitForTheWholeComparison(t *testing.T) { // b
 	s := onDemand(t, sc)
 	s.Play(westVan, scenario.Unlink)
 	s.editMany(0, 2*each)
+	return s, 2 * each
+}
+
+func (s story) restartEastVanAndRelink() {
 	s.RunFor(20 * time.Second)
 	s.Play(eastVan, scenario.Kill, scenario.Start)
 	s.Play(westVan, scenario.Relink)
+}
+
+func TestAStartOnAWholeDiskDoesNotWaitForTheWholeComparison(t *testing.T) { // bug 1291
+	s, vansItem := beginBusyOutage(t)
+	s.restartEastVanAndRelink()
 	s.Within(50*time.Second, "the van goes on", func() bool { return s.Status(eastVan).Level })
-	s.Save(eastVan, 2*each)
+	s.Save(eastVan, vansItem)
+	s.Close()
+}
+
+func TestAStartAfterWritingInAnOutageDoesNotWaitForTheWholeComparison(t *testing.T) { // bug 1291
+	s, vansItem := beginBusyOutage(t)
+	s.Save(eastVan, vansItem)
+	s.restartEastVanAndRelink()
+	if s.RunFor(50 * time.Second); s.Status(eastVan).Level {
+		s.Save(eastVan, vansItem)
+	} else {
+		knownbug.Expect(t, 1291, "^the van still waits$").Errorf("the van still waits")
+	}
 	s.Close()
 }
 
