@@ -19,4 +19,5 @@ Each file records one decision: the problem, the options with their numbers, and
 | Running devices | [driver](driver.md), [staying-up](staying-up.md), [revocation](revocation.md), [restore](restore.md) |
 | The lab | [simulator](simulator.md), [process-lab](process-lab.md), [scenarios](scenarios.md), [lab-figures](lab-figures.md), [paired-gains](paired-gains.md), [one-command-for-figures](one-command-for-figures.md), [earlier-figures](earlier-figures.md) |
 | Checking the promises | [checker](checker.md), [promises-and-limits](promises-and-limits.md), [order-model](order-model.md), [order-remnants](order-remnants.md), [search-of-holders](search-of-holders.md), [search-of-order](search-of-order.md), [wider-checks](wider-checks.md), [outside-check](outside-check.md), [outside-excuses](outside-excuses.md), [outside-floors](outside-floors.md), [last-outside-check](last-outside-check.md), [fault-scripts](fault-scripts.md), [upgrades](upgrades.md) |
+| The round of bug fixes | [bug-round-price](bug-round-price.md), [bug-round-checks](bug-round-checks.md) |
 | The tests themselves | [changed-tests](changed-tests.md), [eased-stories](eased-stories.md), [strict-stories](strict-stories.md), [quicker-ci](quicker-ci.md) |
