@@ -1,0 +1,20 @@
+# What the round's fixes cost
+
+Each cell is one whole run of `cairn lab sim`, on a machine of 32 cores that ran nothing else. `harbor` and `waypoint` are the reference scenarios of seed 9101, and `storms` is the built-in one of seed 9401.
+The first two commits were played alternately. The third was played alone, since a run gives the same records every time. No run broke a promise.
+
+| % | b5f928ba | 67ebb743, fixes up to bug 1273 | ce0ef8d8, up to 1329 |
+| --- | --- | --- | --- |
+| `harbor`: miss | 17.70 | 18.20 | 18.20 |
+| writes saved in 5 s | 99.7 | 99.9 | 99.9 |
+| copies refreshed | 98.8 | 99.0 | 99.0 |
+| `waypoint`: miss | 29.39 | 29.22 | 29.27 |
+| writes saved in 5 s | 99.9 | 100.0 | 99.8 |
+| copies refreshed | 95.1 | 94.2 | 93.8 |
+| `storms`: miss | 32.41 | 32.27 | not played |
+| `catching-up`, in each | 0.00 | 0.00 | 0.00 |
+
+So `harbor` misses half a point more, and `waypoint` refreshes 1.3 points fewer of its copies in time. Two nearly equal builds differ by about 0.3 points of miss.
+
+The fixes were not played one by one at this size. The likeliest cause in `harbor` is [bug 160](bugs/160-black-box-plans-fail.md#paying-the-debt-beforehand)'s early thirds, which cost one point by themselves on eight crews.
+These scenarios have no low battery, lost disk or link, so they say nothing of the fixes that act only then.
