@@ -1,6 +1,6 @@
 # 1322. An old copy was served for good beside a holder that hears only others
 
-**Fixed.** **Found** by a model reading the journal (R2.6), and shown in the simulator.
+**Fixed in part.** **Found** by a model reading the journal (R2.6), and shown in the simulator.
 
 **Cause.** A neighbour that cannot be asked cast doubt only on its own items. For the rest we relied on [its recital](50-deaf-holder.md), which only a device that hears nobody makes.
 
@@ -12,3 +12,6 @@ We did not have every holder recite. That costs air everywhere, and no rate woul
 `harbor --crews 12 --seconds 500 --measure-from 200 --seed 1` misses 28.95%, refuses 0.001% as `catching-up` and saves 99.5% in 5 s, with the fix and without.
 
 **Test.** `TestAHolderThatHearsOnlyOthersLeavesNoOldCopyServed`. Its story served the old copy on 6 seeds of 6, and now does on none of 20.
+
+**Open.** A model testing this from outside found that "ahead" goes by the whole catalog. A crew that has written more than the holder's is never in doubt, and still serves the old copy, as at b5f928ba.
+Doubting whenever the catalogs differ would widen [the needless refusals](1342-louder-radio-stops-reads.md) that this fix brought. `TestAHolderThatHearsOnlyOthersLeavesNoOldCopyWithABusierReader` is marked.

@@ -1,0 +1,64 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/record"
+)
+
+const colleaguesMate = 4
+
+// partedWithTheNote has the colleague leave with a copy and a mate. It and the newcomer each own five other items.
+func partedWithTheNote(t *testing.T) (s story, owned map[int][]int) {
+	sc := crew(5, 3000)
+	owned = map[int][]int{colleague: addItems(sc, colleague, "notes/", 5, 100)}
+	owned[newcomer] = addItems(sc, newcomer, "notes/", 5, 100)
+	s = begin(t, sc)
+	s.Expect(s.ReadPatiently(colleague, note), record.OK)
+	s.walk(hill, colleague, colleaguesMate)
+	return s, owned
+}
+
+// hearOneWay has the colleague hear the backup, which hears only the newcomer. The checker cannot see such a link.
+func (s story) hearOneWay(meanwhile func()) {
+	s.RunFor(time.Minute)
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		from, at := frame.From == colleague || frame.From == colleaguesMate, to == colleague || to == colleaguesMate
+		return from && !at || frame.From == newcomer && at
+	}
+	s.walk(hill, backup, newcomer)
+	s.RunFor(55 * time.Second)
+	meanwhile()
+	s.Drop = nil
+}
+
+func TestALouderRadioWithOtherNewsStopsNoCurrentRead(t *testing.T) {
+	t.Parallel()
+	judge := knownbug.Always(t, 1342, "^a current note is refused as catching-up$")
+	s, owned := partedWithTheNote(t)
+	s.Save(newcomer, owned[newcomer][0])
+	s.hearOneWay(func() {
+		if got := s.Await(s.Read(colleague, colleague, note)); got.Outcome != record.OK {
+			judge.Errorf("a current note is refused as %v", got.Outcome)
+		}
+	})
+}
+
+func TestAHolderThatHearsOnlyOthersLeavesNoOldCopyWithABusierReader(t *testing.T) {
+	t.Parallel()
+	judge := knownbug.Always(t, 1322, "^the old version is still served$")
+	s, owned := partedWithTheNote(t)
+	edit := s.Save(owner, note)
+	s.Expect(s.ReadPatiently(backup, note), record.OK)
+	for _, own := range owned[colleague] {
+		s.Save(colleague, own)
+	}
+	s.hearOneWay(func() {
+		if s.RunFor(30 * time.Second); s.servesOlderThan(edit, colleague) {
+			judge.Errorf("the old version is still served")
+		}
+	})
+}
