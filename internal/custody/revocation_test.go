@@ -7,6 +7,7 @@ import (
 
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 )
 
@@ -62,7 +63,16 @@ func TestAFalseReceiptDoesNotOutlastARevocation(t *testing.T) { // bug 1282
 			}
 			c.run(55 * time.Second)
 			if holders := c.holders(store.Pinned, "2 trapped"); len(holders) < 2 {
+				var t testing.TB = t
+				if after.leaves {
+					t = knownbug.Expect(t, 1282, `^it is on devices \[0\]`)
+				}
 				t.Errorf("it is on devices %v", holders)
+			}
+			named.island = 0
+			c.run(20 * time.Second)
+			if holders := c.holders(store.Pinned, "2 trapped"); len(holders) < 2 {
+				t.Errorf("with the named holder in reach, it is on devices %v", holders)
 			}
 		})
 	}
@@ -119,6 +129,23 @@ func TestAHiddenConflictIsToldAgainAfterARevocation(t *testing.T) { // bug 1283
 			c.expectConflict("empty", true)
 		})
 	}
+}
+
+func TestAnOwnerThatWasAwayAtARevocationUndoesAFindersSettling(t *testing.T) { // bug 1344
+	c, id := inConflict(t)
+	c.tellNotice(id, byte(holding.Settled))
+	c.devices[0].island = 9
+	c.run(time.Minute)
+	c.revoke()
+	c.run(time.Minute)
+	c.restartAll()
+	c.run(time.Minute)
+	if !c.devices[1].Notices.Conflict(id.Key) {
+		knownbug.Expect(t, 1283, "while the owner is away").Errorf("no conflict is flagged while the owner is away")
+	}
+	c.devices[0].island = 0
+	c.run(40 * time.Second)
+	c.expectConflict("empty", true)
 }
 
 func TestAConflictThatASoundDeviceEndedStaysEndedAfterARevocation(t *testing.T) {

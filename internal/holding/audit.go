@@ -115,7 +115,7 @@ func (au *auditor) inDoubt(p *partner) bool {
 		e := au.Store.Entry(b.Index)
 		return (e.OwnerID == p.id && b.Version < e.Version || b.Partner == p.id && (restarted || !au.shelf.isThird(b))) && au.shelf.isNeededHere(b)
 	}
-	return au.partners.asked(p) || p.proof.owed || !p.audited && slices.ContainsFunc(au.shelf.Bodies(), matters)
+	return au.partners.asked(p) || p.owesProof || !p.audited && slices.ContainsFunc(au.shelf.Bodies(), matters)
 }
 
 // next takes up a commit to show, or else more claims. It reads each body that it names, and so finds damage too.
@@ -225,7 +225,7 @@ func (au *auditor) hearVerdict(m *Heard) {
 			p.doubt(au.Now)
 		}
 	}
-	p.restart.answeredAt, p.proof.answeredAt = au.Now, au.Now
+	p.restart.answeredAt = au.Now
 	isFirst := a.answerer == Incarnation{}
 	if isFirst && answerer != p.known {
 		// What was placed since the audit began may have gone with the partner's last run. What is placed from now on is with this one.

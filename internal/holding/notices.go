@@ -56,7 +56,8 @@ type notices struct {
 	start   levelling
 
 	hearsay     map[VersionID]bool // its state is above Kept only on another device's word
-	revokedKeys uint64             // see heedRevocation
+	unconfirmed map[VersionID]confirmation
+	revokedKeys uint64 // see heedRevocation
 
 	summaryAt, summaryEvery time.Duration
 	agreeing                int           // neighbours' summaries since the last was due
@@ -83,6 +84,7 @@ func newNotices(d *Device) *notices {
 			}
 		}
 	}
+	n.loadUnconfirmed()
 	for at := range n.shares {
 		n.shares[at].sendAt = wire.Never
 	}
@@ -141,6 +143,7 @@ func (n *notices) Changed() (keys []item.Key) {
 
 // record notes a notice's state, or forgets it if that is 0.
 func (n *notices) record(id VersionID, state notice) {
+	n.endWait(id)
 	if (state.isTold() || n.States[id].isTold()) && !slices.Contains(n.changed, id.Key) {
 		n.changed = append(n.changed, id.Key)
 	}
@@ -200,6 +203,9 @@ func (n *notices) take(id VersionID, state notice) {
 
 func (n *notices) raise(id VersionID, state notice) {
 	s := n.shareOf(id)
+	if state == Settled && n.endWait(id) {
+		n.passOn(s)
+	}
 	at, found := slices.BinarySearchFunc(s.ids, id, func(a, b VersionID) int {
 		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(a.Key, b.Key))
 	})
@@ -272,7 +278,11 @@ func (n *notices) passOn(s *share) {
 func (n *notices) encode(ids []VersionID) (w wire.Writer) {
 	for _, id := range ids {
 		id.Write(&w)
-		w.Byte(byte(min(n.States[id], hidden)))
+		state := min(n.States[id], hidden)
+		if _, waits := n.unconfirmed[id]; waits {
+			state = Kept
+		}
+		w.Byte(byte(state))
 	}
 	return w
 }
@@ -347,6 +357,7 @@ func (n *notices) hearSummary(m *Heard) {
 		}
 	}
 	n.awaitShares(m.From, &theirs)
+	n.hearDenials(m.From, &theirs)
 	if m.To == n.Self {
 		n.broadcast(n.summary(Anyone))
 	} else if theirs == n.sums() {

@@ -43,7 +43,7 @@ type partner struct {
 	heard, noted time.Duration // the last word of that one, and the last on disk
 	runs         []run         // its latest few, oldest first
 	restart      restart
-	proof        proof
+	owesProof    bool // see demandProof
 	short        bool // its last claim said that it would be no third holder
 	noteIsOld    bool // it is known only from this device's disk, which may be old
 
@@ -176,6 +176,7 @@ func (ps *Partners) review() {
 		if !needed[p] && !ps.asked(p) && ps.Now >= p.releasedUntil {
 			ps.list = Without(ps.list, p)
 			ps.Store.SetNote(partnerNote(p.id), nil)
+			ps.endProof(p)
 			continue
 		}
 		if revokedAt := ps.Host.RevokedAt(p.id); revokedAt > wire.LongAgo {
@@ -184,7 +185,9 @@ func (ps *Partners) review() {
 		ps.takeWord(p)
 		ps.watchForRollback(p)
 		ps.awaitAnswer(p)
-		ps.awaitProof(p)
+		if p.audited {
+			ps.endProof(p)
+		}
 	}
 }
 

@@ -3,7 +3,6 @@ package holding
 import (
 	"slices"
 	"strconv"
-	"time"
 
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
@@ -33,15 +32,15 @@ func (d *Device) heededKeys() uint64 {
 	return keys
 }
 
-// dropHearsay takes a version that was said to be settled for a conflict again. One that was said to be gone is left to its holders to tell of.
+// dropHearsay has the owner confirm a version that was said to be settled. One that was said to be gone is left to its holders to tell of.
 func (n *notices) dropHearsay() {
 	clear(n.highest)
 	for at := range n.shares {
 		s := &n.shares[at]
 		for _, id := range slices.Clone(s.ids) {
 			if n.hearsay[id] {
-				if delete(n.hearsay, id); n.States[id] == Settled {
-					n.record(id, Kept)
+				if n.States[id] == Settled {
+					n.awaitOwner(id)
 				} else {
 					n.record(id, 0)
 					s.ids = Without(s.ids, id)
@@ -63,26 +62,16 @@ func (s *Shelf) restsOnReceipt(b store.Body) bool {
 	return b.Partner != s.Store.Entry(b.Index).OwnerID && !s.isThird(b)
 }
 
-// proof is a partner's audit after a revocation.
-type proof struct {
-	owed              bool
-	since, answeredAt time.Duration
-}
-
+// demandProof has a partner audited when it is next heard of. Silence starts no repair, or a revocation would make a loss of every split.
 func (ps *Partners) demandProof(p *partner) {
-	p.proof, p.auditAt = proof{true, ps.Now, ps.Now}, min(p.auditAt, ps.Now+wire.Between(ps.Rand, 0, auditRest))
+	p.owesProof, p.auditAt = true, min(p.auditAt, ps.Now+wire.Between(ps.Rand, 0, auditRest))
 	p.doubt(ps.Now)
 	ps.Store.SetNote(unprovenNotes+partnerNote(p.id), []byte{1})
 }
 
-// awaitProof gives up a partner that leaves that audit unanswered. The rest of the minute is for the repair.
-func (ps *Partners) awaitProof(p *partner) {
-	if !p.proof.owed || !p.audited && ps.Now <= p.proof.answeredAt+answerWithin {
-		return
+func (ps *Partners) endProof(p *partner) {
+	if p.owesProof {
+		p.owesProof = false
+		ps.Store.SetNote(unprovenNotes+partnerNote(p.id), nil)
 	}
-	if !p.audited {
-		ps.giveUp(p, func(b store.Body) bool { return b.Since <= p.proof.since && ps.shelf.restsOnReceipt(b) })
-	}
-	p.proof = proof{}
-	ps.Store.SetNote(unprovenNotes+partnerNote(p.id), nil)
 }

@@ -1,6 +1,6 @@
 # 1282. A false receipt still counted as a backup after the revocation
 
-**Fixed** from the revocation on. **Found** by a model reading the code (R1.20).
+**Fixed** once the named holder is heard of after the revocation; 1343 took out the giving up after 30 s. **Found** by a model reading the code (R1.20).
 
 **Showed** in custody's tests. A forger answered an offer in a sound device's name, and the write was called saved on one disk. A minute after the revocation it was still there only. The next audit is up to 5 minutes away, and a partner that has left is given up after 30.
 

@@ -1,6 +1,6 @@
 # 1283. A finder hid a conflict for good
 
-**Fixed.** **Found** by a model reading the code (R1.20).
+**Fixed**, but for a forged settling while the owner is away (1344). **Found** by a model reading the code (R1.20).
 
 **Showed** in custody's tests and in the simulator. A plain discard on the lost device stopped all readers being told of another owner's displaced version, and ended its repairs. A forged notice called it settled or cleared. Revoking changed nothing.
 

@@ -30,7 +30,7 @@ func TestAFindersDiscardOfAnothersVersionEndsWithTheRevocationAtBothSites(t *tes
 	b.expectReadersToBeTold(uint64(version), owner, backup, westVan, eastVan)
 }
 
-// A partner that is away is given up, but its third has the bodies already.
+// A partner that is away has a third, which has the bodies already.
 func TestCheckingReceiptsAfterARevocationSendsNoBodyAgain(t *testing.T) { // bug 1282
 	t.Parallel()
 	const lost, items = 4, 100

@@ -1,0 +1,67 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/simtest"
+)
+
+func TestARevocationMakesNoLossOfASplit(t *testing.T) { // bug 1343
+	t.Parallel()
+	const lost, items = 4, 43
+	sc := simtest.Row(5, simtest.Together, notes(items, 100_000)...)
+	sc.Seed = seed
+	for n := range sc.Items {
+		sc.Items[n].Exists = false
+	}
+	sc.CopyBudgetBytes = 6_000_000
+	b := onDemand(t, sc).withBase()
+	b.Play(lost, scenario.Kill)
+	b.Play(newcomer, scenario.Kill)
+	b.walk(harbour, colleague)
+	for n := range items {
+		b.Save(owner, n)
+	}
+	b.walk(harbour, owner)
+	b.RunFor(5 * time.Minute)
+	before := b.Status(colleague).Backups
+	b.revoke(lost, owner)
+	b.RunFor(2 * time.Minute)
+	if after := b.Status(colleague).Backups; after > before || before == items {
+		t.Errorf("the colleague's backups went from %d to %d of %d", before, after, items)
+	}
+}
+
+func TestARevocationMakesNoConflictOfWhatAnAbsentOwnerSettled(t *testing.T) { // bug 1344
+	t.Parallel()
+	sc := crew(4, 500)
+	sc.Items[note].Exists = false
+	b := onDemand(t, sc).withBase()
+	b.Play(newcomer, scenario.Kill)
+	b.walk(harbour, colleague)
+	b.Save(owner, note)
+	b.wakeAtTheHarbour(forgetting{disk: scenario.Wipe})
+	b.Save(owner, note)
+	b.walk(harbour, backup)
+	staysSettled := func(when string) {
+		for range 60 {
+			b.RunFor(time.Second)
+			for _, device := range []int{backup, colleague} {
+				if l := b.listing(device, note); l.Displaced == 0 || l.Conflict {
+					t.Fatalf("%s, device %d tells of version %d, as a conflict: %v", when, device, l.Displaced, l.Conflict)
+				}
+			}
+		}
+	}
+	b.RunFor(time.Minute)
+	b.walk(camp, owner)
+	staysSettled("at first")
+	b.revoke(newcomer, colleague)
+	staysSettled("after the revocation")
+	b.Play(colleague, scenario.Kill, scenario.Start)
+	staysSettled("after a restart")
+	b.Place(owner, beside(harbour, owner))
+	staysSettled("when the owner is back")
+}
