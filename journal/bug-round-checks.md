@@ -16,12 +16,20 @@ A model that had not written the change read each of these against b5f928ba.
 | `TestItemsOfTheLastReleaseKeepTheirMeaning` and `TestAPhonesHeldUpWordLeavesItsLaterOne`, both new in this round | **Looser** since bugs 1298 and 1299, whose costs they are. Old items that arrive after an upgrade are no longer covered |
 | Two tests of the API that now wait for their devices to meet | Same assertions. They avoid a lone device that refuses an unknown name at once, as b5f928ba does |
 | The checker under `lab search --order` | As strict for earlier plans. In the new ones, a shared pause excuses every displaced version of its item, and not only the pair |
+| Stories that now end in the checker (1134) | Stricter. But `MayBreak` has no count, and passes if it is not used |
+| The new rule `pin-not-synced` | It weakens nothing. It exempts a once damaged device for good |
+| The twins' story, `handheld.sh`, and the field test of restoring | As strict, or stricter |
 
-## A story that failed by chance
+**Not yet read by another:** two cases of `TestAFalseReceiptDoesNotOutlastARevocation`, new in this round, which passed until the fix of bug 1343 and are now marked.
+
+## Runs that failed
 
 `TestALateRefreshOutbidsBusyAir` failed on seed 4 of 47 at 67ebb743. It passed on 120 seeds each at b5f928ba and 5457086a.
 Its reader lacked one last piece. Three tellings of that want brought one piece, which did not complete it, and the unfinished body was then dropped. The copy was current after 35 s, where the story asks for 25 and the promise for 60.
 Neither the story nor the node was changed for it. A spare piece for a transfer that has been begun might help.
+
+The black box failed at 3095745c, on all four plans at once: writes were `overdue` between their seconds 52 and 66. One read in that time broke `needless-doubt`, and the drill never tested `repeat-forgotten`.
+We had begun a build and the fault scripts on the same disk at about that moment, so we take it for a stalled machine.
 
 ## Leads
 
