@@ -22,7 +22,8 @@ func (n *Node) awaitsEchoes(w *waiter, i store.Index, known bool) bool {
 	case n.now < w.deadline:
 		return true
 	case !known: // it is refused anyway, and this chooses the reason
-		return overlooked && !w.OlderOK
+		_, served := n.reads.served[item.IDOf(w.Owner)]
+		return overlooked && !w.OlderOK && !served && item.IDOf(w.Owner) != n.self
 	}
 	return !w.OlderOK && !n.needsNoEcho(i)
 }
