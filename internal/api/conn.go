@@ -3,8 +3,10 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -53,7 +55,11 @@ func (c *clientConn) Read(p []byte) (int, error) {
 func (c *clientConn) Write(p []byte) (int, error) {
 	switch {
 	case c.multiplexed.Load():
-		return c.Conn.Write(p)
+		n, err := c.Conn.Write(p)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			c.socket.drop() // net/http would wait anew if the kernel has merely buffered some of it
+		}
+		return n, err
 	case c.handled.Load():
 		return c.probe.answer(c.Conn, p)
 	}

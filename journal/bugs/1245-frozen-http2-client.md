@@ -9,6 +9,8 @@ Like bugs [1246](1246-vanished-watchers.md) to [1248](1248-http2-cuts-long-read.
 
 **Fix.** The socket now has the 30 s too. When a stream must give way and its connection takes no byte for another half second, the connection is dropped (`api/socket.go` `dropIfFrozen`).
 
+**The first form failed CI by chance.** net/http took bytes that the kernel had merely buffered for progress, and waited another 30 s. So a frozen client that was in nobody's way lasted over 88 s in 35 runs of 60, and its test allows 90. A write that times out now drops its connection.
+
 **Cost.** Such a client loses its other requests on that connection too.
 
 **Test.** `TestAFrozenClientOfHTTP2GivesWayToOthers` and `TestAFrozenClientOfHTTP2IsDropped` in `internal/api` fail without it. The first script and its control now pass.
