@@ -42,6 +42,8 @@ type scripted struct {
 	keepErr error
 	waiting writing.Waiting
 	syncs   int
+	now     time.Duration
+	takes   time.Duration // for each write
 
 	reads   []core.ReadRequest
 	writes  []core.WriteRequest
@@ -58,7 +60,9 @@ func (d *scripted) Read(_ context.Context, request core.ReadRequest) (core.ReadR
 }
 
 func (d *scripted) Write(_ context.Context, request core.WriteRequest) (core.WriteResult, error) {
-	d.writes = append(d.writes, request)
+	if d.writes = append(d.writes, request); d.takes > 0 {
+		d.now += d.takes
+	}
 	return d.write, nil
 }
 
@@ -74,7 +78,7 @@ func (d *scripted) Give(plan.Kind, core.Selection, time.Duration) (core.Plan, er
 func (d *scripted) StoredName(owner, name string) (string, string) { return owner, name }
 func (d *scripted) OtherDevices() []core.OtherDevice               { return nil }
 func (d *scripted) Plans() []core.Plan                             { return nil }
-func (d *scripted) Time() time.Duration                            { return 0 }
+func (d *scripted) Time() time.Duration                            { return d.now }
 func (d *scripted) Evict(int) bool                                 { return false }
 func (d *scripted) Guessed() store.Guess                           { return 0 }
 func (d *scripted) Sync(time.Duration)                             { d.syncs++ }

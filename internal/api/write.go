@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"strconv"
+	"time"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/board"
@@ -28,28 +29,32 @@ func (s *Server) write(w http.ResponseWriter, r request) error {
 		return err
 	}
 	s.note(r, head)
-	if err = s.writeRest(w, r, head); err != nil {
-		s.awaitNote(r, head)
+	tried, err := s.writeRest(w, r, head)
+	if err != nil {
+		s.awaitNote(r, head, tried)
 	}
 	return err
 }
 
-func (s *Server) writeRest(w http.ResponseWriter, r request, write core.WriteRequest) error {
+// writeRest also returns for how long the device has tried the write, and so at least had its ticket.
+func (s *Server) writeRest(w http.ResponseWriter, r request, write core.WriteRequest) (tried time.Duration, err error) {
 	if !write.Delete {
 		if err := parseContent(r, &write); err != nil {
-			return err
+			return 0, err
 		}
 		release, err := s.takeBody(w, r, &write)
 		if err != nil {
-			return err
+			return 0, err
 		} else if release != nil {
 			defer release()
 		}
 	}
 	if err := s.parseRest(r, &write); err != nil {
-		return err
+		return 0, err
 	}
-	return s.carryOut(w, r, write)
+	began := s.device.Time()
+	err = s.carryOut(w, r, write)
+	return s.device.Time() - began, err
 }
 
 // note gives a write its place from when its head arrives, whatever becomes of the rest, since some clients resend a first
@@ -60,8 +65,8 @@ func (s *Server) note(r request, head core.WriteRequest) {
 	}
 }
 
-func (s *Server) awaitNote(r request, write core.WriteRequest) {
-	if within := write.AwaitsNote(s.device.Time() - write.Arrived); within > 0 && r.hasKey() {
+func (s *Server) awaitNote(r request, write core.WriteRequest, tried time.Duration) {
+	if within := write.AwaitsNote(s.device.Time()-write.Arrived, tried); within > 0 && r.hasKey() {
 		s.device.Sync(within)
 	}
 }
@@ -69,7 +74,7 @@ func (s *Server) awaitNote(r request, write core.WriteRequest) {
 func (s *Server) noteWithoutSlot(w http.ResponseWriter, r request) {
 	if head, err := s.parseHead(w, r); err == nil {
 		s.note(r, head)
-		s.awaitNote(r, head)
+		s.awaitNote(r, head, 0)
 	}
 }
 

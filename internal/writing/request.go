@@ -11,12 +11,12 @@ import (
 const noteWithin = 2 * time.Second
 
 // AwaitsNote returns for how much longer the refusal of a request must wait for the disk to sync its ticket, or 0.
-// If the power failed first, the same request would pass a later write.
-func (r *Request) AwaitsNote(waited time.Duration) time.Duration {
+// If the power failed first, the same request would pass a later write. That sync began when the ticket was given.
+func (r *Request) AwaitsNote(sinceArrival, sinceTicket time.Duration) time.Duration {
 	if r.IdempotencyKey == "" {
 		return 0
 	}
-	return max(r.Wait-waited, noteWithin)
+	return max(r.Wait-sinceArrival, noteWithin-sinceTicket, 0)
 }
 
 // IsConditional reports whether the request has a condition that names what it goes over, as Seen does not.

@@ -39,6 +39,7 @@ func (d *device) sendCalls(now time.Duration) {
 	for _, c := range calls {
 		clock := d.clock(max(time.Duration(c.Sent)*time.Millisecond, now-medium.Tick))
 		if c.WriteCall != nil {
+			c.takenAt = now
 			d.sendWrite(clock, c)
 		} else {
 			d.node.Read(clock, c.id, c.ReadRequest)
@@ -106,7 +107,7 @@ func (d *device) writeAnswered(result *core.WriteResult) {
 		return
 	}
 	c, now := d.waiting[n], d.sim.Now()
-	if within := c.WriteRequest.AwaitsNote(now - time.Duration(c.Sent)*time.Millisecond); within > 0 && result.Outcome != writing.Saved {
+	if within := c.WriteRequest.AwaitsNote(now-time.Duration(c.Sent)*time.Millisecond, now-c.takenAt); within > 0 && result.Outcome != writing.Saved {
 		d.refusals = append(d.refusals, refusal{*result, d.node.Flush(), now + within})
 	} else {
 		d.tell(result)

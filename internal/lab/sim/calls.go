@@ -38,6 +38,7 @@ type WriteCall struct {
 	Dequeued     core.WriteResult // how it has left the outbox, if this was the first request to queue it
 
 	stoodStill time.Duration // for how long its device had stood still when it came
+	takenAt    time.Duration // when its device read it
 }
 
 // Tally counts the scenario's reads that have ended so far, scored or not.
