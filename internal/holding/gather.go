@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/chunks"
+	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
@@ -39,6 +40,15 @@ func (in *intake) gather(v *reservation, list *item.Sealed) {
 	g := &gathering{reservation: v, list: list, claim: in.Chunks.Claim(chunks.Parts(list), chunks.Pinned), since: in.Now}
 	in.gatherings = append(in.gatherings, g)
 	in.Chunks.VerifyParts(g.claim.Parts, g.since, store.Awaited)
+	in.WakeBy(in.Now)
+}
+
+// gatherAgain follows the loss of a chunk while its list was being synced. A pending list goes, or a recheck would announce it.
+func (in *intake) gatherAgain(v *reservation, list store.Body) {
+	if list.Role == store.Pending && !in.Owns(list.Index) && !in.shelf.record(list).atStart {
+		in.shelf.Drop(list, life.Unreceive)
+	}
+	v.stage = awaitingChunks
 	in.WakeBy(in.Now)
 }
 

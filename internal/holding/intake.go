@@ -395,6 +395,9 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 		if err = cmp.Or(err, flushErr); err == nil && isNew && in.shelf.Read(b) == nil && in.shelf.Find(in.idOf(b)).Version == 0 {
 			in.save(v, s) // it has been damaged already
 			return
+		} else if list := in.shelf.Find(in.idOf(b)); err == nil && list.Version != 0 && !in.Chunks.SyncedBody(list) {
+			in.gatherAgain(v, list)
+			return
 		} else if err == nil && isNew {
 			err = in.keep(b, s, v.timing)
 		}

@@ -76,6 +76,15 @@ func (wr *Writer) hasChunks(w *write) bool {
 	return false
 }
 
+// awaitOwnChunks leaves a write unconfirmed whose keeper has it, until a chunk that this disk has lost is back. It holds up no later write.
+func (wr *Writer) awaitOwnChunks(w *write) {
+	if queue := wr.queues[w.key]; slices.Index(queue, w) < len(queue)-1 {
+		wr.finish(w, Result{Outcome: Unconfirmed, Reason: Superseded})
+		return
+	}
+	w.notBefore = wr.Now + holding.ReviewEvery
+}
+
 // awaitsKeeper holds back a large write that only the news has shown to be stored, until its keeper has said so too.
 // Otherwise its repair would begin, and might send it all again. No client's time runs out over this.
 func (wr *Writer) awaitsKeeper(w *write) bool {

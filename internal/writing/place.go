@@ -138,6 +138,10 @@ func (wr *Writer) settle(w *write) {
 			w.notBefore, w.body.Partner, w.body.PartnerDisk = wr.Now+holding.ReviewEvery, wr.Self, 0 // nobody watches that partner meanwhile
 			return
 		}
+		if !wr.Chunks.SyncedBody(wr.HeldOf(w.key)) {
+			wr.awaitOwnChunks(w)
+			return
+		}
 		wr.Counters["writes_saved"]++
 		if w.ending != takenBack {
 			w.ending = saved

@@ -25,6 +25,7 @@ const (
 	Sign        Event = iota // the owner has made its commit
 	Unsign                   // its disk has failed to take that
 	Receive                  // a neighbour has been sent the write
+	Unreceive                // its disk has lost a chunk before it could say so
 	Acknowledge              // that neighbour is about to say so
 	Confirm                  // the owner has learned of it
 	Withdraw                 // a version that the owner had forgotten has overtaken the write
@@ -60,6 +61,7 @@ const (
 	SyncedHere     Fact = 1 << iota
 	syncedOnSender      // which offers it only then
 	unshared            // no other device has been offered it
+	unacknowledged      // its sender has not been told that it is here
 	saved               // two disks have had it
 	onTwoOthers         // two other disks have it, and are bound to keep it
 	overtaken           // a higher version is saved that does not descend from it
@@ -77,6 +79,7 @@ var table = [...]transition{
 	Sign:        {Owner, Absent, Pending, 0},
 	Unsign:      {Owner, Absent | Pending, Absent, unshared},
 	Receive:     {Holder, Absent | Pending, Pending, syncedOnSender},
+	Unreceive:   {Holder, Pending, Absent, unacknowledged},
 	Acknowledge: {Holder, Pending, Pinned, SyncedHere},
 	Confirm:     {Owner, anyState, Pinned, saved},
 	Withdraw:    {Owner, Pending, Absent, overtaken},

@@ -8,10 +8,6 @@ import (
 
 // A change to the node may redraw these seeds, so a pass proves no fix.
 
-func TestALargeWriteIsNotSavedOnAChunkThatGoesBadDuringTheSync(t *testing.T) {
-	searchWidely(knownbug.Expect(t, 1330, "saved/(served|acknowledged)-early at .*, item 2:"), Search{First: 53000189, Seeds: 1})
-}
-
 func TestADisplacedVersionThatIsDamagedBesideATwinIsRepaired(t *testing.T) {
 	judge := knownbug.Expect(t, 1331, "^survives/displaced-on-one-disk at .*, item 0:")
 	for _, f := range (Search{First: 52202551, Seeds: 1, Order: true, Workers: 1}).Run(t.Context()).Failures {

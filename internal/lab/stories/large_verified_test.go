@@ -198,3 +198,30 @@ func TestARegainedLargeVersionIsReportedAsPinnedOnlyOnceItsChunksAreSynced(t *te
 	s.Play(owner, scenario.Kill, scenario.DiskOK, scenario.Start)
 	s.EndTogether()
 }
+
+func TestALargeWriteIsNotSavedOnAChunkThatGoesBadDuringTheSync(t *testing.T) { // bug 1330
+	for device, role := range map[int]store.Role{backup: store.Pending, owner: store.Pinned} {
+		t.Run(fmt.Sprint("device ", device), func(t *testing.T) {
+			s, body := largeCrew(t, 2), noise.Bytes(400_000)
+			s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: device, Arg: 300})
+			c := s.putLargeSynced(body, time.Minute, 3*time.Minute)
+			before := s.Node(owner).Highest(c.WriteRequest.Name)
+			syncsList := func() bool {
+				files, _ := store.BodyFiles(s.Disk(device))
+				return slices.ContainsFunc(files, func(f store.BodyFile) bool {
+					n, isItem := s.ItemOf(f.Key)
+					return isItem && n == largeItem && f.Role == role && f.Version > before
+				})
+			}
+			if !s.RunUntil(2*time.Minute, syncsList) || c.Done {
+				t.Fatal("the story has missed the sync of the list")
+			}
+			s.rot(device, body)
+			if _, err := s.Node(device).Chunk(s.Clock(device), s.Identities[owner].Device, c.WriteRequest.Name, c.WriteRequest.List().Chunks[0]); err == nil {
+				t.Fatal("the device has not noticed the damage")
+			}
+			s.Expect(c, record.Saved)
+			s.expectLargeAlone(body, device)
+		})
+	}
+}
