@@ -119,6 +119,7 @@ type turn struct {
 	engaged    bool
 	Ticket     uint64       // 0 until it accepts
 	working    bool         // it has said that it is collecting
+	lastRoom   bool         // it was asked to go past its share
 	waited     bool         // for the air, when that was last looked at
 	Highest    item.Version // that it knows of
 	Clock      int64        // its wall clock, in Unix seconds
@@ -281,7 +282,7 @@ func (pl *Placer) request(p *Placement) []byte {
 		if pl.partners.isLeaving(p.peer) && p.Motive != forThird || p.unsaved { // choose has then found no other
 			terms |= termInsists
 		}
-		if p.Motive == ForWrite && pl.isPastShare(p.peer, p.Size) && pl.leavesRoomForRepairs(p) { // likewise, or it has the version before
+		if p.lastRoom = pl.needsLastRoom(p); p.lastRoom { // likewise, or it has the version before
 			terms |= termLastRoom
 		}
 		if p.isRepair() && pl.allPastShare(p.Size) {
@@ -318,6 +319,10 @@ func (pl *Placer) request(p *Placement) []byte {
 		w.Raw(p.head)
 	}
 	return w
+}
+
+func (pl *Placer) needsLastRoom(p *Placement) bool {
+	return p.Motive == ForWrite && pl.isPastShare(p.peer, p.Size) && pl.leavesRoomForRepairs(p)
 }
 
 func (pl *Placer) engageNext(p *Placement) bool {
@@ -418,6 +423,9 @@ func (pl *Placer) hearRefusal(p *Placement, why refusal) {
 			pl.noteShort(p.peer)
 		} else {
 			pl.shun(p.peer, shun{p.Size, pl.Now + ShunFull, p.Motive == ForWrite})
+		}
+		if why == refuseNoRoom && !p.lastRoom && pl.needsLastRoom(p) { // only this has shown that it is past its share
+			p.tried = Without(p.tried, p.peer)
 		}
 	default:
 		p.sendAt = pl.Now + calmRetry // the news of the newer version is on its way, and will end this placement

@@ -82,7 +82,7 @@ func TestATinyThirdDeviceHoldsNoPairBack(t *testing.T) {
 		s.RunFor(time.Second)
 	}
 	if refused > 0 {
-		knownbug.Expect(t, 1329, "^photos refused: 1$").Errorf("photos refused: %d", refused)
+		t.Errorf("photos refused: %d", refused)
 	}
 	s.End()
 }
