@@ -49,7 +49,7 @@ func (c *Client) board(ctx context.Context, query url.Values, wait time.Duration
 	sent, room := map[string]bool{}, mostFloorBytes
 	for {
 		var b Board
-		a, err := c.exchange(ctx, request{method: http.MethodGet, path: "/v1/board", query: query}, wait)
+		a, err := c.exchange(ctx, request{method: http.MethodGet, path: "/v1/board", query: query, unpaged: true}, wait)
 		if err == nil {
 			err = a.decode(&b)
 		}

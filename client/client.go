@@ -117,6 +117,7 @@ type request struct {
 	// connected is called, if set, when it is about to be written to a connection. It may change the header.
 	connected func(net.Conn, http.Header)
 	moved     func() // is called, if set, as its body goes
+	unpaged   bool   // its answer grows with the catalog
 }
 
 // send returns the device's answer, whatever its status.
@@ -167,7 +168,7 @@ func (c *Client) openAnswer(ctx context.Context, r request) (*http.Response, err
 	if response.StatusCode < http.StatusBadRequest {
 		return response, nil
 	}
-	whole, err := c.readAnswer(response)
+	whole, err := c.readAnswer(r, response)
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +190,7 @@ func (c *Client) exchange(ctx context.Context, r request, wait time.Duration) (a
 	response, err := c.send(stall.ctx, r)
 	if err == nil {
 		response.Body = movingBody{response.Body, r.moved}
-		a, err = c.readAnswer(response)
+		a, err = c.readAnswer(r, response)
 	}
 	if err != nil && stall.ctx.Err() != nil && ctx.Err() == nil {
 		err = c.noAnswer(context.DeadlineExceeded)
@@ -197,9 +198,12 @@ func (c *Client) exchange(ctx context.Context, r request, wait time.Duration) (a
 	return a, err
 }
 
-func (c *Client) readAnswer(response *http.Response) (answer, error) {
+func (c *Client) readAnswer(r request, response *http.Response) (answer, error) {
 	defer response.Body.Close()
-	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxAnswerBytes))
+	if !r.unpaged {
+		response.Body = http.MaxBytesReader(nil, response.Body, maxAnswerBytes)
+	}
+	body, err := io.ReadAll(response.Body)
 	if err != nil {
 		return answer{}, c.noAnswer(err)
 	}
