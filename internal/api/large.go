@@ -63,11 +63,7 @@ func sendPreview(w http.ResponseWriter, preview []byte) {
 func placeIn(body *io.SectionReader) []byte {
 	start := make([]byte, min(body.Size(), item.MaxBodyBytes))
 	_, _ = body.ReadAt(start, 0) // what cannot be read names no place
-	if body.Size() <= item.MaxBodyBytes {
-		return start
-	}
-	kind := http.DetectContentType(start)
-	if found := whereabouts.Of(start); kind == "image/jpeg" || found == (whereabouts.Finding{}) && kind != "application/zip" && kind != "application/x-gzip" {
+	if body.Size() <= item.MaxBodyBytes || http.DetectContentType(start) == "image/jpeg" || !whereabouts.MayFollow(start) {
 		return start
 	}
 	whole := make([]byte, body.Size())

@@ -110,3 +110,19 @@ func FuzzAnyFileGivesWellFormedFeaturesOrNone(f *testing.F) {
 		}
 	})
 }
+
+func TestNoPartOfALayerIsLostOrMisnamedUntold(t *testing.T) { // bug 1353
+	const at, drawn = "<Point><coordinates>1,2</coordinates></Point>", "[{type:Point,coordinates:[1,2]},"
+	for file, want := range map[string]struct{ features, remark string }{
+		"<kml><PhotoOverlay><name>stair</name>" + at + "</PhotoOverlay></kml>":                                             {drawn + "{name:stair}]", "picture"},
+		"<kml><Placemark><atom:author><atom:name>J</atom:name></atom:author><name>gate</name>" + at + "</Placemark></kml>": {drawn + "{name:gate}]", ""},
+		`<kml><gx:CascadingStyle kml:id="a"><Style><IconStyle><color>ff0000ff</color></IconStyle></Style></gx:CascadingStyle>` +
+			"<Placemark><styleUrl>#a</styleUrl>" + at + "</Placemark></kml>": {drawn + "{marker-color:#ff0000}]", ""},
+		`{"type": "Topology", "objects": {"a": {"type": "Polygon", "arcs": [[0]]}}, "arcs": [[[1, 2], [2, 2], [2, 3], [1, 2]]]}`: {"", "TopoJSON"},
+	} {
+		got := Draw([]byte(file))
+		if features := strings.Join(drawnAsText(t, got), ""); features != want.features || !strings.Contains(got.Remark, want.remark) {
+			t.Errorf("%.60q gives %s and %q", file, features, got.Remark)
+		}
+	}
+}

@@ -96,6 +96,9 @@ func (l *layer) addObjects(text json.RawMessage, nesting int, asFeatures bool) (
 
 // addObject returns a geometry only if features are wanted.
 func (l *layer) addObject(o *object, nesting int) (*Geometry, error) {
+	if string(o.Type) == `"Topology"` {
+		return nil, errors.New("it is TopoJSON; export it as GeoJSON")
+	}
 	var crs any
 	if len(o.CRS) > maxSystemBytes {
 		return nil, unreadableJSON(errors.New("its crs is too long"))

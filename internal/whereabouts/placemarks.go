@@ -1,6 +1,7 @@
 package whereabouts
 
 import (
+	"cmp"
 	"encoding/hex"
 	"math"
 	"slices"
@@ -23,7 +24,7 @@ type placemarks struct {
 	began   int            // and of the open feature
 	field   string         // the name of the open Data
 
-	inWaypoint bool
+	inWaypoint, inAuthor bool
 
 	style, kind string                    // the id of the open style, and which of its parts is open
 	styles      map[string]map[string]any // by id; a StyleMap has only a styleKey
@@ -36,11 +37,14 @@ const styleKey = "styleUrl"
 
 // open must come before the markup reads the tag, and leaves it the attributes that it needs.
 func (p *placemarks) open(name string, tokens *html.Tokenizer) {
-	p.linksOut, p.hasOverlay = p.linksOut || name == "networklink", p.hasOverlay || name == "groundoverlay"
-	switch name {
-	case "placemark", "groundoverlay", "wpt", "trk", "rte":
+	p.linksOut, p.hasOverlay = p.linksOut || name == "networklink", p.hasOverlay || isOverlay(name)
+	if isFeature(name) {
 		p.feature, p.parts, p.rings = &Feature{Properties: map[string]any{}}, nil, nil
-		p.from, p.began, p.inWaypoint = len(p.positions), len(p.positions), name == "wpt"
+		p.from, p.began, p.inWaypoint, p.inAuthor = len(p.positions), len(p.positions), name == "wpt", false
+	}
+	switch name {
+	case "author":
+		p.inAuthor = true
 	case "point", "linestring", "linearring", "track", "trkseg", "location":
 		p.from = len(p.positions)
 	case "polygon":
@@ -49,8 +53,8 @@ func (p *placemarks) open(name string, tokens *html.Tokenizer) {
 		p.kind = name
 	case "data", "simpledata":
 		p.field = p.words([]byte(attributes(tokens, "name")[0]))
-	case "style", "stylemap":
-		if id := attributes(tokens, "id")[0]; id != "" && p.feature == nil && len(p.styles) < maxFeatures {
+	case "style", "stylemap", "cascadingstyle": // the last is Google Earth's, and holds a Style without an id
+		if id := cmp.Or(attributes(tokens, "id", "kml:id")...); id != "" && p.feature == nil && len(p.styles) < maxFeatures {
 			p.style, p.styles[id] = id, map[string]any{}
 		}
 	}
@@ -63,6 +67,8 @@ func (p *placemarks) close(name string, text []byte) error {
 		return nil
 	}
 	switch name {
+	case "author":
+		p.inAuthor = false
 	case "value", "simpledata":
 		if p.field != "" {
 			p.feature.Properties[p.field], p.field = p.words(text), ""
@@ -86,9 +92,9 @@ func (p *placemarks) close(name string, text []byte) error {
 			p.feature.Properties["fill-opacity"] = 0 // only the picture's outline is known
 		}
 	}
-	// The points of a track or a route have names of their own.
+	// An author, and the points of a track or a route, have names of their own.
 	ofPoint := p.root == "gpx" && len(p.positions) > p.began && !p.inWaypoint
-	if property := textProperties[name]; property != "" && !ofPoint && p.feature.Properties[property] == nil {
+	if property := textProperties[name]; property != "" && !ofPoint && !p.inAuthor && p.feature.Properties[property] == nil {
 		p.feature.Properties[property] = p.words(text)
 	}
 	if isFeature(name) {
@@ -100,8 +106,10 @@ func (p *placemarks) close(name string, text []byte) error {
 }
 
 func isFeature(name string) bool {
-	return slices.Contains([]string{"placemark", "groundoverlay", "wpt", "trk", "rte"}, name)
+	return isOverlay(name) || slices.Contains([]string{"placemark", "wpt", "trk", "rte"}, name)
 }
+
+func isOverlay(name string) bool { return name == "groundoverlay" || name == "photooverlay" }
 
 // shape takes the positions since the last one.
 func (p *placemarks) shape() (points [][2]float64) {

@@ -43,6 +43,12 @@ func Of(file []byte) Finding {
 	return l.finding()
 }
 
+// MayFollow reports whether the rest of a file that starts so may tell of its place.
+func MayFollow(start []byte) bool {
+	text := bytes.TrimLeft(new(layer).textOf(start), spaces)
+	return isPacked(start) || bytes.IndexAny(text, "<{["+recordSeparator) == 0 || Of(start) != Finding{}
+}
+
 func ofBasemap(file []byte) Finding {
 	m, err := basemap.Open(file)
 	if err != nil {
@@ -59,11 +65,16 @@ func (l *layer) read(file []byte) (isLayer bool, _ error) {
 	if isPacked(file) {
 		return l.readPacked(file)
 	}
-	text, _ := io.ReadAll(l.asDeclared(bytes.NewReader(file))) // bad UTF-16 is replaced, not refused
+	text := l.textOf(file)
 	if isMarkup(text) {
 		return l.readMarkup(bytes.NewReader(text))
 	}
 	return l.readGeoJSON(text)
+}
+
+func (l *layer) textOf(file []byte) []byte {
+	text, _ := io.ReadAll(l.asDeclared(bytes.NewReader(file))) // bad UTF-16 is replaced, not refused
+	return text
 }
 
 const spaces = " \t\r\n"
