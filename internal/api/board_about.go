@@ -21,7 +21,7 @@ func (s *Server) nameRecord(write *core.WriteRequest) {
 		return
 	}
 	// One that stands already may only be having a slip mended, which says nothing of a later version or another record.
-	about, named := item.About(s.standingType(write.Name))
+	about, named := item.About(s.lastType(write.Name))
 	if record := s.device.Entry(owner, name); !named {
 		about = cmp.Or(item.SameAsOf(record.Type).Version, record.Version)
 	}
@@ -34,16 +34,12 @@ func (s *Server) nameRecord(write *core.WriteRequest) {
 	write.Type += fmt.Sprint("; about=", about)
 }
 
-// standingType returns the type of an own item's last write, in the outbox or else saved, or "" if that deletes it.
-func (s *Server) standingType(name string) string {
-	self := s.device.Identity().Device
-	for _, entry := range slices.Backward(s.threads().waitingFor(self, name)) {
-		if entry.Write.Name == name {
+// lastType returns the type of an own item's last write, in the outbox or else saved. Only a TAK event's deletion has one.
+func (s *Server) lastType(name string) string {
+	for _, entry := range slices.Backward(s.outbox.List()) {
+		if entry.Write.Name == name && !entry.Refused() {
 			return entry.Write.Type
 		}
 	}
-	if saved := s.device.Entry(self, name); !saved.Deleted {
-		return saved.Type
-	}
-	return ""
+	return s.device.Entry(s.device.Identity().Device, name).Type
 }

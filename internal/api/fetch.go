@@ -87,8 +87,11 @@ func (g *gathering) parseFloors() error {
 }
 
 // listAll returns all the pages of a selection as one.
-func (s *Server) listAll(selection core.Selection, contains string, wanted func(core.Listed) bool) (all core.Page) {
-	query := core.Query{Contains: contains, Prefix: selection.Prefix, Owner: selection.Owner, Near: selection.Near, WithinM: selection.WithinM}
+func (s *Server) listAll(selection core.Selection, contains string, wanted func(core.Listed) bool) core.Page {
+	return s.listPages(core.Query{Contains: contains, Prefix: selection.Prefix, Owner: selection.Owner, Near: selection.Near, WithinM: selection.WithinM}, wanted)
+}
+
+func (s *Server) listPages(query core.Query, wanted func(core.Listed) bool) (all core.Page) {
 	for page := s.device.List(query); ; page = s.device.List(query) {
 		all.Behind, all.Unplaced, all.Cursor = all.Behind || page.Behind, page.Unplaced, cmp.Or(all.Cursor, page.Cursor)
 		for _, l := range page.Items {

@@ -35,13 +35,18 @@ func (s *Server) standingOf(l core.Listed) (standing eventStanding) {
 	if !isEvent(l) {
 		return standing
 	}
-	forAll := schema.EventForAll(l.Name)
-	others := s.listAll(core.Selection{Prefix: forAll}, "", func(other core.Listed) bool {
-		return isEvent(other) && schema.EventForAll(other.Name) == forAll && (other.Owner != l.Owner || other.Name != l.Name)
-	}).Items
+	others := slices.DeleteFunc(s.eventsBeside(l.Name), func(other core.Listed) bool { return other.Owner == l.Owner && other.Name == l.Name })
 	words := each(append(others, l), func(l core.Listed) cot.Word { return s.wordOf(l, len(others) > 0) })
 	shown, own := cot.OnMap(words), words[len(others)]
 	return eventStanding{own, !slices.ContainsFunc(shown, own.Is) || own.HasLapsed(l.Age, l.AgeAtLeast), len(shown) > 1}
+}
+
+// eventsBeside lists the items that are named for the same subject, and the deletions that have kept their types.
+func (s *Server) eventsBeside(name string) []core.Listed {
+	forAll := schema.EventForAll(name)
+	return s.listPages(core.Query{Prefix: forAll, WithDeleted: true}, func(l core.Listed) bool {
+		return isEvent(l) && schema.EventForAll(l.Name) == forAll && (!l.Deleted || item.MediaType(l.Type) != "")
+	}).Items
 }
 
 func isEvent(l core.Listed) bool {
@@ -51,6 +56,9 @@ func isEvent(l core.Listed) bool {
 // wordOf reads a body that is here, unless the catalog says enough.
 func (s *Server) wordOf(l core.Listed, hasRivals bool) cot.Word {
 	word := cot.Listed(l.Owner, l.Name, item.MediaType(l.Type), l.Bytes, uint64(l.Version))
+	if l.Deleted {
+		return word.Removed()
+	}
 	if (hasRivals || !word.IsDescribed()) && l.Held == l.Version && l.Bytes <= cot.MaxStoredBytes {
 		got := s.readWhole(context.Background(), core.ReadRequest{Owner: l.Owner, Name: l.Name, Min: l.Version, HasFloor: true})
 		if e, err := cot.Parse(got.body); err == nil && got.Sealed.Version == l.Version {

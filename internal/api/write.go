@@ -132,10 +132,15 @@ func (s *Server) parseHead(w http.ResponseWriter, r request) (write core.WriteRe
 
 func (s *Server) parseRest(r request, write *core.WriteRequest) error {
 	if write.EvenIfUnknown {
-		return s.parseOrigin(r, write)
-	} else if write.Delete {
+		if err := s.parseOrigin(r, write); err != nil {
+			return err
+		}
+	}
+	if write.Delete {
+		s.keepEventType(write)
 		return nil
 	}
+	s.stampEvent(r, write)
 	if err := s.choosePlace(r.Header, write); err != nil {
 		return err
 	}

@@ -59,10 +59,10 @@ func (w Word) replaces(old Word) bool {
 		return false
 	case slices.Contains(w.seen, old.id):
 		return true
-	case !w.aware: // a program or an earlier release has only the time to say so. One of unknown time may be the later
+	case !w.aware: // an earlier release has only the time to say so. One of unknown time may be the later
 		return !old.At.IsZero() && compareTimes(w, old) > 0
 	case w.latest && w.home != old.home && w.FollowsOwn(old): // a client knows what it has said itself
-		return !slices.Contains(old.seen, w.id)
+		return !slices.Contains(old.seen, w.id) && (w.fate == stored || w.At.After(old.At) || len(old.seen) == 0) // a removed word has lost its id
 	case !w.At.After(old.At) || !old.aware:
 		return false
 	case old.Kind == Track: // it may have waited for its turn, where nobody could name it

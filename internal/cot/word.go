@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/item"
 )
 
 // Prefix starts the names of the items that hold events.
@@ -32,10 +33,12 @@ const (
 )
 
 const (
-	codeBytes    = 5
-	maxTypeBytes = 127
-	latestMark   = "!"
+	codeBytes  = 5
+	latestMark = "!"
 )
+
+// maxTypeBytes leaves room for the mark of an urgent item.
+var maxTypeBytes = item.MaxGivenTypeBytes - len(item.MarkUrgent(""))
 
 // Word is what one item says of its subject. The item's type has all of it, so the catalog shows what stands even while bodies are out of reach:
 //
@@ -43,7 +46,7 @@ const (
 //
 // Numbers are milliseconds in base 36. SAYS, HOME and CLIENT are codes, and SEEN is a run of them. A "!" after CLIENT marks that client's latest.
 // DATED, MADE and CAME count from TIME, and only a word with a CLIENT has them.
-// An item of an earlier release has only its time there, and one that another program has written may have nothing.
+// An item of an earlier release has only its time there. One that another program has written has what Stamp adds.
 type Word struct {
 	Owner, Name string
 	At          time.Time // by its writer's clock
@@ -62,6 +65,7 @@ type Word struct {
 	came    time.Time // to its device, likewise
 	seen    []string  // the ids of the words that it replaces
 	aware   bool      // it has such a list
+	whole   bool      // its type says all of this
 	fate    fate
 }
 
@@ -80,7 +84,7 @@ func code(parts ...any) string {
 
 // WordOf returns an event as a word that replaces none. The client is its writer's uid, or "".
 func WordOf(e Event, owner, client string) Word {
-	w := Word{Owner: owner, Name: Prefix + schema.EventName(e.Subject(), e.Addressees()), aware: true}
+	w := Word{Owner: owner, Name: Prefix + schema.EventName(e.Subject(), e.Addressees()), aware: true, whole: true}
 	if client != "" {
 		w.client = code(client)
 	}
@@ -141,6 +145,13 @@ func (w *Word) describe(e Event) {
 // Replacing returns the word as one that has seen those of all that its writer knew of.
 // If the type has no room for them all, it leaves out those that most others have replaced.
 func (w Word) Replacing(all []Word, knew func(Word) bool) Word {
+	longest := w
+	longest.seen, longest.Waited = nil, w.Holds
+	w.seen = w.idsOf(all, knew, maxTypeBytes-len(longest.Type()))
+	return w
+}
+
+func (w Word) idsOf(all []Word, knew func(Word) bool, roomBytes int) (ids []string) {
 	all = slices.DeleteFunc(slices.Clone(all), func(old Word) bool { return old.Owner == w.Owner && old.Name == w.Name })
 	replaced := map[string]int{}
 	for _, old := range all {
@@ -149,15 +160,19 @@ func (w Word) Replacing(all []Word, knew func(Word) bool) Word {
 		}
 	}
 	slices.SortStableFunc(all, func(a, b Word) int { return replaced[a.id] - replaced[b.id] })
-	w.seen, w.Waited = nil, w.Holds // a track's longest type
-	room := (maxTypeBytes - len(w.Type())) / codeBytes
 	for _, old := range all {
-		if old.id != "" && old.fate == stored && len(w.seen) < room && knew(old) {
-			w.seen = append(w.seen, old.id)
+		if old.id != "" && old.fate == stored && len(ids) < roomBytes/codeBytes && knew(old) {
+			ids = append(ids, old.id)
 		}
 	}
-	w.Waited = 0
-	return w
+	return ids
+}
+
+func splitIDs(run string) (ids []string) {
+	for id := range slices.Chunk([]byte(run), codeBytes) {
+		ids = append(ids, string(id))
+	}
+	return ids
 }
 
 // Type is the content type of its item.
@@ -185,32 +200,36 @@ func Listed(owner, name, contentType string, bytes int, version uint64) Word {
 	media, params, _ := mime.ParseMediaType(contentType)
 	if media != schema.EventType || params["t"] == "" {
 		w.id = code(w.id, owner, version)
-		return w
+		return w.withStamp(contentType)
 	}
 	w.At = time.UnixMilli(number(params["t"]))
 	if parts := strings.Split(params["w"], "."); len(parts) == 5 && len(parts[0]) == 1 {
-		w.Kind, w.Says, w.home, w.aware = Kind(parts[0][0]), parts[1], parts[2], true
+		w.Kind, w.Says, w.home, w.seen, w.aware, w.whole = Kind(parts[0][0]), parts[1], parts[2], splitIDs(parts[4]), true, true
 		w.client, w.latest = strings.CutSuffix(parts[3], latestMark)
-		for id := range slices.Chunk([]byte(parts[4]), codeBytes) {
-			w.seen = append(w.seen, string(id))
-		}
 		if offsets := strings.Split(params["o"], "."); len(offsets) == 3 {
 			moment := func(i int) time.Time { return time.UnixMilli(w.At.UnixMilli() + number(offsets[i])) }
 			w.dated, w.made, w.came = moment(0), moment(1), moment(2)
 		}
 		holds, waited, _ := strings.Cut(params["l"], ".")
 		w.Holds, w.Waited = time.Duration(number(holds))*time.Millisecond, time.Duration(number(waited))*time.Millisecond
+		return w
 	}
-	return w
+	return w.withStamp(contentType)
 }
 
 // IsDescribed reports whether the type says all that the body does, unless somebody has put another body under it.
-func (w Word) IsDescribed() bool { return w.aware }
+func (w Word) IsDescribed() bool { return w.whole }
+
+// GoesByTime reports whether it names nothing, and so replaces all words with an earlier time.
+func (w Word) GoesByTime() bool { return !w.aware }
+
+// MayReplace reports whether it has names or a time to do that by.
+func (w Word) MayReplace() bool { return w.aware || !w.At.IsZero() }
 
 // With returns a listed word as its body has it. "cairn put" keeps a type, and what it writes is a word that nobody has seen.
 func (w Word) With(e Event) Word {
 	listed := w
-	if w.describe(e); listed.aware && (w.Says != listed.Says || !w.At.Equal(listed.At)) {
+	if w.describe(e); listed.whole && (w.Says != listed.Says || !w.At.Equal(listed.At)) {
 		w.id, w.home, w.client, w.latest, w.Waited = code(w.id, w.Owner, w.version), "", "", false, 0
 		w.dated, w.made = time.Time{}, time.Time{}
 	}
@@ -222,11 +241,16 @@ func (w Word) Is(other Word) bool {
 	return w.id == other.id && w.Owner == other.Owner && w.Says == other.Says && (w.version == other.version || w.version == 0 || other.version == 0)
 }
 
-// Removed returns what is left of a word whose item is deleted. What it has replaced stays replaced, unless it was never saved.
-func (w Word) Removed(wasSaved bool) Word {
-	if w.Kind, w.Says, w.fate = Ending, "", removed; !wasSaved {
-		w.fate = withdrawn
-	}
+// Removed returns what is left of a word whose item is deleted. The deletion keeps its type, so what it has replaced stays replaced.
+func (w Word) Removed() Word {
+	w.Kind, w.Says, w.fate = Ending, "", removed
+	return w
+}
+
+// Withdrawn is Removed for a word that leaves no type behind, as when it was never saved. It replaces nothing.
+func (w Word) Withdrawn() Word {
+	w = w.Removed()
+	w.fate = withdrawn
 	return w
 }
 

@@ -71,13 +71,7 @@ func (s *Server) hear(ctx context.Context, listed client.Item) error {
 			return nil
 		}
 	}
-	id := itemID{listed.Owner, listed.Name}
-	isNews := !s.loadedAt.IsZero() && listed.Version > s.versions[id].known
-	err := s.load(ctx, listed)
-	if isNews {
-		err = errors.Join(err, s.spareUnseen(ctx, s.shared.item(id)))
-	}
-	if err != nil {
+	if err := s.load(ctx, listed); err != nil {
 		return err
 	}
 	return s.contestRepeats(ctx, listed)
@@ -94,7 +88,8 @@ func (s *Server) load(ctx context.Context, listed client.Item) (err error) {
 		return nil
 	}
 	if s.versions[id] = (loaded{listed.Version, was.read}); listed.Deleted {
-		return s.takeAway(ctx, id, true)
+		s.takeAway(id, listed.Type)
+		return nil
 	}
 	if listed.Version > was.known {
 		r.word = cot.Listed(id.owner, id.name, listed.Type, listed.Bytes, listed.Version)
@@ -130,7 +125,7 @@ func (s *Server) withBody(ctx context.Context, r record, got client.Version, isL
 		next := entryOf(e, word, got.Age)
 		if next.ageUnknown = got.AgeAtLeast; r.entry != nil && r.key() != keyOf(next.subject) { // its item is now about something else
 			rest := deletionOf(r.entry)
-			rest.word = r.word.Removed(false)
+			rest.word = r.word.Withdrawn()
 			rest.word.Name += "\n" + r.key() // which is no item's
 			s.shared.put(recordOf(rest))
 		}
@@ -143,29 +138,22 @@ func (s *Server) withBody(ctx context.Context, r record, got client.Version, isL
 }
 
 // takeAway leaves a deletion in an item's place, for the clients that have it.
-func (s *Server) takeAway(ctx context.Context, id itemID, wasSaved bool) error {
+func (s *Server) takeAway(id itemID, keptType string) {
 	r := s.shared.item(id)
 	if r.entry == nil { // a client may have it from before a start, or from another device
 		uid, err := url.PathUnescape(strings.TrimPrefix(schema.EventForAll(id.name), cot.Prefix))
 		if err != nil || uid == "" {
 			s.shared.remove(id)
-			return nil
+			return
 		}
 		r.entry = newEntry(cot.New(uid, "a-u-G", time.Now()), id.owner, 0)
 		r.word.Owner, r.word.Name = id.owner, id.name
 	}
 	rest := deletionOf(r.entry)
-	rest.word = r.word.Removed(wasSaved)
+	if rest.word = r.word.Withdrawn(); keptType != "" {
+		rest.word = cot.Listed(id.owner, id.name, keptType, 0, 0).Removed()
+	}
 	s.shared.put(recordOf(rest))
-
-	if id.owner != s.self { // whose own server, if it has one, is given time to do it
-		s.removed[id] = time.Now()
-		return nil
-	}
-	if _, queued := s.unsaved[id.name]; queued {
-		return nil
-	}
-	return s.keepReplaced(ctx, s.shared.item(id))
 }
 
 func deletionOf(e *entry) *entry {

@@ -10,7 +10,6 @@ import (
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/cot"
-	"example.com/cairn/internal/knownbug"
 )
 
 // Bug 1100.
@@ -138,26 +137,30 @@ func TestAPhoneCancelsItsEmergencyAtAnotherDevice(t *testing.T) {
 	s[0].connect().see("sos", "b-a-o-can")
 }
 
-// As b5f928ba wrote them, with only the time in their types.
+// As b5f928ba wrote them, with only the time in their types. Only a write that repeats a version still gets such a type.
+// They meet long after both servers have started (bug 1299).
 func TestItemsOfTheLastReleaseKeepTheirMeaning(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	now := time.Now().Truncate(time.Millisecond)
 	store := func(s *station, uid, text string, at time.Time) {
-		must(s.api.Put(t.Context(), "tak/"+uid, []byte(text), client.WriteOptions{Type: schema.EventTypeAt(at), Queue: true, NoPlace: strings.Contains(text, "b-a-o-can")}))
+		must(s.api.Put(t.Context(), "tak/"+uid, []byte(text), client.WriteOptions{
+			Type: schema.EventTypeAt(at), SameAs: &client.SameAs{Version: 1}, Queue: true, Wait: client.NoWait, NoPlace: strings.Contains(text, "b-a-o-can"),
+		}))
 	}
-	s[0].stop()
-	s[1].stop()
+	s[1].MoveTo(1)
 	later := now.Add(time.Second)
 	store(s[0], "gate", marker("gate", "open", later), later)
 	store(s[1], "gate", marker("gate", "blocked", now), now)
 	store(s[0], "sos", emergency("sos", "trapped", now), now)
 	store(s[1], "sos", eventText("sos", "b-a-o-can", later, ""), later)
 	store(s[1], "heli", track("heli", "", now, time.Millisecond), now)
-	for _, station := range s { // which are upgraded only now
-		eventually(t, "it lists them", func() bool { return len(station.items()) == 5 })
-		station.serve(nil)
-	}
+	time.Sleep(2 * ageError)
 	merge(0, s...)
+	for _, it := range s[0].items() {
+		if it.Type != schema.EventTypeAt(now) && it.Type != schema.EventTypeAt(later) {
+			t.Fatalf("%s has the type %q", it.Name, it.Type)
+		}
+	}
 	p := s[1].connect()
 	p.see("gate", "open")
 	p.see("sos", "b-a-o-can")
@@ -271,7 +274,7 @@ func TestAnEditThatIsRemovedWithoutItsServerBringsBackNoOlderWord(t *testing.T) 
 	s[1].connect().see("house", "t-x-d-d")
 }
 
-// What is left of bug 1238.
+// Bug 1238.
 func TestAnEditThatIsRemovedWhileNoServerRunsBringsBackNoOlderWord(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	ada := s[0].connect()
@@ -285,8 +288,10 @@ func TestAnEditThatIsRemovedWhileNoServerRunsBringsBackNoOlderWord(t *testing.T)
 	must(s[0].api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
 	eventually(t, "bo has the news", func() bool { return must(s[1].api.Entry(t.Context(), "ada", "tak/house")).Deleted })
 	if strings.Contains(s[1].features(""), "all clear") {
-		knownbug.Expect(t, 1238, "^the older word is back$").Error("the older word is back")
+		t.Error("the older word is back")
 	}
+	s[1].restart()
+	s[1].connect().see("house", "t-x-d-d")
 }
 
 // Bug 1113.

@@ -76,7 +76,6 @@ func (s *Server) dropOvertaken(ctx context.Context, name string) error {
 func (s *Server) watchOutbox(ctx context.Context) {
 	for <-s.loaded; nap.For(ctx, retryAfter); {
 		s.report(ctx, s.followOutbox(ctx))
-		s.report(ctx, s.keepOthersReplaced(ctx))
 	}
 }
 
@@ -121,7 +120,8 @@ func (s *Server) loadQueued(ctx context.Context, w client.QueuedWrite) error {
 			}
 		}
 		s.unsaved[w.Name] = w.ID
-		return s.takeAway(ctx, id, true)
+		s.takeAway(id, w.Type)
+		return nil
 	}
 	body, err := s.device.QueuedBody(ctx, w.ID)
 	if err == nil {
@@ -141,7 +141,8 @@ func (s *Server) loadSaved(ctx context.Context, name string) error {
 	delete(s.unsaved, name)
 	delete(s.versions, id)
 	if listed.Version == 0 || listed.Name != name {
-		return s.takeAway(ctx, id, false)
+		s.takeAway(id, "")
+		return nil
 	}
 	if err = s.load(ctx, listed); err != nil {
 		s.unsaved[name] = 0 // so it is tried again

@@ -172,7 +172,7 @@ func TestTwoProgramsWordsAcrossASplitAreDisputed(t *testing.T) {
 	eventually(t, "bo has the news", func() bool { return len(s[1].items()) == 4 })
 	s[1].serve(nil)
 	if merge(0, s...); !strings.Contains(s[0].features("shed"), "GAS") {
-		knownbug.Expect(t, 1300, "^a word that came while no server ran is erased$").Error("a word that came while no server ran is erased")
+		t.Error("a word that came while no server ran is erased")
 	}
 }
 

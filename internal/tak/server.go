@@ -45,7 +45,6 @@ type Server struct {
 
 	loaded     chan struct{} // closed once the items have been gone through
 	markLoaded func()
-	loadedAt   time.Time
 	started    time.Time
 
 	fetching *semaphore.Weighted // packages for offers
@@ -53,8 +52,7 @@ type Server struct {
 
 	sharing         sync.Mutex // held while the shared picture is changed, and guards the rest
 	versions        map[itemID]loaded
-	unsaved         map[string]uint64    // own items that are ahead of the catalog, with their last write's ID in the outbox
-	removed         map[itemID]time.Time // other devices' items that have just been deleted
+	unsaved         map[string]uint64 // own items that are ahead of the catalog, with their last write's ID in the outbox
 	pace            time.Duration
 	tracks, repeats line                 // wait for their turn on the air
 	repeatsAhead    int                  // have been written out of turn
@@ -67,8 +65,8 @@ func NewServer(device *client.Client, name string, log io.Writer) *Server {
 	s := &Server{device: device, self: name, log: log, shared: newPicture(), passing: newPicture(), joined: make(chan struct{}, 1), loaded: make(chan struct{})}
 	s.fetching, s.patience, s.pace = semaphore.NewWeighted(packagesAtOnce), stallTimeout, pace
 	s.versions, s.unsaved, s.repeatedAt = map[itemID]loaded{}, map[string]uint64{}, map[string]time.Time{}
-	s.lastSessions.of, s.removed = map[string]*session{}, map[itemID]time.Time{}
-	s.markLoaded = sync.OnceFunc(func() { s.loadedAt = time.Now(); close(s.loaded) })
+	s.lastSessions.of = map[string]*session{}
+	s.markLoaded = sync.OnceFunc(func() { close(s.loaded) })
 	return s
 }
 

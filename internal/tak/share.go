@@ -95,7 +95,7 @@ func (s *Server) draftOf(c *session, e event) (d draft) {
 	}
 
 	// Clients go by the time, whatever the clocks say, and so does a word that names none.
-	at, below := e.Moment("time"), slices.DeleteFunc(slices.Clone(all), func(r record) bool { return d.repeated == nil && r.word.IsDescribed() && !knew(r.word) })
+	at, below := e.Moment("time"), slices.DeleteFunc(slices.Clone(all), func(r record) bool { return d.repeated == nil && !r.word.GoesByTime() && !knew(r.word) })
 	least := below.lastTime().Add(time.Millisecond)
 	if d.isRedated = at.Before(least); d.isRedated {
 		e = e.Clone()

@@ -1,15 +1,15 @@
-# 1238. Removing a TAK edit on a device without `--tak` brings back another device's older word
-
-Fixed where any TAK server that has seen the edit runs. Open where none does.
+# 1238. Removing a TAK edit on a device without `--tak` brought back another device's older word
 
 **Found** by the model that fixed bug 1107, by reading its fix.
 
-**Shows** when one device has edited another's marker, and `cairn rm tak/UID` then removes that edit while its device runs without `--tak`. The map has the first marker again, and so have the clients of a device that starts later. With `--tak` it is back only until the owner's deletion has arrived.
+**Showed** when one device had edited another's marker, and `cairn rm tak/UID` then removed that edit while no TAK server ran. The map had the first marker again.
 
-**Cause.** What a word has replaced is in its item's type, and a deleted item has none. Only the owner's TAK server stores a deletion in its place.
+**Cause.** What a word has replaced is in its item's type, and a deleted item had none.
 
-**Fix.** Any server that has seen the edit stores that deletion after 3 to 5 s, unless the owner's has come. The older word is on the map until then.
+**Fix.** The deletion of an event keeps that type. Commits and listings always had the field, so no format has changed. The map and the server both read it.
 
-**Left.** A server that starts later sees only a deleted item. Ages cannot say what it had replaced: the removal of a replaced word is also younger than the word that stands. A deletion that keeps its type would need a change to the core, and was not tried.
+**Failed.** Having the owner's TAK server store a deletion in the item's place, and then any server after 3 s. The older word was on the map meanwhile, and for good if no server had seen the edit. That code is gone.
 
-**Test.** `TestAnEditThatIsRemovedWithoutItsServerBringsBackNoOlderWord` in `internal/tak`. `TestAnEditThatIsRemovedWhileNoServerRunsBringsBackNoOlderWord` is expected to fail.
+**Cost.** Such a deletion has 50 to 124 bytes more. One that a device of an earlier release signs has no type, and brings the older word back as it did there.
+
+**Test.** `TestAnEditThatIsRemovedWhileNoServerRunsBringsBackNoOlderWord` in `internal/tak`, which has lost its mark.

@@ -6,8 +6,6 @@
 
 **Cause.** Such a word replaced none that a TAK server had written.
 
-**Fix.** It replaces all words of an earlier time. If one of those reaches its device only afterwards, the TAK server there stores it again with the names of the others, so that this one is disputed.
-
-**Cost.** On a device without `--tak`, a program's word goes by its time alone, also across a split, as in b5f928ba.
+**Fix.** It replaces the words of an earlier time that its device had: see [1300](1300-programs-word-without-server.md).
 
 **Test.** `TestAProgramsEditReplacesTheEarlierWordsThatItsDeviceHad` in `internal/tak`.

@@ -4,8 +4,8 @@
 
 **Cause.** The server spared a word that arrived late only if a TAK server had written it.
 
-**Fix.** It spares any.
+**Fix.** That of [1300](1300-programs-word-without-server.md).
 
-**Cost.** An item of b5f928ba that first arrives after the upgrade is disputed too, where its time had decided.
+**Failed.** Sparing any word that arrived late. An emergency that b5f928ba had stored and cancelled came back if it first reached the cancelling device after the upgrade. A model reading that fix gave the lead, and the second test below shows it at 0f21b032.
 
-**Test.** `TestTwoProgramsWordsAcrossASplitAreDisputed` in `internal/tak`.
+**Test.** `TestTwoProgramsWordsAcrossASplitAreDisputed` and `TestItemsOfTheLastReleaseKeepTheirMeaning` in `internal/tak`.

@@ -1,0 +1,73 @@
+package api
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/cot"
+	"example.com/cairn/internal/item"
+)
+
+// promptRepeat is how soon after its first try a repeat finds the device as that did, as far as ages can tell.
+const promptRepeat = 2 * time.Second
+
+// Programs and commands write and delete TAK events without saying what those replace. Their device says it, whether or not a TAK server runs.
+
+// keepEventType gives a deletion the type of the event that it ends, so that what this has replaced stays replaced.
+func (s *Server) keepEventType(deletion *core.WriteRequest) {
+	last := core.Listed{Name: deletion.Name}
+	if deletion.Restores != nil {
+		last.Type = deletion.Restores.Type
+	} else {
+		last.Type = s.lastType(deletion.Name)
+	}
+	if given := item.MediaType(last.Type); isEvent(last) && cot.Listed("", last.Name, given, 0, 0).MayReplace() && item.CheckGivenType(given) == nil {
+		deletion.Type += given
+	}
+}
+
+// stampEvent leaves the type of one that repeats an earlier version, since that is the same word.
+func (s *Server) stampEvent(r request, write *core.WriteRequest) {
+	self := s.device.Identity().Device
+	if !isEvent(core.Listed{Name: write.Name, Type: write.Type}) || r.Header.Get(schema.HeaderSameAs) != "" ||
+		cot.Listed(self, write.Name, write.Type, 0, 0).IsDescribed() || write.Bytes() > cot.MaxStoredBytes {
+		return
+	}
+	e, err := cot.Parse(write.Body)
+	if err != nil {
+		return
+	}
+	words := s.wordsBeside(write.Name)
+	if usual := cot.WordOf(e, self, "").Name; schema.EventForAll(usual) != schema.EventForAll(write.Name) {
+		words = append(words, s.wordsBeside(usual)...)
+	}
+	write.Type = cot.Stamp(e, self, write.Name, item.WithoutSeen(item.ServedType(write.Type)), words, write.RepeatAfter > promptRepeat)
+}
+
+// wordsBeside is eventsBeside as words, with those that wait in the outbox.
+func (s *Server) wordsBeside(name string) (words []cot.Word) {
+	self, waiting := s.device.Identity().Device, map[string]cot.Word{}
+	// The outbox comes first: a write that has left it by now is in the catalog.
+	for _, entry := range s.outbox.List() {
+		w := entry.Write
+		if entry.Refused() || schema.EventForAll(w.Name) != schema.EventForAll(name) {
+			continue
+		}
+		word := cot.Listed(self, w.Name, item.MediaType(w.Type), entry.Bytes, 0)
+		if w.Delete {
+			word = word.Removed()
+		} else if e, err := cot.Parse(w.Body); err == nil {
+			word = word.With(e)
+		}
+		waiting[w.Name] = word
+	}
+	for _, l := range s.eventsBeside(name) {
+		if _, waits := waiting[l.Name]; !waits || l.Owner != self {
+			words = append(words, s.wordOf(l, true))
+		}
+	}
+	return slices.AppendSeq(words, maps.Values(waiting))
+}

@@ -1,0 +1,57 @@
+package tak
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
+)
+
+// Bugs 1300 and 1238.
+func TestAProgramsWordOfAnyTypeReplacesJustWhatItsDeviceHad(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	put := func(remarks, contentType string) {
+		must(s[1].api.Put(t.Context(), "tak/house", []byte(marker("house", remarks, time.Now().Add(time.Second))), client.WriteOptions{Type: contentType, Queue: true, Wait: client.NoWait}))
+		merge(0, s...)
+	}
+	keptType := func() string { return must(s[1].api.Entry(t.Context(), "bo", "tak/house")).Type }
+	crew := s[0].connectAs("Crew")
+	crew.say(s, marker("house", "NEW", time.Now()))
+	put("SEARCHING", "text/xml")
+	s[0].draws("house", "SEARCHING")
+
+	s[1].MoveTo(1)
+	crew.send(marker("house", "GAS", time.Now()))
+	crew.settle()
+	put("CLEAR", keptType())
+	s[0].draws("house", "CLEAR", "GAS")
+	put("CLEAR", keptType()) // as a feed does by itself
+	s[0].draws("house", "CLEAR", "GAS")
+	put("AIRED", keptType())
+	s[0].draws("house", "AIRED")
+
+	must(s[1].api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
+	merge(0, s...)
+	s[0].draws("house")
+	put("SHUT", "")
+	s[0].draws("house", "SHUT")
+}
+
+func TestALateRepeatOfAProgramsWriteReplacesNothingThatMayHaveComeSince(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[0].connectAs("Crew").say(s, marker("house", "GAS", time.Now()))
+	text := marker("house", "CLEAR", time.Now())
+	for range 2 {
+		request := must(http.NewRequest("PUT", s[1].URL+"/v1/items/bo/tak/house?queue=ok", strings.NewReader(text)))
+		request.Header = http.Header{"Content-Type": {schema.EventType}, schema.HeaderIdempotency: {"key"}, schema.HeaderRepeatAfter: {"60000"}}
+		answer := must(http.DefaultClient.Do(request))
+		if answer.Body.Close(); answer.StatusCode >= 300 || answer.Header.Get(schema.HeaderOtherLabels) != "" {
+			t.Fatal(answer.Status, answer.Header)
+		}
+		merge(0, s...)
+		s[0].draws("house", "CLEAR", "GAS")
+	}
+}
