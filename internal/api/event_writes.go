@@ -56,7 +56,8 @@ func (s *Server) wordsBeside(name string) (words []cot.Word) {
 		if entry.Refused() || schema.EventForAll(w.Name) != schema.EventForAll(name) {
 			continue
 		}
-		word := cot.Listed(self, w.Name, item.MediaType(w.Type), entry.Bytes, 0)
+		waited, _ := entry.Waited(s.device)
+		word := cot.Listed(self, w.Name, item.MediaType(w.Type), entry.Bytes, 0).Aged(waited)
 		if w.Delete {
 			word = word.Removed()
 		} else if e, err := cot.Parse(w.Body); err == nil {

@@ -78,17 +78,24 @@ func TestMoreDevicesThanATypeCanNameEditInTurn(t *testing.T) {
 // Bug 1298. A phone cancels at ada, has its clock put back, and raises an emergency at bo a minute later.
 func TestTwoClocksThatErrAlikeEndNoLaterEmergency(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
-	word := func(owner, kind string, byPhone, byDevice time.Duration) Word {
+	word := func(owner, kind string, byPhone, byDevice, waited, age time.Duration) Word {
 		w := WordOf(New("sos", kind, now.Add(byPhone)), owner, "phone").MadeAt(now.Add(byDevice), now.Add(byDevice)).AsLatest()
-		return Listed(w.Owner, w.Name, w.Type(), 100, 1)
+		w.Waited = waited
+		return Listed(w.Owner, w.Name, w.Type(), 100, 1).Aged(age)
 	}
-	stands := func(adaAhead time.Duration) bool {
-		return Standing([]Word{word("ada", "b-a-o-can", time.Hour, adaAhead), word("bo", "b-a-o-tbl", time.Minute, time.Minute)})[0].Kind == Emergency
+	stands := func(adaAhead, cancelledAgo, waited time.Duration) bool {
+		return Standing([]Word{word("ada", "b-a-o-can", time.Hour, adaAhead, 0, cancelledAgo), word("bo", "b-a-o-tbl", time.Minute, time.Minute, waited, time.Minute)})[0].Kind == Emergency
 	}
-	if !stands(0) {
+	if !stands(0, 2*time.Minute, 0) || !stands(0, time.Minute, 0) {
 		t.Error("the phone's clock alone has ended it")
 	}
-	if judge := knownbug.Always(t, 1298, "^two wrong clocks have ended it$"); !stands(time.Hour) {
-		judge.Error("two wrong clocks have ended it")
+	if !stands(time.Hour, 2*time.Minute, 0) {
+		t.Error("two wrong clocks have ended it")
+	}
+	if stands(time.Hour, 0, 0) || stands(time.Hour, 2*time.Minute, time.Hour) {
+		t.Error("a later cancellation has not ended it")
+	}
+	if judge := knownbug.Always(t, 1298, "^two wrong clocks have ended it within the ages' error$"); !stands(time.Hour, time.Minute+2*time.Second, 0) {
+		judge.Error("two wrong clocks have ended it within the ages' error")
 	}
 }

@@ -35,6 +35,10 @@ const (
 const (
 	codeBytes  = 5
 	latestMark = "!"
+	holderMark = "~"
+
+	// closeAges is how far two ages can be off between them.
+	closeAges = 4 * time.Second
 )
 
 // maxTypeBytes leaves room for the mark of an urgent item.
@@ -44,8 +48,8 @@ var maxTypeBytes = item.MaxGivenTypeBytes - len(item.MarkUrgent(""))
 //
 //	application/cot+xml;t=TIME;w=KIND.SAYS.HOME.CLIENT.SEEN;o=DATED.MADE.CAME;l=HOLDS.WAITED
 //
-// Numbers are milliseconds in base 36. SAYS, HOME and CLIENT are codes, and SEEN is a run of them. A "!" after CLIENT marks that client's latest.
-// DATED, MADE and CAME count from TIME, and only a word with a CLIENT has them.
+// Numbers are milliseconds in base 36. SAYS, HOME and CLIENT are codes, and SEEN is a run of them. A "!" after CLIENT marks that client's latest,
+// and a "~" before it one that is known only by its certificate. DATED, MADE and CAME count from TIME, and only a client that has reported itself has them.
 // An item of an earlier release has only its time there. One that another program has written has what Stamp adds.
 type Word struct {
 	Owner, Name string
@@ -63,6 +67,7 @@ type Word struct {
 	dated   time.Time // by that client, since At may have been moved past the words that it replaces
 	made    time.Time // by its device's clock
 	came    time.Time // to its device, likewise
+	born    time.Time // when it came there by its age, on the clock of the device that judges it
 	seen    []string  // the ids of the words that it replaces
 	aware   bool      // it has such a list
 	whole   bool      // its type says all of this
@@ -92,6 +97,30 @@ func WordOf(e Event, owner, client string) Word {
 	return w.Named(w.Name)
 }
 
+// FromHolderOf returns a new word as that of a client of which only the name in its certificate is known.
+func (w Word) FromHolderOf(certificate string) Word {
+	w.client = holderMark + code(certificate)
+	return w
+}
+
+// IsOfReported reports whether its client had reported itself.
+func (w Word) IsOfReported() bool { return w.client != "" && !strings.HasPrefix(w.client, holderMark) }
+
+// CameTheWayOf reports whether nothing tells apart the clients of two words, which have not reported themselves.
+// One without a certificate runs on its device.
+func (w Word) CameTheWayOf(old Word) bool {
+	if old.client == "" {
+		return old.Owner == w.Owner
+	}
+	return old.client == w.client
+}
+
+// Aged returns a listed word with the age of its item.
+func (w Word) Aged(age time.Duration) Word {
+	w.born = time.Now().Add(-age - w.Waited)
+	return w
+}
+
 // Named returns a new word as that of another of its owner's items.
 func (w Word) Named(name string) Word {
 	w.Name, w.home = name, code(w.Owner, name)
@@ -101,12 +130,25 @@ func (w Word) Named(name string) Word {
 // MadeAt returns a new word with the times that its device's clock showed as its client made it, and as it came.
 func (w Word) MadeAt(made, came time.Time) Word {
 	w.dated, w.made, w.came = w.At, time.UnixMilli(made.UnixMilli()), time.UnixMilli(came.UnixMilli())
+	w.born = came
 	return w
 }
 
 // FollowsOwn reports whether its client has made it after the other. A clock may have been put back, and a word held up, so all their times have to agree.
+// So do their ages, which no wrong clock changes.
 func (w Word) FollowsOwn(old Word) bool {
+	return w.FollowsByClocks(old) && old.born.Sub(w.born) < closeAges
+}
+
+// FollowsByClocks reports whether FollowsOwn rests on the ages.
+func (w Word) FollowsByClocks(old Word) bool {
 	return w.client == old.client && !old.made.IsZero() && w.dated.After(old.dated) && !w.made.Before(old.made) && !w.came.Before(old.came)
+}
+
+// InPlaceOf returns a new word as the copy of another, which gives way to later words of that one's client.
+func (w Word) InPlaceOf(old Word) Word {
+	w.client, w.dated, w.made, w.came = old.client, old.dated, old.made, old.came
+	return w
 }
 
 // AsLatest returns a new word as one that replaces its client's earlier ones, at whichever device those were said.
@@ -186,8 +228,13 @@ func (w Word) Type() string {
 		offset := func(t time.Time) string { return strconv.FormatInt(t.UnixMilli()-w.At.UnixMilli(), 36) }
 		text += ";o=" + offset(w.dated) + "." + offset(w.made) + "." + offset(w.came)
 	}
+	life := func(holds, waited time.Duration) string {
+		return ";l=" + strconv.FormatInt(holds.Milliseconds(), 36) + "." + strconv.FormatInt(waited.Milliseconds(), 36)
+	}
 	if holds := max(w.Holds, 0); w.Kind == Track {
-		text += ";l=" + strconv.FormatInt(holds.Milliseconds(), 36) + "." + strconv.FormatInt(min(w.Waited, holds).Milliseconds(), 36)
+		text += life(holds, min(w.Waited, holds))
+	} else if late := life(0, w.Waited); w.Waited > time.Second && len(text+late) <= maxTypeBytes {
+		text += late
 	}
 	return text
 }

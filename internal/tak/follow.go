@@ -88,11 +88,11 @@ func (s *Server) load(ctx context.Context, listed client.Item) (err error) {
 		return nil
 	}
 	if s.versions[id] = (loaded{listed.Version, was.read}); listed.Deleted {
-		s.takeAway(id, listed.Type)
+		s.takeAway(id, listed.Type, millis(listed.AgeMs))
 		return nil
 	}
 	if listed.Version > was.known {
-		r.word = cot.Listed(id.owner, id.name, listed.Type, listed.Bytes, listed.Version)
+		r.word = cot.Listed(id.owner, id.name, listed.Type, listed.Bytes, listed.Version).Aged(firstAge(millis(listed.AgeMs), listed.SameAs))
 	}
 	if r.conflict = listed.Conflict; readable {
 		var got client.Version
@@ -116,7 +116,7 @@ func (s *Server) readWait() time.Duration {
 }
 
 func (s *Server) withBody(ctx context.Context, r record, got client.Version, isLatest bool) record {
-	word := cot.Listed(got.Owner, got.Name, got.Type, len(got.Body), got.Version)
+	word := cot.Listed(got.Owner, got.Name, got.Type, len(got.Body), got.Version).Aged(firstAge(got.Age, got.SameAs))
 	if e, err := cot.Parse(got.Body); err != nil {
 		s.report(ctx, fmt.Errorf("%q of %q is left out: %w", got.Name, got.Owner, err))
 		word.Says = "" // whatever its type says, no older body is this one
@@ -138,7 +138,7 @@ func (s *Server) withBody(ctx context.Context, r record, got client.Version, isL
 }
 
 // takeAway leaves a deletion in an item's place, for the clients that have it.
-func (s *Server) takeAway(id itemID, keptType string) {
+func (s *Server) takeAway(id itemID, keptType string, age time.Duration) {
 	r := s.shared.item(id)
 	if r.entry == nil { // a client may have it from before a start, or from another device
 		uid, err := url.PathUnescape(strings.TrimPrefix(schema.EventForAll(id.name), cot.Prefix))
@@ -151,7 +151,7 @@ func (s *Server) takeAway(id itemID, keptType string) {
 	}
 	rest := deletionOf(r.entry)
 	if rest.word = r.word.Withdrawn(); keptType != "" {
-		rest.word = cot.Listed(id.owner, id.name, keptType, 0, 0).Removed()
+		rest.word = cot.Listed(id.owner, id.name, keptType, 0, 0).Aged(age).Removed()
 	}
 	s.shared.put(recordOf(rest))
 }

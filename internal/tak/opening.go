@@ -45,7 +45,7 @@ func (s *Server) reportIn(opening []byte) (report event, isAwaited bool) {
 		case err != nil || e.IsForServer() || e.IsEcho():
 		case !e.IsContact():
 			for _, r := range s.shared.records(keyOf(e.Subject())) {
-				isAwaited = isAwaited || !r.word.SharesClientWith(cot.Word{})
+				isAwaited = isAwaited || r.word.IsOfReported()
 			}
 		case report.Element == nil:
 			report = e

@@ -29,9 +29,7 @@ func (s *Server) write(ctx context.Context, e *entry) error {
 // writeThen calls stored ahead of the change to the picture.
 func (s *Server) writeThen(ctx context.Context, e *entry, stored func()) error {
 	body, word := e.Bytes(), e.word
-	if word.Kind == cot.Track {
-		word.Waited = time.Since(e.made)
-	}
+	word.Waited = time.Since(e.made)
 	options := client.WriteOptions{Type: word.Type(), Queue: true, Wait: client.NoWait, NoPlace: true, Urgent: e.IsEmergency() && len(body) <= maxUrgentBytes}
 	switch place, _ := e.Point(); {
 	case e.IsMessage():
@@ -50,7 +48,7 @@ func (s *Server) writeThen(ctx context.Context, e *entry, stored func()) error {
 	}
 	s.leaveTurn(word.Name)
 	listed := *e
-	listed.word = cot.Listed(s.self, word.Name, options.Type, len(body), 0).With(e.event)
+	listed.word = cot.Listed(s.self, word.Name, options.Type, len(body), 0).With(e.event).Aged(0)
 	stored()
 	s.shared.put(recordOf(&listed))
 	if followsAnother {
@@ -72,10 +70,11 @@ func (s *Server) dropOvertaken(ctx context.Context, name string) error {
 	return err
 }
 
-// watchOutbox looks again and again, since nothing tells of a write that is queued, refused or removed.
+// watchOutbox looks again and again, since nothing tells of a write that is queued, refused or removed, or of a better age.
 func (s *Server) watchOutbox(ctx context.Context) {
 	for <-s.loaded; nap.For(ctx, retryAfter); {
 		s.report(ctx, s.followOutbox(ctx))
+		s.report(ctx, s.followAges(ctx))
 	}
 }
 
@@ -120,7 +119,7 @@ func (s *Server) loadQueued(ctx context.Context, w client.QueuedWrite) error {
 			}
 		}
 		s.unsaved[w.Name] = w.ID
-		s.takeAway(id, w.Type)
+		s.takeAway(id, w.Type, millis(w.AgeMs))
 		return nil
 	}
 	body, err := s.device.QueuedBody(ctx, w.ID)
@@ -141,7 +140,7 @@ func (s *Server) loadSaved(ctx context.Context, name string) error {
 	delete(s.unsaved, name)
 	delete(s.versions, id)
 	if listed.Version == 0 || listed.Name != name {
-		s.takeAway(id, "")
+		s.takeAway(id, "", 0)
 		return nil
 	}
 	if err = s.load(ctx, listed); err != nil {

@@ -118,6 +118,7 @@ type picture struct {
 	mu        sync.Mutex
 	subjects  map[string]map[itemID]record
 	subjectOf map[itemID]string
+	byAge     map[string]bool // the subjects of which ages may decide what stands
 	latest    map[string]change
 	changes   []change
 	count     uint64
@@ -125,7 +126,7 @@ type picture struct {
 }
 
 func newPicture() *picture {
-	return &picture{subjects: map[string]map[itemID]record{}, subjectOf: map[itemID]string{}, latest: map[string]change{}, changed: make(chan struct{})}
+	return &picture{subjects: map[string]map[itemID]record{}, subjectOf: map[itemID]string{}, byAge: map[string]bool{}, latest: map[string]change{}, changed: make(chan struct{})}
 }
 
 // put replaces all that is known of an item.
@@ -158,6 +159,9 @@ func (p *picture) drop(id itemID) {
 }
 
 func (p *picture) note(subject string) {
+	if delete(p.byAge, subject); restsOnAges(p.subjects[subject]) {
+		p.byAge[subject] = true
+	}
 	p.count++
 	p.latest[subject] = change{p.count, subject, time.Now()}
 	if p.changes = append(p.changes, p.latest[subject]); len(p.changes) > 2*len(p.latest) {

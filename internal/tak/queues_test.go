@@ -58,7 +58,63 @@ func TestALiveEditAfterALateFirstReportIsNotDisputed(t *testing.T) {
 	crew := s[0].connectAhead("Crew", -time.Minute)
 	crew.see("house", "UNSEARCHED")
 	crew.say(s, marker("house", "CLEAR", time.Now()))
-	if strings.Contains(s[1].features("house"), "UNSEARCHED") {
-		knownbug.Expect(t, 1340, "^the seen word is disputed$").Error("the seen word is disputed")
+	s[1].draws("house", "CLEAR")
+	crew.say(s, report("phone-Crew", "Crew"))
+	s[1].draws("house", "CLEAR")
+}
+
+// Bug 1337.
+func TestACancellationLongAheadOfItsPhonesReportEndsItsEmergency(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	crew := s[0].connectAs("Crew")
+	crew.say(s, emergency("sos", "TRAPPED", time.Now()))
+	s[0].hangUp(crew)
+	time.Sleep(ageError)
+	waiting := []string{cancellation("sos", time.Now()), marker("shed", "CLEAR", time.Now())}
+	s[0].connectAs("Chief").say(s, marker("shed", "GAS", time.Now()))
+	crew = s[0].connect()
+	crew.say(s, waiting...)
+	crew.see("shed", "GAS")
+	crew.say(s, report("phone-Crew", "Crew"))
+	s[1].draws("sos")
+	s[1].draws("shed", "CLEAR", "GAS")
+	crew.see("sos", "b-a-o-can")
+}
+
+// Bug 1339. Nothing ahead of the edits shows that the reports are late.
+func TestTheEndOfABacklogBringsBackWhatItsEditsHadNotSeen(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	chief, scout := s[0].connectAs("Chief"), s[1].connectAs("Scout")
+	chief.say(s, marker("house", "GAS", time.Now()))
+	scout.say(s, emergency("sos", "TRAPPED", time.Now()), marker("shed", "GAS", time.Now()))
+	crew := s[0].connectAhead("Crew", -time.Hour)
+	for _, uid := range []string{"house", "sos", "shed"} {
+		crew.see(uid, "")
+	}
+	made := time.Now().Add(-time.Hour)
+	crew.say(s, marker("house", "SEARCHING", made), marker("house", "CLEAR", made), deletion("sos", made), marker("shed", "CLEAR", made))
+	scout.see("shed", "CLEAR")
+	scout.say(s, marker("shed", "AIRED", time.Now()))
+	crew.say(s, reportAt("phone-Crew", "Crew", made), report("phone-Crew", "Crew"))
+	s[1].draws("house", "CLEAR", "GAS")
+	s[1].draws("sos", "TRAPPED")
+	s[1].draws("shed", "AIRED")
+	crew.see("house", "GAS")
+	crew.see("sos", "TRAPPED")
+
+	scout.see("sos", "TRAPPED")
+	scout.say(s, cancellation("sos", time.Now()))
+	s[0].draws("sos")
+}
+
+// What is left of bug 1339. A phone whose clock is an hour slow sends the same.
+func TestABacklogThatIsCutOffReplacesNothingShownSince(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[0].connectAs("Chief").say(s, marker("house", "GAS", time.Now()))
+	crew := s[0].connectAhead("Crew", -time.Hour)
+	crew.see("house", "GAS")
+	crew.say(s, marker("house", "CLEAR", time.Now().Add(-time.Hour)))
+	if s[0].hangUp(crew); !strings.Contains(s[1].features("house"), "GAS") {
+		knownbug.Expect(t, 1339, "^the unseen word is erased$").Error("the unseen word is erased")
 	}
 }

@@ -10,50 +10,72 @@ import (
 // hadSeen alone says whether a client knew of a record when it made a word. The view is that client's.
 //
 // It takes evidence: the record had reached the client, and the word was made after that. Without it the answer is unknown,
-// which is given as false, so both words stay and the clients are told.
-func (c *session) hadSeen(r record, v view, word cot.Word) bool {
+// so both words stay and the clients are told.
+func (c *session) hadSeen(r record, v view, word cot.Word, came time.Time) sight {
 	if c == nil {
-		return false
+		return unknown
 	}
 	l := c.memory.recall(v.subject, r.word)
-	if l.isOwn { // a stream keeps its order
-		return true
+	switch {
+	case l.isOwn, c.answersNotice(l, v.subject, word, came): // a stream keeps its order
+		return seen
+	case c.writer() == "" && c.unreportedHadSeen(r, l, v, word):
+		return seen
+	case c.writer() != "" && c.clockShowsSeen(r, l, word, came):
+		return seenByItsClock
 	}
-	// Until its next report, its own disputed word shows its clock too, so any clock can settle that. Words that have waited come without a pause.
-	clock, last := c.fastest.get(), c.lastWordOn(v.subject)
-	told, _ := c.receipts.reached(l.told)
-	if last.at.After(clock.at) && told.After(last.at) && c.receipts.arrival().Sub(last.at) > promptAck && last.datesAfter(word, told) {
-		return true
-	}
-	reached, wasPrompt := c.receipts.reached(l.sent)
-	if c.writer() == "" {
-		return c.mayBeItsOwn(r, v, word, wasPrompt) || !reached.IsZero() && !madeBy(word).Before(c.guessedClock(word).shows(reached))
-	}
-	// A report that has waited makes this session's clock look slow, so the word may have its time from the earlier session's.
-	if clock.isPast(word, l.before.at) && l.before.isPast(word, l.before.at) && (clock.mayHaveDated(word) || l.before.mayHaveDated(word)) {
-		return true
-	}
-	if c.fastest.isCatchingUp() { // so it makes a word that has waited look new
-		clock = reading{}
-	}
-	if clock.datesAfter(word, reached) {
-		return true
-	}
-	if !r.word.SharesClientWith(word) {
-		return false
-	}
-	// It has said the record itself, on another connection, and either of the two may have been held up.
-	return word.FollowsOwn(r.word) || r.isHere() && clock.datesAfter(word, r.entry.made.Add(ageError))
+	return unknown
 }
 
-// mayBeItsOwn is the one assumption. Clients that never report themselves cannot be told apart, and a program that connects for each event
-// reads nothing. So they count as one writer, unless the word has waited.
-func (c *session) mayBeItsOwn(r record, v view, word cot.Word, reachedPromptly bool) bool {
-	if !r.word.SharesClientWith(word) || !r.isHere() {
-		return false
-	}
-	if reachedPromptly { // so the word was not held up by the connection, whatever its date
+// sight is whether a client had seen a word.
+type sight int
+
+const (
+	unknown        sight = iota
+	seenByItsClock       // as its reports have shown that so far
+	seen
+)
+
+// answersNotice lets any clock settle a dispute: until its next report, a client's own disputed word shows its clock too.
+// Words that have waited come without a pause.
+func (c *session) answersNotice(l lesson, subject string, word cot.Word, came time.Time) bool {
+	last := c.lastWordOn(subject)
+	told, _ := c.receipts.reached(l.told)
+	return last.at.After(c.fastest.get().at) && told.After(last.at) && c.receipts.arrival().Sub(last.at) > promptAck && last.datesAfter(word, told, came)
+}
+
+// clockShowsSeen is for a client that has reported itself.
+func (c *session) clockShowsSeen(r record, l lesson, word cot.Word, came time.Time) bool {
+	clock := c.fastest.get()
+	// A report that has waited makes this session's clock look slow, so the word may have its time from the earlier session's.
+	if clock.isPast(word, l.before.at) && l.before.isPast(word, l.before.at) && (clock.mayHaveDated(word, came) || l.before.mayHaveDated(word, came)) {
 		return true
+	}
+	if (reading{word.At, came}).agreesWithDevice() && !clock.mayHaveDated(word, came) { // so it is the reports that were late
+		clock = reading{later(word.At, came.Round(0)), came}
+	} else if c.fastest.isCatchingUp() { // so it makes a word that has waited look new
+		clock = reading{}
+	}
+	if reached, _ := c.receipts.reached(l.sent); clock.datesAfter(word, reached, came) {
+		return true
+	}
+	// It may have said the record itself, on another connection, and either of the two may have been held up.
+	return r.word.SharesClientWith(word) && (word.FollowsOwn(r.word) || r.isHere() && clock.datesAfter(word, r.entry.made.Add(ageError), came))
+}
+
+// unreportedHadSeen has the one assumption. A program that connects for each event reads nothing, and has to be able to update its own word.
+// So clients that nothing tells apart count as one writer, unless the word has waited.
+func (c *session) unreportedHadSeen(r record, l lesson, v view, word cot.Word) bool {
+	reached, wasPrompt := c.receipts.reached(l.sent)
+	switch {
+	case !reached.IsZero() && !madeBy(word).Before(c.guessedClock(word).shows(reached)):
+		return true
+	case r.word.IsOfReported() || !r.isHere():
+		return false
+	case wasPrompt: // so the word was not held up by the connection, whatever its date
+		return true
+	case !word.CameTheWayOf(r.word):
+		return false
 	}
 	stands := len(v.standing) > 0 && idOf(v.standing[0].word) == idOf(r.word)
 	if !stands && (r.word.Owner != word.Owner || !r.entry.isFor(c.knownAs()) && word.Kind != cot.Ending) {
@@ -76,8 +98,11 @@ type reading struct{ shown, at time.Time }
 
 func (k reading) shows(at time.Time) time.Time { return k.shown.Add(at.Sub(k.at)) }
 
-func (k reading) datesAfter(word cot.Word, moment time.Time) bool {
-	return k.isPast(word, moment) && k.mayHaveDated(word)
+func (k reading) agreesWithDevice() bool { return k.shown.Sub(k.at.Round(0)).Abs() <= ageError }
+
+// datesAfter reports whether a word that came at one time was made after a moment.
+func (k reading) datesAfter(word cot.Word, moment, came time.Time) bool {
+	return !moment.After(came) && k.isPast(word, moment) && k.mayHaveDated(word, came)
 }
 
 func (k reading) isPast(word cot.Word, moment time.Time) bool {
@@ -85,14 +110,13 @@ func (k reading) isPast(word cot.Word, moment time.Time) bool {
 }
 
 // mayHaveDated does not hold for a word that this clock puts in the future, since that has its time from another.
-func (k reading) mayHaveDated(word cot.Word) bool {
-	return word.At.Before(k.shows(time.Now().Add(ageError)))
+func (k reading) mayHaveDated(word cot.Word, came time.Time) bool {
+	return word.At.Before(k.shows(came.Add(ageError)))
 }
 
 // made returns when a word was made by this device's wall clock.
-func (k reading) made(word cot.Word) time.Time {
-	now := time.Now()
-	return now.Add(min(word.At.Sub(k.shows(now)), 0))
+func (k reading) made(word cot.Word, came time.Time) time.Time {
+	return came.Add(min(word.At.Sub(k.shows(came)), 0))
 }
 
 // guessedClock is this device's or its clients', whichever is nearer to the word's time.
@@ -141,7 +165,13 @@ func (f *fastestClock) set(reported time.Time) {
 func (f *fastestClock) isCatchingUp() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return time.Since(f.leapt[0]) < clockSlack && f.reading.shown.Sub(f.reading.at).Abs() > ageError
+	return time.Since(f.leapt[0]) < clockSlack && !f.reading.agreesWithDevice()
+}
+
+func (f *fastestClock) hasLeaptSince(moment time.Time) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.leapt[1].After(moment)
 }
 
 func (f *fastestClock) get() reading {

@@ -1,6 +1,7 @@
 package tak
 
 import (
+	"crypto/tls"
 	"net"
 	"strings"
 	"testing"
@@ -93,19 +94,19 @@ func TestAPhoneWhoseClockIsSetCanStillDelete(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	crew := s[0].connectAs("Crew")
 	for uid, c := range map[string]struct {
-		ahead   time.Duration
-		reports bool // again
-	}{"house": {time.Hour, true}, "shed": {time.Hour, false}, "barn": {-time.Hour, false}} {
+		ahead, setTo time.Duration
+		reports      bool // again
+	}{"house": {time.Hour, 0, true}, "shed": {time.Hour, 0, false}, "barn": {-time.Hour, 0, false}, "yard": {-time.Hour, time.Hour, false}} {
 		chief := s[0].connectAhead(uid, c.ahead)
 		crew.say(s, marker(uid, "OPEN", time.Now()))
 		if chief.see(uid, "OPEN"); c.reports {
 			chief.send(reportAt("phone-"+uid, uid, time.Now().Add(c.ahead)), report("phone-"+uid, uid))
 			time.Sleep(promptAck)
-		} else { // so its first deletion looks like one that has waited
-			chief.say(s, deletion(uid, time.Now()))
+		} else if uid != "barn" { // so its first deletion looks like one that has waited
+			chief.say(s, deletion(uid, time.Now().Add(c.setTo)))
 			chief.hear(uid, "deleted")
 		}
-		chief.say(s, deletion(uid, time.Now()))
+		chief.say(s, deletion(uid, time.Now().Add(c.setTo)))
 		s[1].draws(uid)
 	}
 }
@@ -184,4 +185,32 @@ func TestTwoClientsWithoutReportsAreToldApart(t *testing.T) {
 	if !strings.Contains(s[1].features("house"), "GAS") {
 		knownbug.Expect(t, 1301, "^the unseen word is erased$").Error("the unseen word is erased")
 	}
+}
+
+// Bug 1301.
+func TestProgramsOnTwoDevicesAreToldApart(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[1].connect().say(s, marker("house", "GAS", time.Now()))
+	fresh := marker("house", "CLEAR", time.Now())
+	s[0].connect().say(s, fresh)
+	s[1].draws("house", "CLEAR", "GAS")
+}
+
+// Bug 1301.
+func TestClientsWithoutReportsAreToldApartByTheirCertificates(t *testing.T) {
+	s, authority := newStations(t, "ada", "bo"), newAuthority(t)
+	for _, station := range s {
+		station.stop()
+		station.serve(authority)
+	}
+	say := func(name string, at *station, uid, remarks string) {
+		address, config := setUpAs(name, authority, at.address)
+		newPhone(t, must(tls.Dial("tcp", address, config))).say(s, marker(uid, remarks, time.Now()))
+	}
+	say("sensor", s[0], "house", "GAS")
+	say("drone", s[0], "house", "CLEAR")
+	s[1].draws("house", "CLEAR", "GAS")
+	say("drone", s[0], "gate", "SHUT")
+	say("drone", s[1], "gate", "OPEN")
+	s[0].draws("gate", "OPEN")
 }

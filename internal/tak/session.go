@@ -27,6 +27,7 @@ type session struct {
 	receipts receipts
 	fastest  fastestClock
 	isBusy   atomic.Bool // with an event
+	unproved []*unproved // for the goroutine that reads
 
 	mu        sync.Mutex
 	names     []string // its uid and callsign, once it has reported itself
@@ -142,6 +143,21 @@ func (c *session) writer() string {
 		return ""
 	}
 	return c.names[0]
+}
+
+// wordOf returns an event that has come at that time as a word of this client.
+func (s *Server) wordOf(c *session, e event, came time.Time) cot.Word {
+	word := cot.WordOf(e, s.self, c.writer())
+	if c == nil {
+		return word
+	}
+	if c.writer() != "" {
+		return word.MadeAt(c.fastest.get().made(word, came), came)
+	}
+	if secure, is := c.conn.(*tls.Conn); is {
+		return word.FromHolderOf(secure.ConnectionState().PeerCertificates[0].Subject.CommonName)
+	}
+	return word
 }
 
 // introduce reports whether a contact is the client itself: the first that it names. A gateway passes on others' too.

@@ -2,6 +2,7 @@ package tak
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ func (s *Server) take(ctx context.Context, c *session, e event) error {
 		c.tell(cot.New("takPong", "t-x-c-t-r", time.Now()))
 	case e.IsForServer() || e.IsEcho():
 	case e.IsContact() && c.introduce(e):
-		return s.takeOwnReport(ctx, c, e)
+		return errors.Join(s.judgeAgain(ctx, c, e.Moment("time")), s.takeOwnReport(ctx, c, e))
 	default:
 		dropCaveats(e)
 		if err := s.markOffer(ctx, c, e); err != nil {
@@ -35,19 +36,27 @@ func (s *Server) share(ctx context.Context, c *session, e event) error {
 	<-s.loaded // or an edit would not know what it edits
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
-	d := s.draftOf(c, e)
+	return s.shareAsOf(ctx, c, e, time.Now(), true)
+}
+
+// shareAsOf takes the time when the event came, and whether it can be a mere repeat of what stands.
+func (s *Server) shareAsOf(ctx context.Context, c *session, e event, came time.Time, mayRepeat bool) error {
+	d := s.draftOf(c, e, came, mayRepeat)
 	// A word cannot name a repeat that is not stored yet.
 	for _, waiting := range slices.Clone(s.repeats) {
 		if waiting.subject == d.subject && waiting.word.Name != d.word.Name {
 			if err := s.write(ctx, waiting); err != nil {
 				return err
 			}
-			d = s.draftOf(c, e)
+			d = s.draftOf(c, e, came, mayRepeat)
 		}
 	}
 	next, word := d.entry, d.word
 	// Its writer gets a new date back, since it would take an event that has crossed it for the later.
-	note := func() { c.has(next, e.Moment("time"), d.isRedated && d.repeated == nil) }
+	note := func() {
+		c.has(next, e.Moment("time"), d.isRedated && d.repeated == nil)
+		c.awaitProof(e, came, d)
+	}
 	switch {
 	case word.Kind == cot.Track && !next.isCard && (!d.isFirst || word.Holds < cot.StandsFor):
 		s.tracks.join(next, maxWaitingTracks)
@@ -67,32 +76,40 @@ func (s *Server) share(ctx context.Context, c *session, e event) error {
 // draft is an event as it is to be stored.
 type draft struct {
 	*entry
-	repeated  *entry // what stands for its writer, if it says just that
-	isRedated bool
-	isFirst   bool // of its subject
+	repeated   *entry // what stands for its writer, if it says just that
+	isRedated  bool
+	isFirst    bool        // of its subject
+	byClock    []overruled // the words that it replaces only by its client's clock
+	isDisputed bool
 }
 
 // draftOf makes a word that replaces only what its writer knew of, by naming it or by taking its item.
-func (s *Server) draftOf(c *session, e event) (d draft) {
-	subject, word := keyOf(e.Subject()), cot.WordOf(e, s.self, c.writer())
-	if c.writer() != "" {
-		word = word.MadeAt(c.fastest.get().made(word), time.Now())
-	}
+func (s *Server) draftOf(c *session, e event, came time.Time, mayRepeat bool) (d draft) {
+	subject, word := keyOf(e.Subject()), s.wordOf(c, e, came)
 	all, v := s.shared.records(subject), s.shared.view(subject, c.knownAs())
-	if !v.isOutdated() && v.shown != nil && v.shown.Says(e) {
+	if mayRepeat && !v.isOutdated() && v.shown != nil && v.shown.Says(e) {
 		d.repeated = v.shown
 	}
 	var had []cot.Word
+	words := all.words()
 	for _, r := range all {
-		// A repeat may be sent by itself, and so settles no disagreement.
-		if r.word.Says == word.Says || d.repeated == nil && c.hadSeen(r, v, word) {
+		sight := unknown
+		if r.word.Says == word.Says {
+			sight = seen
+		} else if d.repeated == nil { // a repeat may be sent by itself, and so settles no disagreement
+			sight = c.hadSeen(r, v, word, came)
+		}
+		if sight != unknown {
 			had = append(had, r.word)
 		}
+		if sight == seenByItsClock && r.isHere() && !r.word.AddsNothingTo(word) && !cot.IsSettled(r.word, words) {
+			d.byClock = append(d.byClock, overruled{r, c.memory.recall(subject, r.word)})
+		}
 	}
-	words := all.words()
 	knew := func(old cot.Word) bool {
 		return old.AddsNothingTo(word) || slices.ContainsFunc(had, old.Is) || cot.IsReplaced(old, had) || cot.IsSettled(old, words)
 	}
+	d.isDisputed = slices.ContainsFunc(words, func(old cot.Word) bool { return !knew(old) })
 
 	// Clients go by the time, whatever the clocks say, and so does a word that names none.
 	at, below := e.Moment("time"), slices.DeleteFunc(slices.Clone(all), func(r record) bool { return d.repeated == nil && !r.word.GoesByTime() && !knew(r.word) })

@@ -109,8 +109,7 @@ func TestAnEditThatWasHeldUpReplacesNoLaterWord(t *testing.T) {
 
 func TestAProgramThatConnectsForEachEventDisputesNothing(t *testing.T) {
 	s := newStations(t, "ada", "bo")
-	s[1].connect().say(s, marker("gate", "SHUT", time.Now()))
-	for _, remarks := range []string{"AJAR", "OPEN"} {
+	for _, remarks := range []string{"SHUT", "AJAR", "OPEN"} {
 		s[0].connect().say(s, marker("gate", remarks, time.Now()))
 		s[1].draws("gate", remarks)
 	}
