@@ -5,4 +5,5 @@ package client
 type Seen struct {
 	Versions []uint64 // one that was seen, and the one that it only repeats, if any
 	Keys     []string // of the person's own writes whose versions are not known, such as queued ones
+	OnlyNow  bool     // with Queue, it is judged only as the outbox takes the write, which is then never refused for it
 }

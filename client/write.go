@@ -160,6 +160,9 @@ func (o WriteOptions) request(method, path string) request {
 		for n, version := range o.Seen.Versions {
 			r.query["seen"] = append(r.query["seen"][:n], strconv.FormatUint(version, 10))
 		}
+		if o.Seen.OnlyNow {
+			r.query.Set("now", "ok")
+		}
 	}
 	if o.Queue {
 		r.query.Set("queue", "ok")

@@ -2,7 +2,6 @@ package api
 
 import (
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -75,12 +74,13 @@ func parseConditions(header http.Header, write *core.WriteRequest) error {
 }
 
 // parseSeen takes a condition that is in the query, since a release that does not know it would ignore a header.
-func parseSeen(query url.Values) (*writing.Seen, error) {
-	if !query.Has("seen") && !query.Has("wrote") {
-		return nil, nil
+func parseSeen(r request) (*writing.Seen, error) {
+	onlyNow, err := r.option("now", "ok")
+	if err != nil || !r.query.Has("seen") && !r.query.Has("wrote") {
+		return nil, err
 	}
-	seen := &writing.Seen{Keys: query["wrote"]}
-	for _, text := range query["seen"] {
+	seen := &writing.Seen{Keys: r.query["wrote"], OnlyNow: onlyNow}
+	for _, text := range r.query["seen"] {
 		version, err := parseVersion("seen", text)
 		if err != nil {
 			return nil, err

@@ -107,6 +107,7 @@ paths:
             one up to the highest of those, one that only repeats one of them, or a write that wrote names.
           schema: {type: integer, format: int64, minimum: 0}
         - &wrote {name: wrote, in: query, description: "The key of an earlier write by the same user; may be repeated.", schema: {type: string}}
+        - &now {name: now, in: query, description: "With queue, seen and wrote are judged only as the outbox takes the write.", schema: {type: string, enum: [ok]}}
         - &match {name: If-Match, in: header, description: "The versions of which one must be current, or * for any. A weak tag never matches.", schema: {type: string}}
         - {name: If-None-Match, in: header, description: The item must not exist., schema: {type: string, enum: ["*"]}}
         - name: Cairn-Place
@@ -159,7 +160,7 @@ paths:
     delete:
       summary: Save a deletion, which is a version
       description: With Cairn-Same-As and Cairn-Age-Ms it brings back an export's deletion, even of a name that the owner does not know.
-      parameters: [*queue, *key, *repeat, *guessed, *over, *after, *seen, *wrote, *match, *w_same, *w_age, *w_restores, *w_at_least]
+      parameters: [*queue, *key, *repeat, *guessed, *over, *after, *seen, *wrote, *now, *match, *w_same, *w_age, *w_restores, *w_at_least]
       responses: *written
   /v1/items:
     get:

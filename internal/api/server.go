@@ -105,7 +105,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 	s.standstill.ranAt = radio.Uptime()
 	s.page = page.Handler(noSuchPath)
 	writes, gatherings := newSlots(maxWrites), newSlots(maxGatherings)
-	read, write := takes("wait min older preview", s.reads.limitOr(s.read, tooManyReads)), takes("wait queue seen wrote", writes.limitNoting(s.write, s.noteWithoutSlot))
+	read, write := takes("wait min older preview", s.reads.limitOr(s.read, tooManyReads)), takes("wait queue seen wrote now", writes.limitNoting(s.write, s.noteWithoutSlot))
 	other := func(params string, handle handler) endpoint { return takes(params, s.others.limit(handle)) }
 	s.routes = map[string]methods{
 		"/v1/items/": {"GET": read, "PUT": write, "DELETE": write},

@@ -118,7 +118,7 @@ func (s *Server) parseHead(w http.ResponseWriter, r request) (write core.WriteRe
 	if err := parseConditions(r.Header, &write); err != nil {
 		return write, err
 	}
-	if write.Seen, err = parseSeen(r.query); err != nil {
+	if write.Seen, err = parseSeen(r); err != nil {
 		return write, err
 	}
 	write.EvenIfUnknown = write.Delete && restores(r.Header)

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/knownbug"
 )
 
@@ -61,15 +62,16 @@ func TestJustTheWordsThatNobodyHasReplacedStand(t *testing.T) {
 	})
 }
 
+// Bug 1361 too.
 func TestMoreDevicesThanATypeCanNameEditInTurn(t *testing.T) {
 	var words []Word
 	for i := range 200 {
 		e := New("gate", "b-m-p-s-m", time.Unix(int64(i+1), 0))
 		e.Detail("remarks").SetText(fmt.Sprint(i))
-		w := WordOf(e, fmt.Sprint(i%40), "phone").Replacing(words, func(Word) bool { return true })
+		w := WordOf(e, fmt.Sprint(i%40), "phone").MadeAt(time.Unix(1<<(i%25), 0), time.Unix(0, 0)).Replacing(words, func(Word) bool { return true })
 		words = slices.DeleteFunc(words, func(old Word) bool { return old.Owner == w.Owner })
 		words = append(words, Listed(w.Owner, w.Name, w.Type(), 100, 1))
-		if standing := Standing(words); len(w.Type()) > maxTypeBytes || len(standing) != 1 || standing[0].Owner != w.Owner {
+		if standing := Standing(words); len(item.MarkUrgent(w.Type())) > item.MaxGivenTypeBytes || len(standing) != 1 || standing[0].Owner != w.Owner {
 			t.Fatalf("after %d edits there stand %+v", i, standing)
 		}
 	}

@@ -107,10 +107,10 @@ func (w Word) FromHolderOf(certificate string) Word {
 func (w Word) IsOfReported() bool { return w.client != "" && !strings.HasPrefix(w.client, holderMark) }
 
 // CameTheWayOf reports whether nothing tells apart the clients of two words, which have not reported themselves.
-// One without a certificate runs on its device.
+// One without a certificate runs on its device, and a stamped word has come by the API.
 func (w Word) CameTheWayOf(old Word) bool {
 	if old.client == "" {
-		return old.Owner == w.Owner
+		return old.Owner == w.Owner && old.aware == old.whole
 	}
 	return old.client == w.client
 }

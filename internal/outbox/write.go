@@ -50,7 +50,7 @@ func (o *Outbox) write(ctx context.Context, write writing.Request) (_ Entry, lef
 	if write.Ticket, settled = o.host.Accept(write); settled.Outcome != 0 {
 		return Entry{Result: settled}, true, nil
 	}
-	if isRepeat {
+	if write.Seen = write.Seen.OnceAccepted(); isRepeat {
 		o.correct(q, write)
 	} else if q, err = o.add(write); err != nil {
 		o.host.Unqueue(write.IdempotencyKey, false)

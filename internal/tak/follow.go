@@ -66,7 +66,7 @@ func (s *Server) hear(ctx context.Context, listed client.Item) error {
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
 	if listed.Owner == s.self {
-		s.yieldTo(listed.Name, millis(listed.AgeMs), listed.Deleted)
+		s.yieldTo(listed.Name, millis(listed.AgeMs), listed.Deleted, listed.Type)
 		if _, waits := s.unsaved[listed.Name]; waits {
 			return nil
 		}
@@ -92,6 +92,7 @@ func (s *Server) load(ctx context.Context, listed client.Item) (err error) {
 		return nil
 	}
 	if listed.Version > was.known {
+		r.isBroken = listed.Bytes > cot.MaxStoredBytes
 		r.word = cot.Listed(id.owner, id.name, listed.Type, listed.Bytes, listed.Version).Aged(firstAge(millis(listed.AgeMs), listed.SameAs))
 	}
 	if r.conflict = listed.Conflict; readable {
@@ -117,7 +118,8 @@ func (s *Server) readWait() time.Duration {
 
 func (s *Server) withBody(ctx context.Context, r record, got client.Version, isLatest bool) record {
 	word := cot.Listed(got.Owner, got.Name, got.Type, len(got.Body), got.Version).Aged(firstAge(got.Age, got.SameAs))
-	if e, err := cot.Parse(got.Body); err != nil {
+	e, err := cot.Parse(got.Body)
+	if err != nil {
 		s.report(ctx, fmt.Errorf("%q of %q is left out: %w", got.Name, got.Owner, err))
 		word.Says = "" // whatever its type says, no older body is this one
 	} else {
@@ -132,7 +134,7 @@ func (s *Server) withBody(ctx context.Context, r record, got client.Version, isL
 		r.entry = next
 	}
 	if isLatest {
-		r.word = word
+		r.word, r.isBroken = word, err != nil
 	}
 	return r
 }

@@ -89,7 +89,7 @@ func (s *Server) bringBackUnseen(ctx context.Context, c *session, u *unproved) (
 		if c.clockShowsSeen(old.record, old.lesson, word, u.came) {
 			return false
 		}
-		err := s.bringBack(ctx, old.record)
+		err := writeAnywhere(func(taken []string) (string, error) { return s.bringBack(ctx, old.record, taken) })
 		failed = errors.Join(failed, err)
 		return err == nil
 	})
@@ -98,16 +98,16 @@ func (s *Server) bringBackUnseen(ctx context.Context, c *session, u *unproved) (
 
 // bringBack stores a copy that no word has named, since others may have named the word by now, and its item may be written over.
 // One that its own writer has since given up stays away.
-func (s *Server) bringBack(ctx context.Context, r record) error {
+func (s *Server) bringBack(ctx context.Context, r record, taken []string) (name string, _ error) {
 	all := s.shared.records(r.key())
 	words, now := all.words(), s.shared.item(idOf(r.word)).word
 	isGivenUp := now.SharesClientWith(r.word) && now.Says != r.word.Says && (now.IsRemoved() || !now.IsOfReported()) ||
 		slices.ContainsFunc(words, func(w cot.Word) bool { return w.IsLatest() && w.FollowsOwn(r.word) })
 	if isGivenUp || slices.ContainsFunc(cot.Standing(words), func(w cot.Word) bool { return w.Says == r.word.Says }) {
-		return nil
+		return "", nil
 	}
 	e, isSettled := r.entry.Clone(), func(old cot.Word) bool { return cot.IsSettled(old, words) }
 	e.SetMoment("time", all.lastTime().Add(time.Millisecond))
-	word := inFreeItem(cot.WordOf(e, s.self, ""), words, isSettled).InPlaceOf(r.word).Replacing(words, isSettled)
-	return s.write(ctx, entryOf(e, word, time.Since(r.entry.made)))
+	word := inFreeItem(cot.WordOf(e, s.self, ""), words, isSettled, taken).InPlaceOf(r.word).Replacing(words, isSettled)
+	return word.Name, s.writeThen(ctx, entryOf(e, word, time.Since(r.entry.made)), func() {})
 }

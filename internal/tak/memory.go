@@ -64,9 +64,10 @@ func (c *session) inherit(last *session) {
 	c.memory.mu.Lock()
 	defer c.memory.mu.Unlock()
 	clock := last.fastest.get()
+	isDated := !last.fastest.isCatchingUp(clock.at)
 	for subject, known := range last.memory.subjects {
 		for key, l := range known {
-			if l.before.at.IsZero() && l.sent != nil {
+			if l.before.at.IsZero() && l.sent != nil && isDated {
 				if at, _ := last.receipts.reached(l.sent); !at.IsZero() {
 					l.before = reading{clock.shows(at), at}
 				}

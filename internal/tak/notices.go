@@ -90,7 +90,11 @@ func noticeOf(v view) (_ event, needed bool) {
 	var text string
 	switch {
 	case len(words) > 1:
-		text = fmt.Sprintf("Crews disagree about %.80q, and neither had seen the other's word. Shown: %s. Also said: %s. Edit or delete it to settle this.", name, words[0], strings.Join(words[1:], "; "))
+		when := ""
+		if slices.ContainsFunc(v.standing, record.isAwaited) {
+			when = ", once all words have come"
+		}
+		text = fmt.Sprintf("Crews disagree about %.80q, and neither had seen the other's word. Shown: %s. Also said: %s. Edit or delete it to settle this%s.", name, words[0], strings.Join(words[1:], "; "), when)
 	case first.conflict:
 		text = fmt.Sprintf("%.80q may not be the latest that %q has said. See \"cairn displaced\" on that device.", name, first.word.Owner)
 	case !first.isHere() && first.word.Kind == cot.Emergency:

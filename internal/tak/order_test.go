@@ -214,11 +214,16 @@ func TestASupersededEventIsMarked(t *testing.T) {
 		p.see("zone", "OUTDATED")
 		p.see("way", "OUTDATED")
 	}
-	// A word that never comes can be replaced by one who has been told of it.
+	// One who has only been told of a word can clear the map, but does not replace that (bug 1359).
 	connected.hear("emergency", `"cy"`)
 	connected.send(deletion("way", time.Now()))
 	connected.settle()
-	s[1].connect().see("way", "t-x-d-d")
+	next := s[1].connect()
+	next.see("way", "t-x-d-d")
+	if !s[1].server.shared.view(keyOf("way"), nil).isOutdated() {
+		t.Fatal("a word that nobody was shown is replaced")
+	}
+	next.hear("emergency", `"cy"`)
 
 	s[1].stop()
 	s[1].Stop()

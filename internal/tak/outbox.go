@@ -22,8 +22,29 @@ const (
 )
 
 // write returns once the entry is on this device's disk, and in its picture. The outbox saves it as soon as there is a neighbour.
+// It is for a repeat or a track that has waited, which gives way to what another program has written under its name since.
 func (s *Server) write(ctx context.Context, e *entry) error {
-	return s.writeThen(ctx, e, func() {})
+	if err := s.writeThen(ctx, e, func() {}); !errors.Is(err, errOvertaken) {
+		return err
+	}
+	return nil
+}
+
+// errOvertaken means that an item had a write of which the picture knew nothing. It is in the picture now, unless it is still under way.
+var errOvertaken = errors.New("another program keeps writing its item")
+
+// writeAnywhere calls try until that has found an item that no other program is writing. It is given the names to avoid.
+func writeAnywhere(try func(taken []string) (name string, _ error)) (err error) {
+	const tries = 4
+	var taken []string
+	for range tries {
+		var name string
+		if name, err = try(taken); !errors.Is(err, errOvertaken) {
+			break
+		}
+		taken = append(taken, name)
+	}
+	return err
 }
 
 // writeThen calls stored ahead of the change to the picture.
@@ -38,10 +59,23 @@ func (s *Server) writeThen(ctx context.Context, e *entry, stored func()) error {
 	default: // a route has no point of its own, so the device places it by its corners
 		options.NoPlace = e.FindElement("detail/link[@point]") == nil && e.FindElement("detail/link[@line]") == nil
 	}
+	// A condition that lasted could get an emergency refused long after its sender has gone.
+	options.Seen = &client.Seen{Versions: []uint64{s.versions[idOf(word)].known}, OnlyNow: true}
+	if key, has := s.lastKey[word.Name]; has {
+		options.Seen.Keys = []string{key}
+	}
+	var key string
+	options.Sending = func(sentAs string) { key = sentAs }
 	written, err := s.device.Put(ctx, word.Name, body, options)
-	if err != nil {
+	if errors.Is(err, client.ErrConditionFailed) {
+		s.leaveTurn(word.Name)
+		s.unsaved[word.Name] = 0
+		s.report(ctx, s.loadOutbox(ctx))
+		return errOvertaken
+	} else if err != nil {
 		return err
 	}
+	s.lastKey[word.Name] = key
 	_, followsAnother := s.unsaved[word.Name]
 	if s.unsaved[word.Name] = 0; written.Queued != nil {
 		s.unsaved[word.Name] = written.Queued.ID
@@ -79,9 +113,13 @@ func (s *Server) watchOutbox(ctx context.Context) {
 }
 
 // followOutbox shows each own item's last waiting write, and else what the catalog has.
-func (s *Server) followOutbox(ctx context.Context) (failed error) {
+func (s *Server) followOutbox(ctx context.Context) error {
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
+	return s.loadOutbox(ctx)
+}
+
+func (s *Server) loadOutbox(ctx context.Context) (failed error) {
 	queued, err := s.device.Outbox(ctx)
 	if err != nil {
 		return err
@@ -98,7 +136,7 @@ func (s *Server) followOutbox(ctx context.Context) (failed error) {
 	}
 	s.keepTelling(refusalMark, refusals)
 	for name, w := range last {
-		if s.yieldTo(name, millis(w.AgeMs), w.Delete); s.unsaved[name] != w.ID && s.unsaved[name] != inMemory {
+		if s.yieldTo(name, millis(w.AgeMs), w.Delete, w.Type); s.unsaved[name] != w.ID && s.unsaved[name] != inMemory {
 			failed = errors.Join(failed, s.loadQueued(ctx, w))
 		}
 	}
@@ -118,13 +156,13 @@ func (s *Server) loadQueued(ctx context.Context, w client.QueuedWrite) error {
 				return err
 			}
 		}
-		s.unsaved[w.Name] = w.ID
+		s.unsaved[w.Name], s.lastKey[w.Name] = w.ID, w.IdempotencyKey
 		s.takeAway(id, w.Type, millis(w.AgeMs))
 		return nil
 	}
 	body, err := s.device.QueuedBody(ctx, w.ID)
 	if err == nil {
-		s.unsaved[w.Name] = w.ID
+		s.unsaved[w.Name], s.lastKey[w.Name] = w.ID, w.IdempotencyKey
 		s.shared.put(s.withBody(ctx, s.shared.item(id), client.Version{Owner: s.self, Name: w.Name, Type: w.Type, Body: body, Age: millis(w.AgeMs), AgeAtLeast: w.AgeAtLeast}, true))
 	}
 	return err
@@ -138,6 +176,7 @@ func (s *Server) loadSaved(ctx context.Context, name string) error {
 		return err
 	}
 	delete(s.unsaved, name)
+	delete(s.lastKey, name)
 	delete(s.versions, id)
 	if listed.Version == 0 || listed.Name != name {
 		s.takeAway(id, "", 0)

@@ -44,8 +44,8 @@ func (s *Server) leaveTurn(name string) {
 }
 
 // yieldTo drops what waits in memory for an own item, if another program has written that since.
-func (s *Server) yieldTo(name string, age time.Duration, deletes bool) {
-	if !deletes { // so it may be this server's own last write
+func (s *Server) yieldTo(name string, age time.Duration, deletes bool, contentType string) {
+	if !deletes && cot.Listed(s.self, name, contentType, 0, 0).IsDescribed() { // so it may be this server's own last write
 		age += ageError
 	}
 	if s.unsaved[name] == inMemory && age < time.Since(s.shared.item(itemID{s.self, name}).entry.made) {

@@ -60,6 +60,7 @@ type record struct {
 	word     cot.Word // of its latest version
 	entry    *entry   // the latest that is here, or nil
 	conflict bool     // its owner has written over a version that may be the later
+	isBroken bool     // its latest version is no event, so there is nothing to wait for
 }
 
 func recordOf(e *entry) record { return record{word: e.word, entry: e} }
@@ -75,6 +76,9 @@ func (r record) key() string {
 }
 
 func (r record) isHere() bool { return r.entry != nil && r.entry.word.Is(r.word) }
+
+// isAwaited reports whether it says something that no client can be shown yet.
+func (r record) isAwaited() bool { return !r.isHere() && !r.isBroken }
 
 type records []record
 

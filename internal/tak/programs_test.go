@@ -55,3 +55,26 @@ func TestALateRepeatOfAProgramsWriteReplacesNothingThatMayHaveComeSince(t *testi
 		s[0].draws("house", "CLEAR", "GAS")
 	}
 }
+
+// Bug 1358.
+func TestTheServerWritesOverNoPutThatItHasNotHeardOf(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[0].holdTurns()
+	crew := s[0].connectAs("Crew")
+	put := func(uid string) { // with the item's type, as "cairn put" does
+		kept := must(s[0].api.Entry(t.Context(), "ada", "tak/"+uid)).Type
+		must(s[0].api.Put(t.Context(), "tak/"+uid, []byte(marker(uid, "GAS", time.Now())), client.WriteOptions{Type: kept, Queue: true, Wait: client.NoWait}))
+	}
+	crew.say(s, marker("house", "CLEAR", time.Now()), marker("house", "CLEAR", time.Now()), marker("shed", "NEW", time.Now()))
+	crew.send(marker("house", "CLEAR", time.Now()))
+	crew.settle()
+	put("house")
+	must(0, s[0].server.writeNextPaced(t.Context()))
+	merge(0, s...)
+	s[1].draws("house", "GAS")
+
+	s[0].MoveTo(1)
+	put("shed")
+	crew.say(s, marker("shed", "CLEAR", time.Now().Add(-time.Second)))
+	s[1].draws("shed", "CLEAR", "GAS")
+}

@@ -118,3 +118,22 @@ func TestABacklogThatIsCutOffReplacesNothingShownSince(t *testing.T) {
 		knownbug.Expect(t, 1339, "^the unseen word is erased$").Error("the unseen word is erased")
 	}
 }
+
+// Bug 1360.
+func TestABacklogThatGoesOnInANewSessionReplacesNothingShownSince(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[0].connectAs("Chief").say(s, marker("house", "GAS", time.Now()))
+	began := time.Now().Add(-time.Hour)
+	backlog := func(from, to time.Duration) (reports []string) {
+		for after := from; after <= to; after += time.Minute {
+			reports = append(reports, reportAt("phone-Crew", "Crew", began.Add(after)))
+		}
+		return reports
+	}
+	crew := s[0].connectAhead("Crew", -time.Hour)
+	crew.see("house", "GAS")
+	crew.say(s, backlog(time.Minute, 5*time.Minute)...)
+	s[0].hangUp(crew)
+	s[0].connect().say(s, append(backlog(6*time.Minute, 9*time.Minute), marker("house", "CLEAR", began.Add(9*time.Minute)))...)
+	s[1].draws("house", "CLEAR", "GAS")
+}

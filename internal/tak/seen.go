@@ -53,7 +53,7 @@ func (c *session) clockShowsSeen(r record, l lesson, word cot.Word, came time.Ti
 	}
 	if (reading{word.At, came}).agreesWithDevice() && !clock.mayHaveDated(word, came) { // so it is the reports that were late
 		clock = reading{later(word.At, came.Round(0)), came}
-	} else if c.fastest.isCatchingUp() { // so it makes a word that has waited look new
+	} else if c.fastest.isCatchingUp(time.Now()) { // so it makes a word that has waited look new
 		clock = reading{}
 	}
 	if reached, _ := c.receipts.reached(l.sent); clock.datesAfter(word, reached, came) {
@@ -162,10 +162,10 @@ func (f *fastestClock) set(reported time.Time) {
 
 // isCatchingUp reports whether the reports outrun real time, as a backlog's do, and have not reached this device's clock.
 // A clock that is set leaps only once.
-func (f *fastestClock) isCatchingUp() bool {
+func (f *fastestClock) isCatchingUp(now time.Time) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return time.Since(f.leapt[0]) < clockSlack && !f.reading.agreesWithDevice()
+	return now.Sub(f.leapt[0]) < clockSlack && !f.reading.agreesWithDevice()
 }
 
 func (f *fastestClock) hasLeaptSince(moment time.Time) bool {

@@ -53,6 +53,7 @@ type Server struct {
 	sharing         sync.Mutex // held while the shared picture is changed, and guards the rest
 	versions        map[itemID]loaded
 	unsaved         map[string]uint64 // own items that are ahead of the catalog, with their last write's ID in the outbox
+	lastKey         map[string]string // of each own item's last write that is in the picture, while its version is not known
 	pace            time.Duration
 	tracks, repeats line                 // wait for their turn on the air
 	repeatsAhead    int                  // have been written out of turn
@@ -65,7 +66,7 @@ func NewServer(device *client.Client, name string, log io.Writer) *Server {
 	s := &Server{device: device, self: name, log: log, shared: newPicture(), passing: newPicture(), joined: make(chan struct{}, 1), loaded: make(chan struct{})}
 	s.fetching, s.patience, s.pace = semaphore.NewWeighted(packagesAtOnce), stallTimeout, pace
 	s.versions, s.unsaved, s.repeatedAt = map[itemID]loaded{}, map[string]uint64{}, map[string]time.Time{}
-	s.lastSessions.of = map[string]*session{}
+	s.lastSessions.of, s.lastKey = map[string]*session{}, map[string]string{}
 	s.markLoaded = sync.OnceFunc(func() { close(s.loaded) })
 	return s
 }

@@ -41,16 +41,22 @@ func (s *Server) share(ctx context.Context, c *session, e event) error {
 
 // shareAsOf takes the time when the event came, and whether it can be a mere repeat of what stands.
 func (s *Server) shareAsOf(ctx context.Context, c *session, e event, came time.Time, mayRepeat bool) error {
-	d := s.draftOf(c, e, came, mayRepeat)
-	// A word cannot name a repeat that is not stored yet.
-	for _, waiting := range slices.Clone(s.repeats) {
-		if waiting.subject == d.subject && waiting.word.Name != d.word.Name {
-			if err := s.write(ctx, waiting); err != nil {
-				return err
+	return writeAnywhere(func(taken []string) (string, error) {
+		d := s.draftOf(c, e, came, mayRepeat, taken)
+		// A word cannot name a repeat that is not stored yet.
+		for _, waiting := range slices.Clone(s.repeats) {
+			if waiting.subject == d.subject && waiting.word.Name != d.word.Name {
+				if err := s.write(ctx, waiting); err != nil {
+					return "", err
+				}
+				d = s.draftOf(c, e, came, mayRepeat, taken)
 			}
-			d = s.draftOf(c, e, came, mayRepeat)
 		}
-	}
+		return d.word.Name, s.shareDraft(ctx, c, e, came, d)
+	})
+}
+
+func (s *Server) shareDraft(ctx context.Context, c *session, e event, came time.Time, d draft) error {
 	next, word := d.entry, d.word
 	// Its writer gets a new date back, since it would take an event that has crossed it for the later.
 	note := func() {
@@ -84,7 +90,7 @@ type draft struct {
 }
 
 // draftOf makes a word that replaces only what its writer knew of, by naming it or by taking its item.
-func (s *Server) draftOf(c *session, e event, came time.Time, mayRepeat bool) (d draft) {
+func (s *Server) draftOf(c *session, e event, came time.Time, mayRepeat bool, taken []string) (d draft) {
 	subject, word := keyOf(e.Subject()), s.wordOf(c, e, came)
 	all, v := s.shared.records(subject), s.shared.view(subject, c.knownAs())
 	if mayRepeat && !v.isOutdated() && v.shown != nil && v.shown.Says(e) {
@@ -122,14 +128,14 @@ func (s *Server) draftOf(c *session, e event, came time.Time, mayRepeat bool) (d
 	if next.At = e.Moment("time"); d.repeated == nil || d.repeated.word.IsLatest() && d.repeated.word.SharesClientWith(next) {
 		next = next.AsLatest()
 	}
-	d.entry, d.isFirst = entryOf(e, inFreeItem(next, words, knew).Replacing(words, knew), 0), len(all) == 0
+	d.entry, d.isFirst = entryOf(e, inFreeItem(next, words, knew, taken).Replacing(words, knew), 0), len(all) == 0
 	return d
 }
 
 // inFreeItem names a word so that it is written over none that has to stay.
-func inFreeItem(word cot.Word, words []cot.Word, mayGo func(cot.Word) bool) cot.Word {
+func inFreeItem(word cot.Word, words []cot.Word, mayGo func(cot.Word) bool, taken []string) cot.Word {
 	first := word.Name
-	for number := 2; slices.ContainsFunc(words, func(old cot.Word) bool { return idOf(old) == idOf(word) && !mayGo(old) }); number++ {
+	for number := 2; slices.Contains(taken, word.Name) || slices.ContainsFunc(words, func(old cot.Word) bool { return idOf(old) == idOf(word) && !mayGo(old) }); number++ {
 		word = word.Named(schema.SpareEventName(first, number))
 	}
 	return word

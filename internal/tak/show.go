@@ -150,7 +150,7 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 func (c *session) teach(v view, shown *entry, isTold, isToldNow bool, receipt *receipt) {
 	var has []cot.Word
 	if isTold {
-		has = v.standing.words()
+		has = slices.DeleteFunc(slices.Clone(v.standing), record.isAwaited).words()
 	}
 	if shown != nil {
 		has = append(has, shown.word)

@@ -34,6 +34,7 @@ func (wr *Writer) Accept(r Request) (order.Ticket, Result) {
 		wr.Withdraw(r.IdempotencyKey, false)
 		return order.Ticket{}, Result{Outcome: ConditionFailed}
 	}
+	w.Seen = w.Seen.OnceAccepted()
 	return w.ticket, Result{}
 }
 

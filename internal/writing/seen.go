@@ -11,6 +11,15 @@ import (
 type Seen struct {
 	Versions []item.Version `json:"versions"`
 	Keys     []string       `json:"keys"` // of writes whose versions the user has not been told
+	OnlyNow  bool           `json:"-"`    // it ends once Accept has judged it
+}
+
+// OnceAccepted returns what is left of the condition, which may be nil, while its write is queued.
+func (s *Seen) OnceAccepted() *Seen {
+	if s == nil || s.OnlyNow {
+		return nil
+	}
+	return s
 }
 
 // mayBeOwn reports whether only the tip's commit, which is not at hand, could show that a write's user has made it.

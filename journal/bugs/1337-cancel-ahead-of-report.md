@@ -8,8 +8,10 @@
 
 **Fix.** The server looks for the report in a session's first 32 KiB before it takes any event. It waits up to 250 ms for that, if a word that has come is on a subject that a known client has spoken on. Events keep their order.
 
+If the report comes later still, the session's disputed words are judged again then, and stored anew if their phone had seen what disputes them (`hindsight.go`).
+
 **Not chosen.** Always waiting, which would let a program's event on a second connection overtake its first.
 
-**Cost.** Such a first word of a program that stays connected is taken 250 ms later. A word whose report comes later than that is still disputed.
+**Cost.** Such a first word of a program that stays connected is taken 250 ms later. A word whose report comes later than that is disputed until then, and written twice.
 
-**Test.** `TestACancellationAheadOfItsPhonesReportEndsItsEmergency` in `internal/tak`.
+**Test.** `TestACancellationAheadOfItsPhonesReportEndsItsEmergency` and `TestACancellationLongAheadOfItsPhonesReportEndsItsEmergency` in `internal/tak`.
