@@ -12,9 +12,9 @@
 | --- | --- | --- |
 | 51002013, 51007291 | `broken-off` | The product's: [bug 1287](bugs/1287-large-answer-breaks-off-on-failing-card.md) |
 | 53000189, 53006297 | `acknowledged-early` | The product's: [bug 1330](bugs/1330-saved-on-chunk-that-just-went-bad.md), open |
-| 53008800 | `conflict-untold` | Not traced: [bug 1332](bugs/1332-twins-earlier-write-on-top.md), open |
+| 53008800 | `conflict-untold` | The product's: [bug 1332](bugs/1332-twins-earlier-write-on-top.md) |
 | 51001107, 51005172, 51007211 | `not-erased` | A wiped owner's write was kept as a conflict, as in [bug 1133](bugs/1133-excuse-for-bytes-under-a-deletion.md). 53001131 and 53008902 break the same rule, and were not traced |
-| 51008882 | `let-go-early` | The node's report. A backup is missing from the first report of a start, and pinned 20 ms later. By the code it was pending on the disk |
+| 51008882 | `let-go-early` | The node's report, which is mended. The backup was pending on the disk, and pinned at the start. An older version arrived in that step, so the report called the pin fetched, and the checker took the first one for gone |
 | 53005220 | `broken-off` | Probably the search's. It took the bytes only after the item's deletion had arrived |
 
 ## Seeds that failed at b5f928ba

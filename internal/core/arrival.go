@@ -60,7 +60,7 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 	if n.store.Entry(i).Version == s.Version && !s.Deleted {
 		n.noteNewItems()
 		if _, here := n.store.Body(i, s.Version); n.holdings.listed || !here { // or what a start finds on the disk would pass for fetched
-			n.holdings.fetched = append(n.holdings.fetched, i)
+			n.holdings.fetched = append(n.holdings.fetched, transfer.Ref{Key: key, Version: s.Version})
 		}
 		// Put in a full cache only for a waiting read, it would evict a better copy and then, as the lowest, let in any other.
 		if waited := len(n.reads.waiting[key]) > 0; !n.config.Plain || waited || n.cache.Wished(i) || n.cache.Expects(i) {

@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
 )
 
 // holdings turns changes of the store and the catalog into one report for each item and step.
 type holdings struct {
 	reported  map[store.Index]Holding
 	touched   []store.Index
-	fetched   []store.Index
+	fetched   []transfer.Ref
 	evicted   []store.Index
 	unwritten []store.Index // to be looked at again in the next step
 	listed    bool          // the first report of this run has been made
@@ -86,7 +87,7 @@ func (n *Node) reportHoldings() {
 			if at, listed := slices.BinarySearch(h.deletions, i); !listed && n.store.Entry(i).Deleted {
 				h.deletions = slices.Insert(h.deletions, at, i)
 			}
-			is.Fetched = is.Version != was.Version && slices.Contains(h.fetched, i)
+			is.Fetched = is.Version != was.Version && slices.Contains(h.fetched, transfer.Ref{Key: is.Key, Version: is.Version})
 		}
 		n.output.Holdings = append(n.output.Holdings, is)
 	}

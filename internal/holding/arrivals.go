@@ -117,7 +117,7 @@ func (h *Holder) regain(i store.Index) {
 	}
 }
 
-// NoticeDamage has the pinned bodies brought again that the store has found missing or damaged, and takes up those that it has regained.
+// NoticeDamage has the pinned and displaced bodies brought again that the store has found missing or damaged, and takes up those that it has regained.
 func (h *Holder) NoticeDamage() {
 	for _, b := range h.Store.Lost() {
 		h.Shelf.Changed()
@@ -125,7 +125,9 @@ func (h *Holder) NoticeDamage() {
 			h.loseChunk(b)
 			continue
 		}
-		h.tellOfLoss(b)
+		if h.tellOfLoss(b); h.Shelf.isDisplaced(b) { // only its partner can bring it again
+			continue
+		}
 		if _, back := h.Store.Body(b.Index, b.Version); h.Owns(b.Index) {
 			h.Learned(h.Now, b.Index)
 		} else if !back {

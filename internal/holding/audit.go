@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/chunks"
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
@@ -263,6 +264,9 @@ func (au *auditor) takeFellows(claimed store.Body, owner fellow, named []fellow)
 // obey acts on a verdict. What that says of holders is void if the body has been placed anew since the claim.
 func (au *auditor) obey(p *partner, claimed store.Body, v Verdict) error {
 	b, _ := au.Store.Body(claimed.Index, claimed.Version)
+	if b.Role == store.Pending && v.fate() == history.Spent && p.id == au.Store.Entry(b.Index).OwnerID {
+		au.shelf.record(b).descent.found = true
+	}
 	if !au.shelf.Bound(b) {
 		return nil
 	}

@@ -3,6 +3,7 @@ package holding
 import (
 	"time"
 
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -21,6 +22,7 @@ const (
 // descent is a holder's search for a commit that follows a body. It is zero if there is none.
 type descent struct {
 	sought            bool
+	found             bool // while the body was pending, and so could not go
 	quietUntil, askAt time.Duration
 }
 
@@ -30,6 +32,9 @@ func (s *Shelf) placeBelow(b store.Body, sealed *item.Sealed) error {
 	if err := s.Move(b, life.PlaceBelow, sealed); err != nil {
 		return err
 	}
+	if s.record(b).descent.found {
+		return s.Apply(b, history.Spent)
+	}
 	if t := s.Store.Tombstone(b.Index); t != nil && !s.Owns(b.Index) {
 		return s.sortOut(b.Index, &t.Commit)
 	}
@@ -37,6 +42,25 @@ func (s *Shelf) placeBelow(b store.Body, sealed *item.Sealed) error {
 		s.seekEvidence(b)
 	}
 	return s.sortOut(b.Index, nil)
+}
+
+// pendingOf returns another owner's writes of an item that the card has yet to pin.
+func (s *Shelf) pendingOf(i store.Index) (pending []store.Body) {
+	for _, r := range s.Records[i] {
+		if b, _ := s.Store.Body(i, r.version); b.Role == store.Pending && !s.Owns(i) {
+			pending = append(pending, b)
+		}
+	}
+	return pending
+}
+
+// notePassed marks those that a saved commit outlives. A slow or failing card may pin them only when no such commit is at hand.
+func (s *Shelf) notePassed(i store.Index, c *item.Commit) {
+	for _, b := range s.pendingOf(i) {
+		if old := s.Commit(b); old != nil && history.Outlives(c, old, s.Host.Flags) {
+			s.record(b).descent.found = true
+		}
+	}
 }
 
 func (s *Shelf) seekEvidence(b store.Body) {

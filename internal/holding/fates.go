@@ -50,6 +50,9 @@ func (s *Shelf) supersede(i store.Index, c *item.Commit) {
 // sortOut gives an item's bodies the fates that their commits, and another, call for.
 // It leaves a pinned body that is spent to the caller, who may have its successor.
 func (s *Shelf) sortOut(i store.Index, other *item.Commit) (err error) {
+	if other != nil {
+		s.notePassed(i, other)
+	}
 	bodies := s.Of(i)
 	if len(bodies) == 0 {
 		return nil

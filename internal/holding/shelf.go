@@ -2,7 +2,6 @@ package holding
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -162,9 +161,6 @@ func (s *Shelf) Read(b store.Body) *item.Sealed {
 	sealed, err := s.Store.Get(b.Index, b.Version)
 	if err != nil && b.Role != store.Copy {
 		s.Changed()
-	}
-	if errors.Is(err, store.ErrDamaged) && s.isDisplaced(b) && b.Partner != 0 {
-		s.toCompare = append(s.toCompare, b.Partner)
 	}
 	return sealed
 }

@@ -166,6 +166,7 @@ func (s *Shelf) hearWitness(m *Heard) {
 	if s.Owns(i) {
 		s.owner.Reconsider(i)
 	}
+	s.notePassed(i, c)
 	for _, b := range s.Of(i) {
 		if old := s.Commit(b); old != nil && s.isDisplaced(b) && s.witnesses.spends(c, old) {
 			_ = s.Apply(b, history.Spent) // after a disk error it asks again

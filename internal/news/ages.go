@@ -121,10 +121,18 @@ func (n *News) betterAge(now time.Duration, i store.Index, v *notice) int {
 	switch sameMarks := v.guess.AtLeast() == mine.AtLeast() && v.guess.OnWallClock() == mine.OnWallClock(); {
 	case v.guess == mine, sameMarks && n.disagreement(now, i, v) == 0:
 		return 0
-	case v.guess.Beats(mine):
+	case n.beats(i, v):
 		return b2i(!store.TooBlurred(v.blur, now-v.SavedAt)) // it is no surer than a guess, and would move all that share that
 	}
 	return -1
+}
+
+// beats goes by the guesses, but of two lower bounds that cannot be too high the longer is the better.
+func (n *News) beats(i store.Index, v *notice) bool {
+	if mine := n.Store.Guess(i); !mine.AtLeast() || !v.guess.AtLeast() || mine.OnWallClock() || v.guess.OnWallClock() {
+		return v.guess.Beats(mine)
+	}
+	return v.SavedAt < n.Store.Entry(i).SavedAt
 }
 
 // takeAge corrects every age that has the same guess as this item's. A better guess corrects none that is

@@ -36,3 +36,24 @@ func TestACorrectedAgeIsNotCorrectedAgainByANeighbour(t *testing.T) {
 		}
 	}
 }
+
+// Each device draws the Guess of a lower bound at random, so that says nothing of which is the better.
+func TestOfTwoLowerBoundsTheLongerHolds(t *testing.T) {
+	for _, draws := range [][2]uint32{{1, 2}, {2, 1}} {
+		a := settled(t, 2, catalogOf(10), inChain)
+		savedAt := a.now - time.Minute
+		for n, d := range a.devices {
+			edit := listing(3, 100)
+			edit.SavedAt = savedAt + time.Duration(n)*30*time.Second
+			if err := d.AnnounceGuessed(a.now, edit, store.BlindGuess(draws[n])); err != nil {
+				t.Fatal(err)
+			}
+		}
+		a.runFor(time.Minute)
+		for n, d := range a.devices {
+			if off := d.Store.Entry(3).SavedAt - savedAt; off.Abs() > time.Second {
+				t.Errorf("with the draws %v, device %d's age is too short by %v", draws, n, off)
+			}
+		}
+	}
+}

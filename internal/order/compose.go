@@ -81,6 +81,13 @@ func Follow(c *item.Commit, others ...*item.Commit) {
 	}
 }
 
+// FollowPast names in c what another commit has replaced, but not that one. An old disk's version then stays below both.
+func FollowPast(c, beside *item.Commit) {
+	if beside.Parent != 0 {
+		Follow(c, &item.Commit{Line: beside.Line, Version: beside.Parent, Ancestry: beside.Ancestry})
+	}
+}
+
 // Pass names in c the writes of its parents, then those that they name. It takes what room is left, so it comes last.
 func Pass(c *item.Commit, parents ...*item.Commit) {
 	for _, p := range parents {

@@ -110,10 +110,7 @@ func place(run Run, w Write, tip Tip) placing {
 	from, to := tip.written(run)
 	switch {
 	case tip.Ticket == nil && t.IsNewIn(run) && from <= t.Sent+lag: // only a twin's version can be later
-		if tip.Guess != 0 && !tip.Same.Restored {
-			from = tip.Latest
-		}
-		if !t.cameAfter(run, from-lag) { // news tells an age no better
+		if max(from, tip.Latest) > t.Sent && !tip.Same.Restored {
 			return unproven
 		}
 		return later

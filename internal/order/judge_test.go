@@ -19,7 +19,7 @@ func TestANewWriteErasesNoTwinsVersionThatSeemsLater(t *testing.T) {
 		{10 * s, 9 * s, 0, order.Over},
 		{10 * s, 11 * s, 0, order.Beside},
 		{10 * s, 13 * s, 0, order.Superseded},
-		{s / 2, s, 0, order.Over},                 // an age may be so far out, so it need be no twin's
+		{s / 2, s, 0, order.Beside},               // bug 1332
 		{10 * s, 13 * s, time.Hour, order.Beside}, // bug 803
 		{10 * s, -5 * time.Hour, 6 * time.Hour, order.Beside},
 		{10 * s, -5 * time.Hour, time.Hour, order.Over},

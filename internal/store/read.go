@@ -119,7 +119,10 @@ func (s *Store) lose(b Body) {
 	}
 	s.report("%s", s.describeLoss(b))
 	if b.Role == Pinned {
-		s.missing, s.lost = append(s.missing, b), append(s.lost, b)
+		s.missing = append(s.missing, b)
+	}
+	if b.Role == Pinned || b.Role == Displaced {
+		s.lost = append(s.lost, b)
 	}
 	s.markBodyUnlogged(b.id())
 }

@@ -129,8 +129,8 @@ func (s *Store) BodiesAndChunks() iter.Seq[Body] {
 // UsedBytes returns the size of all bodies but those of the device's own items.
 func (s *Store) UsedBytes() int64 { return s.usedBytes }
 
-// Lost returns the pinned bodies found missing or damaged since it was last
-// called. Each is found again at every Open, until that version or a higher one
+// Lost returns the pinned and displaced bodies found missing or damaged since it was last
+// called. A pinned one is found again at every Open, until that version or a higher one
 // is held, the item is deleted, or Remove gives it up.
 func (s *Store) Lost() []Body {
 	lost := s.lost

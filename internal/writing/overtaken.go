@@ -3,7 +3,10 @@ package writing
 import (
 	"slices"
 
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/order"
+	"example.com/cairn/internal/store"
 )
 
 // A write that was refused keeps its place only on its owner's disk. So the commits that overtake it name it,
@@ -30,6 +33,18 @@ func (wr *Writer) nameOvertaken(t turn, c *item.Commit, parents []*item.Commit) 
 // isOvertaken reports whether a commit, which may be nil, shows that a write was sent before its own.
 func (wr *Writer) isOvertaken(w *write, by *item.Commit) bool {
 	return by != nil && (wr.withListed(by).Overtakes(w.mark()) || by.Overtakes(markOf(w.name, 0))) // the second is of a request that was cut off
+}
+
+// isBeforeOutranked reports whether a repeat is earlier than a write that this disk has saved, and that another disk's tip outranks.
+func (wr *Writer) isBeforeOutranked(w *write, over tip) bool {
+	i, known := wr.Store.Find(w.key)
+	if !known || over.Ticket != nil || w.ticket.Restore {
+		return false
+	}
+	return slices.ContainsFunc(wr.shelf.Of(i), func(b store.Body) bool {
+		r := wr.receipts.byVersion[holding.VersionID{Key: w.key, Version: b.Version}]
+		return r != nil && r != w.receipt && order.Judge(wr.run, w.forOrder(), order.Tip{Version: b.Version, Ticket: &r.ticket, Guess: -order.Unknown}) == order.Superseded
+	})
 }
 
 // withListed returns a commit as if it named the writes that a holder has found below it in an earlier release's list.

@@ -133,6 +133,7 @@ func (wr *Writer) settle(w *write) {
 	w.flushing = true
 	wr.AfterFlush(func(flushErr error) {
 		w.flushing, err = false, cmp.Or(err, flushErr)
+		wr.shelf.Read(wr.HeldOf(w.key))                                 // which drops it if it has been damaged meanwhile
 		if err != nil || wr.HeldOf(w.key).Version != w.sealed.Version { // it stays unconfirmed until the disk has it pinned
 			wr.shelf.FreeDisk(err, 0)
 			w.notBefore, w.body.Partner, w.body.PartnerDisk = wr.Now+holding.ReviewEvery, wr.Self, 0 // nobody watches that partner meanwhile

@@ -107,12 +107,16 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		c, parents = order.Again(w.again.Commit, s), []*item.Commit{w.again.Commit}
 		c.Unvouched = w.again.Revoked
 	} else {
-		if head := wr.head(w.key); head != nil && t.verdict == order.Over && wr.hasSeen(wr.HeldOf(w.key)) {
+		head := wr.head(w.key)
+		if head != nil && t.verdict == order.Over && wr.hasSeen(wr.HeldOf(w.key)) {
 			parents = append(parents, head)
 		}
 		c = order.Compose(wr.run, w.forOrder(), s, wr.trusted(parents)...)
 		if len(parents) > 0 {
 			c.Parent = parents[0].Version
+		}
+		if head != nil && t.verdict == order.Beside && !wr.Host.Flags(head) {
+			order.FollowPast(&c, head)
 		}
 		at, replaces := wr.tookOver()
 		c.Supplants = replaces && (w.timing.At >= at || t.verdict == order.Over && t.tip.Commit != nil && t.tip.Commit.Supplants && wr.Identity.Signed(t.tip.Commit))

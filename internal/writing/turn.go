@@ -47,7 +47,7 @@ func (wr *Writer) judge(w *write, over tip) turn {
 		judged.Follows = wr.unsavedBase(w, over)
 		t.holds, judged.Names = wr.meets(w, over)
 		t.namesTip = judged.Names || w.SentOver != 0 && w.SentOver == over.Version
-		judged.Replaced = wr.isPassed(w) || !t.namesTip && wr.isOvertaken(w, over.Commit)
+		judged.Replaced = wr.isPassed(w) || !t.namesTip && wr.isOvertaken(w, over.Commit) || !judged.Names && wr.isBeforeOutranked(w, over)
 		t.verdict = order.Judge(wr.run, judged, over.Tip)
 		if t.unchecked = t.verdict == order.Over && t.holds && wr.mayBeResent(w, over); t.unchecked {
 			t.verdict = order.Beside

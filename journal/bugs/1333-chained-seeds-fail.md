@@ -1,15 +1,16 @@
 # 1333. Some seeds of the chained search fail
 
-**Open**, and not traced. **Found** by `lab search --chain --first 54200000`, at the commit that undid the fix of bug 1317. We had time for 5766 seeds, of which 17 failed. None served an old version or gave a wrong age.
+**Traced, but for the refused reads.** **Found** by `lab search --chain --first 54200000`, at the commit that undid the fix of bug 1317. Of 5766 seeds, 17 failed. None served an old version or gave a wrong age. A model traced them at 0f21b032.
 
-| Rule | Seeds | What is known |
+| Rule | Seeds | Whose mistake |
 | --- | --- | --- |
-| `displaced-lost` | 54200246 | Eight disks are put back in one minute. It passed on an earlier build, which may only draw it otherwise |
-| `displaced-on-one-disk` | 54200363 | It fails without `--chain`, at b5f928ba too |
-| `not-erased` | 54202008, 54203465 | The first fails without `--chain`, but not at b5f928ba, whose checker had [an excuse more](1133-excuse-for-bytes-under-a-deletion.md) |
-| `needless-conflict` | 54200757, 54204523 | |
-| `unreadable-at-end` | 54200236, 54201020, 54201683, 54201841, 54201876, 54201920, 54202176, 54204270, 54204283, 54204666, 54205282 | Probably bugs [1316](1316-read-asks-a-dead-end.md) and [1317](1317-link-crawls-after-path-slows.md) |
+| `displaced-lost` | 54200246 | The checker's, see below |
+| `displaced-on-one-disk` | 54200363 | The product's, fixed as [bug 1331](1331-displaced-on-one-disk-beside-twin.md) |
+| `needless-conflict` | 54200757, 54204523 | The product's, fixed as [bug 1363](1363-pending-write-taken-for-displaced.md) |
+| `not-erased` | 54202008, 54203465 | A wiped owner kept what a first try with no base replaced: [bug 1133](1133-excuse-for-bytes-under-a-deletion.md) |
+| `unreadable-at-end` | 54200236, 54201020, 54201683, 54201841, 54201876, 54201920, 54202176, 54204270, 54204283, 54204666, 54205282 | Not traced. Probably bugs [1316](1316-read-asks-a-dead-end.md) and [1317](1317-link-crawls-after-path-slows.md) |
 
-With that fix, 5 of 4,115 seeds from 54100000 had failed. One of them, 54101015, broke `conflict-untold`, and now passes.
+**Seed 54200246 lost nothing.** The owner's image had the write signed and pending. Once that was put back, its client deleted the item, and the deletion replaced that write knowingly.
+No report shows a pending body, so the checker took it for forgotten. The search now reads the owner's disk when it is put back, and drops this one rule's finding for a version that lay there.
 
-**Test.** `TestChainedSeedsOfOpenBugs` is marked for one seed of each rule.
+**Test.** `TestSeedsThatOnceFailed`. `TestChainedSeedsOfOpenBugs` is marked for bug 1133.

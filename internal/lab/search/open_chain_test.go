@@ -17,10 +17,7 @@ func TestChainedSeedsOfOpenBugs(t *testing.T) {
 		rule string
 	}{
 		{54100389, 1316, "converged/unreadable-at-end"},
-		{54200246, 1333, "survives/displaced-lost"},
-		{54200363, 1333, "survives/displaced-on-one-disk"},
-		{54200757, 1333, "survives/needless-conflict"},
-		{54202008, 1333, "converged/not-erased"},
+		{54202008, 1133, "converged/not-erased"},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			judge := knownbug.Expect(t, c.bug, "^"+c.rule+" ")

@@ -30,6 +30,7 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 	if p.Holders {
 		g.watch = watchHolders(g)
 	}
+	g.watchImages()
 	g.playRequests()
 	g.runTo(p.Storm + lastQueued)
 	s.QueuesHeld = true // a write that waits for room may be saved at any time, and would end the calm
@@ -41,7 +42,7 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 	}
 	r, err := s.Finish(true)
 	if err == nil {
-		r.Details = slices.DeleteFunc(r.Details, g.isKeptUnnamed)
+		r.Details = slices.DeleteFunc(r.Details, func(f check.Finding) bool { return g.isKeptUnnamed(f) || g.wasOnImage(f) })
 		r.Add(g.findings...)
 	}
 	return r, err
@@ -54,11 +55,12 @@ type game struct {
 	awaited         []awaited
 	large           map[record.Digest][]byte // the bodies, by their lists
 	lastLarge       []byte
-	settled         map[int]bool // by item in conflict: its owner has saved a new write
-	followed        []*followed  // in the order of their first requests
-	toldOfDisplaced map[int]bool // by item: its last final read was
-	watch           *watch       // nil unless the plan is for that
-	rotten          []int        // devices on which a chunk was damaged
+	settled         map[int]bool     // by item in conflict: its owner has saved a new write
+	followed        []*followed      // in the order of their first requests
+	toldOfDisplaced map[int]bool     // by item: its last final read was
+	watch           *watch           // nil unless the plan is for that
+	rotten          []int            // devices on which a chunk was damaged
+	onImage         map[int][]uint64 // by item: the versions on its owner's disk when that was last changed
 	findings        []check.Finding
 }
 

@@ -34,6 +34,25 @@ func TestATwinsLaterWriteIsKeptAsAConflict(t *testing.T) {
 	}
 }
 
+// The two writes and the twin's start all lie within the 2 s by which an age may err.
+func TestAWriteThatATwinQueuesAsItStartsErasesNoLaterOne(t *testing.T) { // bug 1332
+	t.Parallel()
+	const twin = colleague
+	s := begin(t, crew(3, 1000))
+	t.Cleanup(s.Close)
+	s.walk(hill, twin)
+	s.become(twin, owner)
+	earlier := s.Write(twin, twin, note, 1000)
+	earlier.Queue = true
+	s.Expect(earlier, record.Unconfirmed)
+	s.RunFor(1500 * time.Millisecond)
+	later := s.Save(owner, note)
+	s.Play(owner, scenario.Kill)
+	s.walk(hill, backup)
+	s.RunFor(2 * time.Minute)
+	s.endWithTheLaterOnTopOrInConflict(later)
+}
+
 // Each twin saves among its own neighbours, so the two versions meet as a fork. A slow clock gives the later one the lower number.
 func TestAHoldersClockDoesNotSettleAForkBetweenTwins(t *testing.T) {
 	t.Parallel()
@@ -71,4 +90,29 @@ func (s story) endWithTheLaterOnTopOrInConflict(later *sim.Call) {
 	if !got.ReadResult.Conflict {
 		s.T.Errorf("the earlier write is on top, and not flagged as a conflict")
 	}
+}
+
+// The owner then sees what a card would that had lain aside for an hour, while another made the forgotten write.
+func TestAWriteWhoseOnlyClockIsSetWhileItIsOffStaysAsAConflict(t *testing.T) {
+	t.Parallel()
+	s := begin(t, crew(3, 1000))
+	s.walk(hill, colleague)
+	s.Save(owner, note)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.setClock(owner, -time.Hour)
+	s.walk(hill, owner)
+	s.Play(owner, scenario.Start)
+	s.RunFor(10 * time.Second)
+	later := s.Save(owner, note)
+	s.Play(colleague, scenario.Kill, scenario.Wipe)
+	s.Play(owner, scenario.Kill)
+	s.setClock(owner, 0)
+	s.walk(camp, owner, colleague)
+	s.Play(owner, scenario.Start)
+	s.Play(colleague, scenario.Start)
+	s.RunFor(2 * time.Minute)
+	if got := s.Get(backup, note); got.Digest != later.Digest && (!got.ReadResult.Conflict || len(s.keepers(later.Version)) < 2) {
+		t.Errorf("the later write is kept on %v, and the read gives %+v", s.keepers(later.Version), got.ReadResult)
+	}
+	s.EndTogether()
 }

@@ -1,0 +1,63 @@
+package custody
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/holding"
+	"example.com/cairn/internal/holding/life"
+	"example.com/cairn/internal/store"
+)
+
+// leavePending gives a third device, which is then out of reach, a saved write that its card has yet to pin.
+func leavePending(t *testing.T) (c *crew, owner, slow *member) {
+	c = newCrew(t, 1, 3)
+	owner, slow = c.devices[0], c.devices[2]
+	slow.island = 1
+	version := owner.save("note", "empty")
+	slow.hearNews(owner)
+	c.must(slow.Shelf.Move(store.Body{Version: version, Partner: owner.Self}, life.Receive, owner.head(0)))
+	c.must(slow.Store.Sync())
+	return c, owner, slow
+}
+
+func (c *crew) expectNoNoticeForAMinute(d *member) {
+	c.t.Helper()
+	for end := c.now + time.Minute; c.now < end; c.step() {
+		if batch := d.Store.Work(); batch != nil {
+			batch.Run(&d.hiccups)
+			d.Store.Finish(batch)
+		}
+		if d.Displaced(d.KeyOf(0)) != 0 {
+			c.t.Fatal("readers are told of a displaced version")
+		}
+	}
+}
+
+func TestAPendingWriteWhoseSuccessorHasPassedIsNotTakenForDisplaced(t *testing.T) {
+	c, owner, slow := leavePending(t)
+	keeper := slow.Keeper
+	slow.Keeper = nil // so that it stays pending
+	owner.save("note", "2 trapped")
+	slow.Keeper = keeper
+	slow.hearNews(owner)
+	slow.Arrived(0, owner.head(0))
+	c.expectNoNoticeForAMinute(slow)
+	c.expectHolders(store.Displaced, "empty")
+}
+
+func TestAWriteThatACardLeavesPendingIsNotTakenForDisplaced(t *testing.T) {
+	for name, lose := range map[string]func(sent) bool{"with its owner's verdict": nil, "with only a witness": losing(holding.OpVerdict)} {
+		t.Run(name, func(t *testing.T) {
+			c, owner, slow := leavePending(t)
+			slow.kill()
+			owner.save("note", "2 trapped")
+			slow.start()
+			slow.hiccups.renames, slow.island, c.lose = math.MaxInt, 0, lose
+			slow.Store.Drive(true)
+			slow.hearNews(owner)
+			c.expectNoNoticeForAMinute(slow)
+		})
+	}
+}

@@ -1,0 +1,21 @@
+package search
+
+import (
+	"testing"
+
+	"example.com/cairn/internal/longtest"
+)
+
+// A change to the node may redraw these seeds, so the bugs of the product have stories too.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	longtest.Slow(t)
+	for _, s := range []Search{
+		{First: 52202551, Order: true}, // bug 1331
+		{First: 53008800, Wide: true},  // bug 1332
+		{First: 51008882, Wide: true},  // an older version arrives just as a start pins a pending one
+		{First: 54200246, Chain: true}, // a deletion replaces a write that is pending on an image
+	} {
+		s.Seeds = 1
+		expectNoFailure(t, s)
+	}
+}
