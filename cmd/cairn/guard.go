@@ -36,7 +36,7 @@ func (w *writeFlags) writeOverSeen(s *session, name string, next content, option
 		if last.isIn(*options.Seen) {
 			last = change{told: "another write of it has been sent, and is unconfirmed"}
 		}
-		if tries == maxGuardedTries || !widen(options.Seen, id, last, repeats(last)) {
+		if tries == maxGuardedTries || !widen(options.Seen, id, last, repeats(last) || w.startsAfresh && len(last.body) == 0) {
 			return written, &client.Error{
 				Kind: client.ErrConditionFailed, Reason: "changed-unseen",
 				Detail: "Not written. Since you last read or wrote it, " + last.told + ". --overwrite writes over that.",
@@ -61,7 +61,7 @@ func (w *writeFlags) condition(id client.ItemID) *client.Seen {
 	if version == 0 && len(keys) > 0 { // what the user's first write went over
 		version = schema.ClientKeys.Over(keys[0])
 	} else if version == 0 { // an earlier release had only the floor, and the board raises no more
-		if version, _ = (userFloors{}).Raise(id, 0); version == 0 {
+		if version, _ = (userFloors{}).Raise(id, 0); version == 0 && !w.startsAfresh {
 			return nil
 		}
 	}

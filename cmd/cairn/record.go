@@ -136,6 +136,12 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	}
 	o.Type, s.in = "text/plain; charset=utf-8"+parameters, strings.NewReader(o.fields.Note)
 	under := client.ItemID{Incident: self.IncidentID, Owner: self.Device, Name: fmt.Sprintf("%s/@%s/", record.Name, record.Owner)}
+	reply.Wrote = func(label string) bool {
+		id := under
+		id.Name += label
+		return len(ownKeys{id}.files()) > 0 || o.isRepeat() // whose first try may have been made elsewhere
+	}
+	o.startsAfresh = true // another user may be taking the same label just now
 	return o.run(s, []string{client.Me + "/" + under.Name + o.labelOf(reply, under)})
 }
 

@@ -18,6 +18,7 @@ type writeFlags struct {
 	client.WriteOptions
 	wait, settle waitFlag
 	overwrite    bool
+	startsAfresh bool // unless its user has had to do with the item, it goes over nothing but an empty one
 	given        func(flag string) bool
 }
 

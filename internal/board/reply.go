@@ -21,6 +21,8 @@ type Reply struct {
 
 	// Read gives the version of a follow-up that the writer last read or wrote, or 0.
 	Read func(schema.Item) uint64
+	// Wrote reports whether the writer has used a label. Other users of the device may have too.
+	Wrote func(label string) bool
 	// ReadOwn is the status in the record's body, if the writer has read that.
 	ReadOwn string
 }
@@ -36,17 +38,22 @@ func Before(r schema.Record) schema.Record {
 }
 
 // Label returns the first for its status that the device can write without erasing what another follow-up does:
-// that may be about an earlier record of this name, or take back more than this one does.
+// that may be about an earlier record of this name, take back more than this one does, or have another user's note.
 func (r Reply) Label() string {
 	over := slices.Index(r.Kind.Statuses, r.Over)
 	for n, label := 2, r.Status; ; n, label = n+1, fmt.Sprintf("%s (%d)", r.Status, n) {
 		if !slices.ContainsFunc(r.Thread, func(f schema.FollowUp) bool {
 			w, stands := wordOf(r.Kind, f)
-			return stands && w.By == r.Device && item.Look(f.Label) == item.Look(label) && !isReplaced(f, r.Thread) && (!f.Counts || w.over > over || r.mayBeOfAnother(f))
+			return stands && w.By == r.Device && item.Look(f.Label) == item.Look(label) &&
+				(hasNote(f) && !r.Wrote(f.Label) || !isReplaced(f, r.Thread) && (!f.Counts || w.over > over || r.mayBeOfAnother(f)))
 		}) {
 			return label
 		}
 	}
+}
+
+func hasNote(f schema.FollowUp) bool {
+	return f.Item != nil && f.Item.Bytes > 0 || f.Queued != nil && f.Queued.Bytes > 0
 }
 
 func (r Reply) mayBeOfAnother(f schema.FollowUp) bool {
