@@ -3,6 +3,7 @@
 
 import { expected, list, send, waitSeconds } from "./api.js";
 import { el, notice, table } from "./dom.js";
+import { parseExactly, writeExactly } from "./exactjson.js";
 import { raiseUnlabelled } from "./floors.js";
 import { age, ago, duration, itemLink, nameText } from "./format.js";
 import { metresTo, sides } from "./geo.js";
@@ -94,8 +95,9 @@ export class Layers {
   async #fetch(layer) {
     const { item: { owner, name, place }, rivals } = layer;
     const query = { owner, name, wait: `${waitSeconds}s`, min: `${this.#floor(layer)},${owner}/${name}`, ...(!layer.got && { older: "ok" }) };
+    const { bytes } = await send("/v1/features", query, { signal: this.view.signal });
     /** @type {{features: Feature[], cairn_missing: number, cairn_problems: {reason: string, detail: string}[]}} */
-    const { features, cairn_missing, cairn_problems } = (await send("/v1/features", query, { signal: this.view.signal })).json();
+    const { features, cairn_missing, cairn_problems } = parseExactly(new TextDecoder().decode(bytes), /^-?\d{16,}$/); // as a parcel's ID may be
     layer.reason = cairn_problems.at(0)?.reason;
     const first = features.at(0)?.properties;
     if (cairn_missing > 0 || !first || !place || first.cairn_version < this.#floor(layer, first.cairn_version)) return;
@@ -216,7 +218,7 @@ function doubtOf({ item, got, triedAt, reason, waiting }, rank = 0) {
 function card(layer, properties) {
   const { item, got } = layer;
   const [doubt, grade, title] = [doubtOf(layer), grades[properties.cairn_grade]?.[0], properties.name ?? properties.title];
-  const asText = (/** @type {unknown} */ value) => (typeof value === "string" ? value : JSON.stringify(value)).slice(0, 1000);
+  const asText = (/** @type {unknown} */ value) => (typeof value === "string" ? value : writeExactly(value)).slice(0, 1000);
   const own = Object.entries(properties).filter(([name, value]) => value !== null && !/^(cairn_|stroke|fill|marker-)/.test(name));
   const written = got && got.version < item.version ? `at least ${ago(Date.now() - got.writtenAt)}` : age(item);
   return el("div", { className: "notice card" },

@@ -2,6 +2,7 @@
 // A record's body as a table, and as the controls of a form. Fields that the page does not know are shown, and kept.
 
 import { el, show, table, toggles } from "./dom.js";
+import { parseExactly, writeExactly } from "./exactjson.js";
 import { nameText } from "./format.js";
 import { keepFresh } from "./live.js";
 import { parseFollowUp } from "./threads.js";
@@ -18,7 +19,7 @@ export const kindIn = (name) => (parseFollowUp(name) ? undefined : /^records?\/(
 /** @param {string} text @returns {Record<string, unknown> | undefined} */
 function objectIn(text) {
   try {
-    const value = JSON.parse(text || "{}");
+    const value = parseExactly(text || "{}");
     return value?.constructor === Object ? value : undefined;
   } catch {
     return undefined;
@@ -29,7 +30,7 @@ function objectIn(text) {
 export function fieldsTable(text) {
   const fields = objectIn(text);
   return fields && table(Object.entries(fields).map(([name, value]) =>
-    [labels.get(name) ?? name.slice(0, 40), el("span", { className: "lines" }, nameText(typeof value === "string" ? value : JSON.stringify(value)))]));
+    [labels.get(name) ?? name.slice(0, 40), el("span", { className: "lines" }, nameText(typeof value === "string" ? value : writeExactly(value)))]));
 }
 
 /**
@@ -40,7 +41,7 @@ export function useRecordControls(form, kind, isNew) {
   if (!objectIn(form.fields.text)) return;
   const fields = () => objectIn(form.fields.text) ?? {};
   /** @param {string} name @param {unknown} value */
-  const set = (name, value) => (form.setText(JSON.stringify({ ...fields(), [name]: value === "" ? undefined : value })), showChoices());
+  const set = (name, value) => (form.setText(writeExactly({ ...fields(), [name]: value === "" ? undefined : value })), showChoices());
   const inputs = {
     people: el("input", { id: "people", type: "number", min: "0", max: "100000", inputMode: "numeric" }),
     sector: el("input", { id: "sector", autocapitalize: "characters", autocomplete: "off" }),
