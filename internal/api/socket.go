@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/cairn/internal/silence"
 )
 
 // socket is a client's TCP connection, below any TLS. It asks the kernel what net/http cannot know:
@@ -83,12 +85,10 @@ func (s *socket) Write(p []byte) (written int, _ error) {
 	}
 }
 
-// checkPresence drops a client whose machine has gone without a word. No write shows that while the kernel has room for it, and
-// TCP goes on trying for a quarter of an hour. TCP_USER_TIMEOUT would also drop one that is slow to take an answer's buffered end.
+// checkPresence drops a client whose machine has gone without a word.
 func (s *socket) checkPresence() {
-	info := s.info()
-	silent := info != nil && (info.Retransmits > 2 || info.Probes > 1) // the third resending comes after stalledAfter
-	if s.silent.Store(silent); silent && time.Duration(info.Last_ack_recv)*time.Millisecond >= stallTimeout {
+	unheard := silence.Of(s.TCPConn) // the third resending comes after stalledAfter
+	if s.silent.Store(unheard > 0); unheard >= stallTimeout {
 		s.drop()
 	}
 }

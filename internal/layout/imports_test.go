@@ -38,7 +38,7 @@ var rules = []rule{
 		why: "the checker shares no logic with what it judges"},
 	{packages: world, only: slices.Concat(world, internal("item")),
 		why: "scenarios and the air are the same for every node and policy"},
-	{packages: []string{"client/...", "internal/api/schema", "internal/tak", "internal/cot", "internal/nap"}, only: []string{"client/...", "internal/api/schema", "internal/cot", "internal/nap"},
+	{packages: []string{"client/...", "internal/api/schema", "internal/tak", "internal/cot", "internal/nap", "internal/silence"}, only: []string{"client/...", "internal/api/schema", "internal/cot", "internal/nap", "internal/silence"},
 		why: "a client needs the public API and nothing more"},
 }
 

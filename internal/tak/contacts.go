@@ -61,8 +61,8 @@ func (e *entry) hasDeparted() bool { return e.Find("detail/"+cardTag, departed) 
 // markDeparted tells the other devices of the clients that are no longer connected here.
 func (s *Server) markDeparted(ctx context.Context) (failed error) {
 	here := map[any]bool{}
-	for _, uid := range s.attached.Range {
-		here[uid] = true
+	for c, uid := range s.attached.Range {
+		here[uid] = here[uid] || !c.(*session).hasVanished()
 	}
 	for _, e := range s.shared.all() {
 		if e.isCard && e.word.Owner == s.self && !e.hasDeparted() && !here[e.subject] {

@@ -37,6 +37,7 @@ type Server struct {
 	passing      *picture // positions and notices, which are no items
 	sessions     atomic.Int32
 	joined       chan struct{} // a client has come that needs positions
+	open         sync.Map      // every session
 	attached     sync.Map      // the uid of each session that has reported itself
 	lastSessions lastSessions
 
@@ -93,13 +94,12 @@ func (s *Server) Serve(stopping context.Context, listener net.Listener) error {
 		sessions.Wait()
 		s.report(context.WithoutCancel(ctx), errors.Join(ctx.Err(), s.writeWaiting(ctx)))
 	}()
-	for places := semaphore.NewWeighted(maxSessions); places.Acquire(stopping, 1) == nil; {
-		conn, err := listener.Accept()
-		if err == nil {
+	for places := semaphore.NewWeighted(maxSessions); stopping.Err() == nil; {
+		if conn, err := listener.Accept(); err == nil && s.awaitPlace(stopping, places) {
 			sessions.Go(func() { s.attend(ctx, stopping, conn); places.Release(1) })
-			continue
-		}
-		if places.Release(1); !errors.Is(err, net.ErrClosed) { // such as too many open files, which must not stop the device
+		} else if err == nil {
+			conn.Close()
+		} else if !errors.Is(err, net.ErrClosed) { // such as too many open files, which must not stop the device
 			s.report(ctx, err)
 			nap.For(stopping, retryAfter)
 		} else if stopping.Err() == nil {

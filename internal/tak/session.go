@@ -48,6 +48,8 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 	defer context.AfterFunc(stopping, func() { c.socket().CloseRead() })()
 	s.sessions.Add(1)
 	defer s.sessions.Add(-1)
+	s.open.Store(c, nil)
+	defer s.open.Delete(c)
 	defer s.attached.Delete(c)
 	nudge(s.joined)
 
@@ -116,11 +118,15 @@ func (c *session) write(events []byte) error {
 	c.conn.SetWriteDeadline(time.Now().Add(stallTimeout))
 	_, err := c.conn.Write(events)
 	if err != nil {
-		c.receipts.end()
-		c.socket().CloseWrite()
-		c.socket().CloseRead()
+		c.hangUp()
 	}
 	return err
+}
+
+func (c *session) hangUp() {
+	c.receipts.end()
+	c.socket().CloseWrite()
+	c.socket().CloseRead()
 }
 
 func (c *session) knownAs() []string {
