@@ -2,10 +2,9 @@ package cot
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
-
-	"example.com/cairn/internal/item"
 )
 
 // Stamp returns the type for an event that a program writes as an item, which does not say what it replaces.
@@ -29,10 +28,12 @@ func Stamp(e Event, owner, name, contentType string, all []Word, isLate bool) st
 	return stamped + strings.Join(w.idsOf(all, knew, maxTypeBytes-len(stamped)), "")
 }
 
+// stampInType finds one beside a malformed parameter too, unlike package mime.
+var stampInType = regexp.MustCompile(`;saw=([\w-]+)\.([\w-]+)\.([\w-]*)`)
+
 func (w Word) withStamp(contentType string) Word {
-	stamp, _ := item.Parameter(contentType, "saw")
-	if parts := strings.Split(stamp, "."); len(parts) == 3 {
-		w.id, w.home, w.seen, w.aware = parts[0], parts[1], splitIDs(parts[2]), true
+	if parts := stampInType.FindStringSubmatch(contentType); parts != nil {
+		w.id, w.home, w.seen, w.aware = parts[1], parts[2], splitIDs(parts[3]), true
 	}
 	return w
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/item"
 )
 
 // Prefix starts the names of the items that hold events.
@@ -37,12 +36,11 @@ const (
 	latestMark = "!"
 	holderMark = "~"
 
+	// maxTypeBytes is what the API allows an urgent item.
+	maxTypeBytes = 124
 	// closeAges is how far two ages can be off between them.
 	closeAges = 4 * time.Second
 )
-
-// maxTypeBytes leaves room for the mark of an urgent item.
-var maxTypeBytes = item.MaxGivenTypeBytes - len(item.MarkUrgent(""))
 
 // Word is what one item says of its subject. The item's type has all of it, so the catalog shows what stands even while bodies are out of reach:
 //
