@@ -35,9 +35,6 @@ We had begun a build and the fault scripts on the same disk at about that moment
 
 Nobody has traced these.
 
-- A `handover` once copied a deleted record whose name had been used again. It was erased when that card met the new version.
-- Handing over an outdated pin abroad twice left a displaced file on the receiver.
-- By the code, a low device that is in doubt may hand nothing over.
 - A hub with a small budget receives large bodies about three times over. Once it took 23 MB and passed on one item of seven.
 - Repairs over a link of 9,600 bit/s ran at about half of b5f928ba's rate, in one run each.
 - An edit with a stale base got `alone` beside a neighbour, and one with `If-Match` behind a write without room got `no-room`.

@@ -68,8 +68,6 @@ func (h *Holder) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 func (h *Holder) kept(i store.Index) {
 	if h.spread.endNeedless(i); h.Owns(i) {
 		h.Learned(h.Now, i)
-	} else {
-		h.spread.handover.takeOutranked(i)
 	}
 }
 

@@ -76,16 +76,10 @@ func (s *Shelf) noteExtra(b store.Body, wasCopy bool) {
 // A backup that is handed over though only news has outranked it is set aside here, unjudged. Most
 // likely its owner has just edited it, so people are not told of it until something shows more.
 
-func (h *handover) takeOutranked(i store.Index) {
-	for _, b := range h.shelf.Of(i) {
-		if id := h.idOf(b); h.outranked[id] && h.shelf.isDisplaced(b) {
-			delete(h.outranked, id)
-			h.shelf.awaitJudgement(b)
-		}
-	}
-}
-
 func (s *Shelf) awaitJudgement(b store.Body) {
+	if !s.isDisplaced(b) {
+		return
+	}
 	if s.unjudged.set(s.idOf(b), s.lacksJudgement(b)); s.lacksJudgement(b) {
 		s.record(b).descent = descent{sought: true, quietUntil: wire.Never, askAt: s.Now}
 	}
@@ -120,9 +114,7 @@ func (s *Shelf) loadHandedOver() {
 	s.entrusted, s.third, s.mates = loadMarks(s.Store, "entrusted/"), loadMarks(s.Store, "third/"), loadMarks(s.Store, "mate/")
 	s.extra, s.unjudged = loadMarks(s.Store, "extra/"), loadMarks(s.Store, "unjudged/")
 	for id := range s.unjudged.has {
-		if b := s.Find(id); s.isDisplaced(b) {
-			s.awaitJudgement(b)
-		}
+		s.awaitJudgement(s.Find(id))
 	}
 }
 

@@ -38,7 +38,6 @@ type handover struct {
 	shelf *Shelf
 
 	until, leavingUntil time.Duration
-	outranked           map[VersionID]bool // that a leaving device has asked about, see takeOutranked
 	notedMatesAt        time.Duration
 	shift
 }
@@ -63,7 +62,7 @@ type shift struct {
 
 func newHandover(s *Shelf) *handover {
 	return &handover{
-		Device: s.Device, shelf: s, outranked: map[VersionID]bool{},
+		Device: s.Device, shelf: s,
 		until: s.Now, leavingUntil: s.Now, notedMatesAt: wire.LongAgo,
 	}
 }

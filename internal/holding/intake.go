@@ -389,7 +389,10 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 		err = in.shelf.Move(b, life.Receive, s)
 		in.shelf.Date(b, v.timing)
 	} else {
-		err = in.keep(b, s, v.timing)
+		was, _ := in.Store.Body(i, s.Version)
+		if err = in.keep(b, s, v.timing); err == nil && v.terms&termUnjudged != 0 && !isKept(was) && !in.Owns(i) {
+			in.shelf.awaitJudgement(in.shelf.Find(in.idOf(b)))
+		}
 	}
 	in.AfterFlush(func(flushErr error) {
 		if err = cmp.Or(err, flushErr); err == nil && isNew && in.shelf.Read(b) == nil && in.shelf.Find(in.idOf(b)).Version == 0 {

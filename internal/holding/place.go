@@ -48,7 +48,7 @@ const (
 )
 
 // The terms of a request for room, which reservation describes.
-const termIfHeard, termInsists, termAbroad, termLastRoom, termAtRisk, termNeeded = 1, 2, 4, 8, 16, 32
+const termIfHeard, termInsists, termAbroad, termLastRoom, termAtRisk, termNeeded, termUnjudged = 1, 2, 4, 8, 16, 32, 64
 
 type refusal byte
 
@@ -299,6 +299,9 @@ func (pl *Placer) request(p *Placement) []byte {
 		}
 		if p.need.Abroad {
 			terms |= termAbroad
+		}
+		if p.Motive == forDisplaced && p.need.Step == aim.HandOver && !pl.shelf.listed(p.body) {
+			terms |= termUnjudged
 		}
 		if w.Byte(terms); p.Fresh > 0 && p.Staged == nil {
 			w.Uint(uint64(p.Fresh))

@@ -133,9 +133,6 @@ func (h *handover) hearStock(m *Heard) {
 	for n := 0; stays && m.More() && n < claimsPerMessage; n++ {
 		id := readVersionID(&m.Reader)
 		b := h.shelf.Find(id)
-		if id.Version < h.Highest(id.Key) && !isKept(b) {
-			SetBounded(h.outranked, id, true)
-		}
 		h.shelf.entrust(id)
 		if onDisk, _ := h.Store.OnDisk(b.Index, b.Version); isKept(b) && isKept(onDisk) && h.shelf.proves(b, began) {
 			if pinned |= 1 << n; h.shelf.isExtra(b) {
