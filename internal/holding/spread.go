@@ -193,7 +193,7 @@ func (s *spread) measureBacklog(jobs []job) {
 func (s *spread) waits(j job, channel Channel) bool {
 	switch {
 	case !s.Host.Level():
-		return j.Pace != aim.Due || s.Now+s.airtime(s.backlog) < s.levelAt+newsFirst
+		return j.Pace != aim.Due && !(j.Short && j.Presses()) || s.Now+s.airtime(s.backlog) < s.levelAt+newsFirst
 	case j.Step != aim.Third:
 		return false
 	case j.Abroad && s.Now < s.abroadAt, j.Pace == aim.Fair && !j.Free() && s.Now < s.fairAt, s.Store.Writing(j.Index), channel == Jammed || s.Host.Twin() || s.handover.spares(j) || s.Now < s.StartedAt+claimsWithin && j.Pace < aim.Soon && !s.wasOverheard(j.Body):
@@ -386,11 +386,6 @@ func (s *spread) start(b store.Body, p *Placement) {
 		s.placer.Stage(p, b, sealed, nil)
 		s.underWay = append(s.underWay, p)
 	}
-}
-
-// withheld reports whether a version may be outdated, and can wait for the news. One with no second holder cannot: it may be the last copy.
-func (s *spread) withheld(b store.Body) bool {
-	return s.Host.Doubts(b.Index) && (b.Partner != 0 || !s.shelf.Bound(b))
 }
 
 func (s *spread) step() {

@@ -1,0 +1,44 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/wire"
+)
+
+// The news that cannot cross is of the note. The backup doubts the owner's other item too, of which it has the last copy.
+func TestALowDeviceInDoubtHandsOverWhatMayBeTheLastCopy(t *testing.T) {
+	t.Parallel()
+	const other = 1
+	for name, restarts := range map[string]bool{"running": false, "never level since its start": true} {
+		t.Run(name, func(t *testing.T) {
+			s := beginUnder(t, "lru", crew(4, 3000, 3000))
+			t.Cleanup(s.Close)
+			s.MayBreak("converged/still-serving", lastCopyInDoubt, backup, newcomer)
+			version := s.Get(backup, other).Version
+			s.walk(mobility.Point{X: -90}, owner) // so that its silence is no sign of trouble
+			s.walk(hill, backup, newcomer)
+			s.Save(owner, note)
+			s.Play(owner, scenario.Kill)
+			s.Play(colleague, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
+			s.Drop = func(frame medium.Delivery, _ int) bool {
+				return frame.From == colleague && (s.bringsNews(frame) || s.carriesKind(frame, wire.Custody) || s.carriesKind(frame, wire.Found))
+			}
+			s.Place(colleague, beside(hill, colleague))
+			if restarts {
+				s.Play(backup, scenario.Kill, scenario.Start)
+			}
+			s.RunFor(70 * time.Second)
+			s.Expect(s.Read(backup, backup, other), record.CatchingUp)
+			s.warn(10*time.Minute, backup)
+			s.Within(time.Minute, "a device with charge has it", func() bool { return slices.Contains(s.Holders(other, version), newcomer) })
+			s.Expect(s.Read(newcomer, newcomer, note), record.CatchingUp)
+		})
+	}
+}
