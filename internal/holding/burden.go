@@ -221,7 +221,22 @@ func (bs *burdens) holder(id item.DeviceID) aim.Holder {
 
 // fellSilentAlone reports whether most who stood with a device are still heard. If many go at once, they have more likely gone behind a wall.
 func (bs *burdens) fellSilentAlone(b burden) bool {
-	var went, stayed int
+	went, stayed := bs.company(b)
+	return 2*went <= stayed
+}
+
+// hasDropped reports whether a silent device has more likely died than left.
+func (bs *burdens) hasDropped(id item.DeviceID) bool {
+	b := bs.told[id]
+	if !bs.silent(id) {
+		return b.low && b.endsAt < bs.Now && !bs.outlived(id, b.endsAt)
+	}
+	went, _ := bs.company(b)
+	return b.low || went <= fewHolders || bs.fellSilentAlone(b)
+}
+
+// company counts those who fell silent with a device, itself among them, and those who stood with it and are still heard.
+func (bs *burdens) company(b burden) (went, stayed int) {
 	for _, other := range bs.told {
 		if other.metAt <= b.heardAt && other.heardAt > b.heardAt+toldFor {
 			stayed++
@@ -229,7 +244,7 @@ func (bs *burdens) fellSilentAlone(b burden) bool {
 			went++
 		}
 	}
-	return 2*went <= stayed
+	return went, stayed
 }
 
 // onTime reports whether a device stands close by, and its next beacon is not yet overdue.

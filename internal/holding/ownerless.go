@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/holding/life"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -14,11 +13,13 @@ const adoptAfter = 3
 
 // ownerless finds the copies of a revoked owner's versions. Their backups may be gone too, and nobody else would notice.
 // One that no neighbour has pinned is pinned here, and gets a second holder like any backup, until a replacement releases it.
+// The same goes for a member that has dropped out and stayed silent. But that may yet be alive, so its copies become only extras, which take no air.
 type ownerless struct {
 	*Device
 	shelf    *Shelf
 	partners *Partners
 	surveys  *surveys
+	absences *absences
 	lookAt   time.Duration
 	found    []store.Body
 	unpinned map[VersionID]int // how many surveys have found no pin
@@ -27,19 +28,19 @@ type ownerless struct {
 func newOwnerless(s *Shelf, partners *Partners, surveys *surveys) *ownerless {
 	// Devices look at different times, so that the first to adopt a version spares the others.
 	phase := time.Duration(s.Self) * time.Millisecond % auditEvery
-	return &ownerless{Device: s.Device, shelf: s, partners: partners, surveys: surveys, lookAt: s.Now + phase}
+	return &ownerless{Device: s.Device, shelf: s, partners: partners, surveys: surveys, absences: loadAbsences(s), lookAt: s.Now + phase}
 }
 
 // copies returns the next few of which no pin is known.
 func (o *ownerless) copies() []store.Body {
-	if o.Now >= o.lookAt && o.Host.Level() {
+	if o.absences.review(); o.Now >= o.lookAt && o.Host.Level() {
 		o.lookAt, o.found, o.unpinned = o.Now+auditEvery, nil, map[VersionID]int{}
 		for b := range o.Store.Bodies() {
 			switch {
 			case !o.shelf.isExtra(b) || !o.isOwnerless(b) || o.Chunks.Lacks(b):
 			case b.Role == store.Copy:
 				o.found = append(o.found, b)
-			case b.Role == store.Pinned: // a handed-over copy, which others take for a backup. Its repair will find any real one
+			case b.Role == store.Pinned && o.isRevoked(b): // a handed-over copy, which others take for a backup. Its repair will find any real one
 				o.partners.Orphan(b)
 				o.shelf.noteExtra(b, false)
 			}
@@ -50,8 +51,13 @@ func (o *ownerless) copies() []store.Body {
 
 func (o *ownerless) isOwnerless(b store.Body) bool {
 	e := o.Store.Entry(b.Index)
-	return b.Version == e.Version && !e.Deleted &&
-		o.Host.RevokedAt(e.OwnerID) > wire.LongAgo && !o.partners.HeardOfLately(e.OwnerID) && o.Host.Revoked(b.Index)
+	dropped, long := o.absences.judge(e.OwnerID)
+	return b.Version == e.Version && !e.Deleted && (dropped && long || o.isRevoked(b))
+}
+
+func (o *ownerless) isRevoked(b store.Body) bool {
+	owner := o.Store.Entry(b.Index).OwnerID
+	return o.Host.RevokedAt(owner) > wire.LongAgo && !o.partners.HeardOfLately(owner) && o.Host.Revoked(b.Index)
 }
 
 // adopt pins a copy once enough surveys have found no pin. It leaves new writes their room, as a handover does.
@@ -70,15 +76,7 @@ func (o *ownerless) adopt(b store.Body) {
 		return
 	}
 	if s := o.shelf.Read(b); s != nil && o.shelf.Install(store.Body{Index: b.Index, Since: o.Now}, life.Place, s) == nil {
+		o.shelf.extra.set(id, !o.isRevoked(b))
 		o.Counters["copies_adopted"]++
 	}
-}
-
-// Gone reports whether a device has been revoked, or has gone unheard for so long that its disk counts as lost.
-func (h *Holder) Gone(now time.Duration, id item.DeviceID) bool {
-	last, _, _, heard := h.Host.Word(id)
-	if !heard {
-		last = h.StartedAt
-	}
-	return id != h.Self && (now > last+presumedLost || last <= h.Host.RevokedAt(id))
 }

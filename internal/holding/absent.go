@@ -1,0 +1,90 @@
+package holding
+
+import (
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+// fewHolders is the most devices that keep a version at home. If more fall silent at once, they have more likely driven off.
+const fewHolders = 3
+
+// absences knows which owners of the bodies here have gone unheard. That is in the notes, or each start would pass for word of them all.
+type absences struct {
+	*Device
+	shelf    *Shelf
+	unheard  marks // each with the last word of it
+	dropped  marks // of those, the members that fell silent at hand, or as their batteries ended
+	reviewAt time.Duration
+}
+
+func loadAbsences(s *Shelf) *absences {
+	return &absences{Device: s.Device, shelf: s, unheard: loadMarks(s.Store, "unheard/"), dropped: loadMarks(s.Store, "dropped/"), reviewAt: s.Now}
+}
+
+// lastWord counts the start as word only of an owner that was not absent before.
+func (a *absences) lastWord(id item.DeviceID) (last time.Duration, noted bool) {
+	last, _, _, heard := a.Host.Word(id)
+	if !heard {
+		last = a.StartedAt
+	}
+	if !a.unheard.has[mateOf(id)] {
+		return last, false
+	}
+	since := a.unheard.since(mateOf(id))
+	if heard && last > since+toldFor || since > a.Now { // word that is passed on is dated roughly, and device time may have started again
+		return last, false
+	}
+	return since, true
+}
+
+func (a *absences) review() {
+	if a.Now < a.reviewAt {
+		return
+	}
+	a.reviewAt = a.Now + recheckEvery
+	absent := map[VersionID]bool{}
+	for b := range a.Store.Bodies() {
+		id := a.Store.Entry(b.Index).OwnerID
+		if _, judged := absent[mateOf(id)]; !judged {
+			absent[mateOf(id)] = id != a.Self && a.note(id)
+		}
+	}
+	for owner := range a.unheard.has {
+		if !absent[owner] {
+			a.unheard.set(owner, false)
+			a.dropped.set(owner, false)
+		}
+	}
+}
+
+// note records an owner's absence as it begins, and reports whether there is one.
+func (a *absences) note(id item.DeviceID) bool {
+	last, noted := a.lastWord(id)
+	if noted || a.Now < last+hushedFor {
+		return noted
+	}
+	dropped := a.shelf.mates.has[mateOf(id)] && a.shelf.burdens.hasDropped(id)
+	if !dropped && a.Now < last+nearlyInReach {
+		return false
+	}
+	a.unheard.setSince(mateOf(id), last)
+	a.dropped.set(mateOf(id), dropped)
+	return true
+}
+
+// judge reports whether an owner has dropped out beside this device, and whether it has been unheard for so long that its disk counts as lost.
+func (a *absences) judge(id item.DeviceID) (dropped, long bool) {
+	last, noted := a.lastWord(id)
+	return noted && a.dropped.has[mateOf(id)], a.ranSince(last) > presumedLost
+}
+
+// Gone reports whether an owner has been revoked, has dropped out beside this device, or has long gone unheard.
+func (h *Holder) Gone(now time.Duration, id item.DeviceID) bool {
+	h.Now = now
+	last, _, _, heard := h.Host.Word(id)
+	revokedAt := h.Host.RevokedAt(id)
+	dropped, long := h.spread.ownerless.absences.judge(id)
+	return id != h.Self && (dropped || long || revokedAt > wire.LongAgo && (!heard || last <= revokedAt))
+}

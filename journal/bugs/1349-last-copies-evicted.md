@@ -1,0 +1,22 @@
+# 1349. With owner and backup both dead, the last copies were evicted
+
+**Fixed** as far as a device can tell the dead from the absent. It takes two lost devices and no third, which is beyond the promise. **Found** by a model reading the journal (R1.8).
+
+**Showed** in stories, in which the last holder then read its way through its budget. It lost the copies in three cases that it could have known:
+
+| Case | Cause |
+| --- | --- |
+| It had restarted | A start counted as word of every owner, so the 30 minutes of [45](45-copies-never-pinned.md) began anew |
+| The two had died beside it two minutes earlier | Only the length of a silence counted |
+| Their items took more than a tenth of its budget | Only a revocation pinned them |
+
+**Fix.** The start of an owner's silence is in the notes, and counts in running time (`holding/absent.go`). A member that falls silent at hand, with few others or as its battery ends, has *dropped out*. Its last copies are evicted last from then on.
+After 30 minutes, those that no neighbour has pinned are pinned as extras, up to half of the budget. An owner that comes back releases them.
+
+**Not chosen, on paper.** A second holder for those extras, and for handed-over ones. Their owner may be alive, and two devices that each fill half of their budgets would fill each other's, as in bug 205. A revocation gives them one.
+
+**What no device can know.** Owner and backup walk out of reach. Either they die there, or they work on. The device has the same disk and frames in both. To keep every copy in the first, it must evict nothing of any absent owner in the second, and so could read nothing new in any long split.
+
+**Cost.** A note for each absent owner of something held. Members that only went behind a wall for over half an hour can have up to half of each mate's budget pinned until they are back. No body is sent.
+
+**Tests.** All five cases of `TestLastCopiesOutlastThoseThatAreRead` failed before. `TestAMemberThatComesBackHasCostNoTransferAndFreesItsPins` and `TestACrewThatDrivesOffAtOnceHasNoCopyPinned` bound the cost. `TestLastCopiesOfHoldersThatDieOutOfSightAreKept` is marked.
