@@ -170,3 +170,27 @@ func TestAConflictThatASoundDeviceEndedStaysEndedAfterARevocation(t *testing.T) 
 		})
 	}
 }
+
+func TestASettledVersionIsNoConflictOnceItsDiscardIsForgotten(t *testing.T) { // bug 1368
+	for name, ownersIsland := range map[string]int{"beside its owner": 0, "with its owner away": 9} {
+		t.Run(name, func(t *testing.T) {
+			const discarded = 5
+			c, id := inConflict(t)
+			c.devices[0].save("note", "3 trapped")
+			c.run(10 * time.Second)
+			c.tellNotice(id, discarded)
+			c.devices[0].island = ownersIsland
+			c.restartAll()
+			c.run(time.Minute)
+			c.revoke()
+			for range 60 {
+				if c.run(time.Second); slices.ContainsFunc(c.devices, func(d *member) bool { return d.Notices.Conflict(id.Key) }) {
+					t.Fatal("it is a conflict again")
+				}
+			}
+			if c.devices[1].Displaced(id.Key) != id.Version {
+				t.Error("the finder's discard has outlasted the revocation")
+			}
+		})
+	}
+}

@@ -76,8 +76,8 @@ func newNotices(d *Device) *notices {
 	n.keptAt, n.hearsay, n.revokedKeys = map[VersionID]time.Duration{}, map[VersionID]bool{}, d.heededKeys()
 	n.start = levelling{askAt: wire.Never, early: map[item.Key][]earlyNotice{}}
 	for note, value := range d.Store.Notes(NoticeNotes) {
-		if id, ok := parseNoteName(NoticeNotes, note); ok && len(value) == 1 && int(value[0]%notedAsHeard) < len(noted) {
-			if state := noted[value[0]%notedAsHeard]; value[0] >= notedAsHeard || state == hidden {
+		if id, ok := parseNoteName(NoticeNotes, note); ok {
+			if state, heard := readNote(value); heard || state == hidden {
 				n.take(id, state)
 			} else {
 				n.Set(id, state)
@@ -160,6 +160,7 @@ func (n *notices) record(id VersionID, state notice) {
 	}
 	if state == 0 {
 		n.Store.SetNote(NoteName(tieNotes, id), nil)
+		n.Store.SetNote(NoteName(beneathNotes, id), nil)
 		delete(n.States, id)
 		delete(n.hearsay, id)
 		n.Store.SetNote(NoteName(NoticeNotes, id), nil)
@@ -169,12 +170,22 @@ func (n *notices) record(id VersionID, state notice) {
 	}
 }
 
-func (n *notices) note(id VersionID) {
-	number := byte(slices.Index(noted, n.States[id]))
-	if n.hearsay[id] {
+func (n *notices) note(id VersionID) { n.writeNote(NoticeNotes, id, n.States[id], n.hearsay[id]) }
+
+func (n *notices) writeNote(prefix string, id VersionID, state notice, heard bool) {
+	number := byte(slices.Index(noted, state))
+	if heard {
 		number += notedAsHeard
 	}
-	n.Store.SetNote(NoteName(NoticeNotes, id), []byte{number})
+	n.Store.SetNote(NoteName(prefix, id), []byte{number})
+}
+
+// readNote gives 0 for a note that is missing, or of a later release.
+func readNote(value []byte) (state notice, heard bool) {
+	if len(value) != 1 || int(value[0]%notedAsHeard) >= len(noted) {
+		return 0, false
+	}
+	return noted[value[0]%notedAsHeard], value[0] >= notedAsHeard
 }
 
 // Clear ends the telling of a version that a saved commit descends from. Of a tie's two bodies that is only one.
@@ -189,6 +200,8 @@ func (n *notices) Set(id VersionID, state notice) {
 	if n.raise(id, state); n.hearsay[id] && n.States[id] == state {
 		delete(n.hearsay, id)
 		n.note(id)
+	} else if n.hearsay[id] && state > Kept {
+		n.writeNote(beneathNotes, id, state, false)
 	}
 }
 
@@ -196,6 +209,9 @@ func (n *notices) Set(id VersionID, state notice) {
 func (n *notices) take(id VersionID, state notice) {
 	was := n.States[id]
 	if n.raise(id, state); n.States[id] > max(was, Kept) {
+		if was == Settled || was == cleared && !n.hearsay[id] {
+			n.writeNote(beneathNotes, id, was, n.hearsay[id])
+		}
 		n.hearsay[id] = true
 		n.note(id)
 	}

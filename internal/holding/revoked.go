@@ -11,7 +11,7 @@ import (
 // Receipts and notices are unsigned, so a finder may have given them in any name. A device that learns of a revocation hears
 // only sound ones from then on. So it drops what it had from others, and lets those who know say it again.
 
-const heededNote, unprovenNotes = "heeded revocations", "unproven "
+const heededNote, unprovenNotes, beneathNotes = "heeded revocations", "unproven ", "beneath/"
 
 // heedRevocation does that once for each new list.
 func (h *Holder) heedRevocation() {
@@ -38,7 +38,7 @@ func (n *notices) dropHearsay() {
 	for at := range n.shares {
 		s := &n.shares[at]
 		for _, id := range slices.Clone(s.ids) {
-			if n.hearsay[id] {
+			if n.uncover(id); n.hearsay[id] {
 				if n.States[id] == Settled {
 					n.awaitOwner(id)
 				} else {
@@ -55,6 +55,17 @@ func (n *notices) dropHearsay() {
 	for key, early := range n.start.early {
 		n.start.early[key] = slices.DeleteFunc(early, func(e earlyNotice) bool { return e.state > Kept })
 	}
+}
+
+// uncover goes back to the state that hearsay has covered, if any, or an ended conflict would be one again.
+func (n *notices) uncover(id VersionID) {
+	name := NoteName(beneathNotes, id)
+	if state, heard := readNote(n.Store.Note(name)); state != 0 && n.hearsay[id] {
+		n.hearsay[id] = heard
+		n.record(id, state)
+		n.passOn(n.shareOf(id))
+	}
+	n.Store.SetNote(name, nil)
 }
 
 // restsOnReceipt is false where the partner is the owner, or has itself sent the body here.
