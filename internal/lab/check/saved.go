@@ -38,7 +38,7 @@ func (j *judge) checkSaved() {
 		}
 	}
 	for _, s := range j.it.Spans {
-		if s.Retired && j.it.Superseded(s.Version) > s.From+j.t.Lag {
+		if j.retiredEarly(s) {
 			j.flag(announcedEarly, s.From, s.Device, "retired version %d before two devices had a newer one", s.Version)
 		}
 	}
@@ -75,13 +75,29 @@ func (j *judge) hadBy(version uint64, at record.Ms, suits func(*timeline.Span) b
 	return false
 }
 
+func (j *judge) retiredEarly(s timeline.Span) bool {
+	return s.Retired && j.it.Superseded(s.Version) > s.From+j.t.Lag
+}
+
+// overruled counts the versions that false news had retired before another was seen, since their owner signs each again.
+// It is 0 in a run that keeps the rule against announcing early.
+func (j *judge) overruled(v timeline.Version) int {
+	versions := map[uint64]bool{}
+	for _, s := range j.it.Spans {
+		if j.retiredEarly(s) && s.From < v.Seen {
+			versions[s.Version] = true
+		}
+	}
+	return len(versions)
+}
+
 // checkUnread looks for a refused write behind the nth version whose body nobody saw.
 func (j *judge) checkUnread(v timeline.Version, nth int) {
 	open, refused := 0, 0
 	for _, a := range j.attempts {
 		open, refused = open+a.open, refused+a.refused
 	}
-	if refused > 0 && nth > open && !j.mayReissue(v) {
+	if refused > 0 && nth > open+j.overruled(v) && !j.mayReissue(v) {
 		j.flag(notSavedAppeared, v.Seen, j.it.Owner, "version %d is held, and only a write answered \"not saved\" can have made it", v.Number)
 	}
 }
