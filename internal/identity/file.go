@@ -23,7 +23,7 @@ const (
 	incidentKind   = "cairn incident 1"
 	identityKind   = "cairn identity 1"
 	revocationKind = "cairn revocation 1"
-	maxFileBytes   = 16 << 10
+	maxFileBytes   = 256 << 10
 	maxJoinedBytes = 1 << 20
 )
 

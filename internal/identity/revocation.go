@@ -15,12 +15,12 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// MaxListBytes lets a list travel in one frame.
-const MaxListBytes = wire.MaxMessageBytes - 1
+// MaxListBytes lets a list travel in one packet of a link.
+const MaxListBytes = 60_000
 
 // Reasons why a revocation is not made, or not taken.
 var (
-	ErrListFull  = errors.New("the list of revoked devices would no longer fit a frame; make a new incident")
+	ErrListFull  = errors.New("the list of revoked devices is full; make a new incident")
 	ErrNotByBase = errors.New("it was changed, or is from another incident")
 )
 

@@ -48,11 +48,15 @@ func TestOnlyTheLatestGenerationIsValid(t *testing.T) {
 
 func TestAFullListIsRefusedAndKept(t *testing.T) {
 	incident := must(NewIncident("flood", rand.Reader))
-	var err error
-	for n := 0; err == nil; n++ {
-		_, err = incident.Revoke(fmt.Sprintf("crew%02d-ada", n))
+	var names []string
+	for n := range 3700 {
+		names = append(names, fmt.Sprintf("radio-%04d", n))
 	}
-	if revoked := len(incident.Revocation.Revoked); !errors.Is(err, ErrListFull) || revoked != 80 {
+	_, err := incident.Revoke(names...)
+	for n := len(names); err == nil; n++ {
+		_, err = incident.Revoke(fmt.Sprintf("radio-%04d", n))
+	}
+	if revoked := len(incident.Revocation.Revoked); !errors.Is(err, ErrListFull) || revoked != 3745 {
 		t.Errorf("after %d names: %v", revoked, err)
 	}
 }

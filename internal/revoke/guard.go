@@ -8,8 +8,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
@@ -42,12 +42,16 @@ type Config struct {
 type Guard struct {
 	Config
 	held      identity.Revocation
-	ids       []item.DeviceID // of its names
-	shutOut   bool            // it revokes this device
-	witnessed int             // how many keys its disk says that it has known to be revoked
+	heldSum   uint32                 // of its bytes
+	ids       map[item.DeviceID]bool // of its names
+	shutOut   bool                   // it revokes this device
+	witnessed int                    // how many keys its disk says that it has known to be revoked
 	takenAt   time.Duration
+	emptyAt   time.Duration // the start, if the disk was empty or put back
 	offers    offers
 	request   request
+	puzzles   []*puzzle     // the latest heard of last
+	partsAt   time.Duration // when it may send parts again
 
 	disputed   []string // the names on which it differs from a rival list
 	rivalUntil time.Duration
@@ -55,7 +59,10 @@ type Guard struct {
 
 // New puts the latest radio key that the device has into its cipher.
 func New(c Config, now time.Duration) *Guard {
-	g := &Guard{Config: c, offers: offers{due: wire.Never, restUntil: now}, request: request{due: wire.Never}}
+	g := &Guard{Config: c, offers: offers{due: wire.Never, restUntil: now}, request: request{due: wire.Never}, partsAt: now}
+	if g.emptyAt = wire.LongAgo; c.Store.Len() == 0 || c.Store.FoundCopied() {
+		g.emptyAt = now
+	}
 	witness := c.Store.Witness()
 	g.witnessed = witness.Keys
 	for _, text := range [][]byte{c.Store.Note(note), witness.Text} {
@@ -114,10 +121,11 @@ func (g *Guard) decode(text []byte) (takenAt time.Duration, _ identity.Revocatio
 }
 
 func (g *Guard) use(takenAt time.Duration, r identity.Revocation) {
-	g.held, g.ids, g.shutOut, g.takenAt = r, nil, g.Identity.RevokedBy(r.List), takenAt
+	g.held, g.ids, g.shutOut, g.takenAt = r, map[item.DeviceID]bool{}, g.Identity.RevokedBy(r.List), takenAt
 	for _, revoked := range r.Revoked {
-		g.ids = append(g.ids, item.IDOf(revoked.Device))
+		g.ids[item.IDOf(revoked.Device)] = true
 	}
+	g.heldSum = crc32.ChecksumIEEE(r.Bytes)
 	if !g.Forgot() {
 		g.Cipher.Rekey(r.RadioKey)
 	}
@@ -147,7 +155,7 @@ func (g *Guard) Held() identity.Revocation { return g.held }
 
 // RevokedAt returns a time up to which a device's disk counts as lost, or wire.LongAgo.
 func (g *Guard) RevokedAt(id item.DeviceID) time.Duration {
-	if slices.Contains(g.ids, id) {
+	if g.ids[id] {
 		return g.takenAt
 	}
 	return wire.LongAgo

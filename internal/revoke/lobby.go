@@ -19,6 +19,8 @@ const (
 	opOffer   = iota // the signed list
 	opRequest        // to whom, and an exchange key that an enrolled device vouches for
 	opGrant          // to whom, an exchange key, and the radio key under the secret of the two
+	opPart           // of a list, see parts.go
+	opMissing        // to whom, and which parts
 )
 
 const (
@@ -30,10 +32,15 @@ const (
 	offerFor = 10 * time.Second
 	// A request is repeated so often, and for so long after the last offer.
 	requestEvery, requestFor = 400 * time.Millisecond, 5 * time.Second
+	// A starting device has greeted twice within offeredWithin, and each neighbour has had its turn to offer.
+	offeredWithin = 500 * time.Millisecond
 )
 
 // offers tell the neighbours of the list that is held.
-type offers struct{ due, restUntil, neededUntil time.Duration }
+type offers struct {
+	due, restUntil, neededUntil time.Duration
+	prompt                      bool // the one that is due is out of turn, and gives way to a neighbour's
+}
 
 // request asks for the key of a list that has been offered.
 type request struct {
@@ -50,8 +57,8 @@ func (g *Guard) turn() time.Duration {
 // Step sends what is due, and returns when more will be.
 func (g *Guard) Step(now time.Duration) time.Duration {
 	if o := &g.offers; now >= o.due {
-		if o.due = wire.Never; now < o.neededUntil && !g.shutOut {
-			g.send(append(wire.Writer{opOffer}, g.held.Bytes...))
+		if o.due, o.prompt = wire.Never, false; now < o.neededUntil && !g.shutOut {
+			g.offer()
 			o.restUntil = now + g.offerGap()/2
 		}
 	}
@@ -63,7 +70,7 @@ func (g *Guard) Step(now time.Duration) time.Duration {
 			r.due = now + requestEvery + g.turn()
 		}
 	}
-	return min(g.offers.due, g.request.due)
+	return min(g.offers.due, g.request.due, g.askForParts(now))
 }
 
 func (g *Guard) offerGap() time.Duration { return offerEvery * time.Duration(g.Neighbours()+1) }
@@ -84,10 +91,20 @@ func (g *Guard) send(message []byte) {
 // HearStranger takes note of a frame that did not open, since its sender may have an older key.
 func (g *Guard) HearStranger(now time.Duration) {
 	if o := &g.offers; g.held.Bytes != nil {
+		if now >= o.neededUntil {
+			o.due, o.prompt = now+g.turn(), true
+		}
 		if o.neededUntil = now + offerFor; o.due == wire.Never {
 			o.due = max(now, o.restUntil) + wire.Between(g.Rand, 0, g.offerGap())
 		}
 	}
+}
+
+// Wary reports whether a device that has started on an empty disk, or one that was put back, is to believe nobody yet. It may have lost a list, and a finder
+// would be quicker than a neighbour's offer of that. Anybody can play an offer back, so the wait for its key is bounded.
+func (g *Guard) Wary(now time.Duration) bool {
+	return now < g.emptyAt+offeredWithin ||
+		now < g.emptyAt+requestFor && (now < g.request.until || slices.ContainsFunc(g.puzzles, func(p *puzzle) bool { return now < p.until }))
 }
 
 // Hear takes a message from the lobby.
@@ -98,6 +115,10 @@ func (g *Guard) Hear(now time.Duration, from item.DeviceID, message []byte) {
 	switch r := wire.NewReader(message); r.Byte() {
 	case opOffer:
 		g.hearOffer(now, from, r.Rest())
+	case opPart:
+		g.hearPart(now, from, &r)
+	case opMissing:
+		g.hearMissing(now, &r)
 	case opRequest:
 		g.hearRequest(from, item.DeviceID(r.Fixed(4)), &r)
 	case opGrant:
@@ -110,6 +131,9 @@ func (g *Guard) Hear(now time.Duration, from item.DeviceID, message []byte) {
 func (g *Guard) hearOffer(now time.Duration, from item.DeviceID, signed []byte) {
 	r := &g.request
 	if bytes.Equal(signed, g.held.Bytes) {
+		if o := &g.offers; o.prompt { // one is enough, however large the crowd
+			o.due, o.prompt = now+wire.Between(g.Rand, 0, g.offerGap()), false
+		}
 		return
 	}
 	if r.key == nil || !bytes.Equal(signed, r.list.Bytes) {
@@ -140,9 +164,14 @@ func (g *Guard) wants(now time.Duration, list identity.List) bool {
 	return false
 }
 
-// hearRequest grants the key. About one device that was not asked does so too, since anybody can make an offer and then not answer.
+// answers is also true on about one device that was not asked, since anybody can make an offer and then not answer.
+func (g *Guard) answers(to item.DeviceID) bool {
+	return g.held.Bytes != nil && (to == g.Identity.DeviceID || g.Rand.IntN(g.Neighbours()+1) == 0)
+}
+
+// hearRequest grants the key.
 func (g *Guard) hearRequest(from, to item.DeviceID, r *wire.Reader) {
-	if g.held.Bytes == nil || to != g.Identity.DeviceID && g.Rand.IntN(g.Neighbours()+1) > 0 {
+	if !g.answers(to) {
 		return
 	}
 	theirs, ok := g.Identity.ReadVouched(r, g.held.List)

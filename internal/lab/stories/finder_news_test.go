@@ -96,8 +96,7 @@ func TestAWipedDeviceTakesNothingFromAFinderBesideANeighbourThatKnows(t *testing
 	b.Play(backup, scenario.Kill) // or it would keep the note as displaced
 	b.Play(colleague, scenario.Kill)
 	b.RunFor(5 * time.Second)
-	bug := knownbug.Expect(t, 1320, "^a read ends deleted$")
 	if read := b.peek(newcomer, note); read.Outcome == record.Deleted {
-		bug.Errorf("a read ends %v", read.Outcome)
+		t.Errorf("a read ends %v", read.Outcome)
 	}
 }
