@@ -359,9 +359,11 @@ func (n *Node) awaitChunks(w *waiter) {
 	case lacking == 0:
 		n.refuseForDisk(w, "This device has the version, but its disk is slow to give it.")
 	case f.unfit && !n.fitsNow(w):
-		n.refuseForDisk(w, "The copy budget has no room for this body beside the backups and what is kept. Read it in ranges, or raise --copy-budget.")
+		n.refuseForRoom(w, "The copy budget has no room for this body beside the backups and what is kept. Read it in ranges, or raise --copy-budget.")
 	case hopeful:
 		w.due = min(now+outlookPoll, w.deadline)
+	case n.store.Free() == 0:
+		n.refuseForRoom(w, "This device's disk is too full for a large body. Read it on another, or free some space.")
 	case now < movedAt+stalledAfter:
 		n.refuse(w, ChannelBusy)
 		last := &n.output.Reads[len(n.output.Reads)-1]
@@ -373,4 +375,9 @@ func (n *Node) awaitChunks(w *waiter) {
 	default:
 		n.refuse(w, NoHolder)
 	}
+}
+
+func (n *Node) refuseForRoom(w *waiter, detail string) {
+	n.refuse(w, NoRoom)
+	n.output.Reads[len(n.output.Reads)-1].Detail = detail
 }

@@ -34,7 +34,7 @@ func TestABodyOfTwiceTheBudgetIsReadInRanges(t *testing.T) { // bug 1017
 	const rangeBytes = smallBudget / 10
 	body := noise.Bytes(2 * smallBudget)
 	s := besideSmallBudget(t, body)
-	s.Expect(s.readLarge(colleague, time.Minute), record.CatchingUp) // which says to read it in ranges
+	s.Expect(s.readLarge(colleague, time.Minute), record.NoRoom) // which says to read it in ranges
 	for at := 0; at < len(body); at += rangeBytes {
 		read, span := s.readLarge(colleague, 20*time.Second), sim.Span{at, at + rangeBytes}
 		read.ReadRequest.Span = span

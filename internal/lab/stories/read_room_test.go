@@ -6,6 +6,8 @@ import (
 
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/noise"
 )
 
 // Two devices back each other up, until the reader's budget has less left than the map takes.
@@ -30,4 +32,26 @@ func TestAReadThatLacksRoomIsToldSo(t *testing.T) { // bug 1048
 		}
 	}
 	s.Close()
+}
+
+func TestALargeReadThatLacksRoomIsToldSo(t *testing.T) { // bug 1369
+	for _, short := range []string{"card", "budget"} {
+		t.Run(short, func(t *testing.T) {
+			t.Parallel()
+			sc := crew(2, 1000)
+			reader := addCrew(sc, 1, hill)[0]
+			if short == "budget" {
+				sc.Specials = []scenario.Special{{Device: reader, CopyBudgetBytes: 300_000}}
+			}
+			s := beginUnder(t, "lru", sc)
+			s.saveLarge(noise.Bytes(400_000))
+			s.Place(reader, camp)
+			if s.RunFor(20 * time.Second); short == "card" {
+				s.FillCard(reader)
+			}
+			s.RunFor(20 * time.Second)
+			s.Expect(s.readLarge(reader, 5*time.Second), record.NoRoom)
+			s.Close()
+		})
+	}
 }

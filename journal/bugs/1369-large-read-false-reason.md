@@ -1,0 +1,13 @@
+# 1369. A large read that lacks room is given a false reason
+
+**Found** by a model testing the operator's tools from outside.
+
+**Showed** as `channel-busy` on idle air, for a photo on a device whose card was full. By the code, one that did not fit the budget was told `catching-up`.
+
+**Cause.** The fix of bug 1048 had looked only at small bodies.
+
+**Fix.** Both are told `no-room`, with their cause.
+
+**Cost.** None.
+
+**Test.** `TestALargeReadThatLacksRoomIsToldSo`.
