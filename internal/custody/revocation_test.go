@@ -141,7 +141,7 @@ func TestAnOwnerThatWasAwayAtARevocationUndoesAFindersSettling(t *testing.T) { /
 	c.restartAll()
 	c.run(time.Minute)
 	if !c.devices[1].Notices.Conflict(id.Key) {
-		knownbug.Expect(t, 1283, "while the owner is away").Errorf("no conflict is flagged while the owner is away")
+		t.Error("no conflict is flagged while the owner is away")
 	}
 	c.devices[0].island = 0
 	c.run(40 * time.Second)

@@ -35,8 +35,8 @@ func (b Broadcast) Subject() (subject string, bulletin bool) {
 		m.Byte() // the share, and its page
 		m.Uint(math.MaxUint32)
 		return string(b[:len(b)-m.Len()]), true
-	case opSummary, opFarWord:
-		return string(b[:len(b)-m.Len()]), m.Op == opSummary
+	case opSummary, opSettling, opFarWord:
+		return string(b[:len(b)-m.Len()]), m.Op != opFarWord
 	}
 	return string(b), false
 }

@@ -100,7 +100,6 @@ func (h *Holder) review() {
 	h.Counters["reviews"]++
 	h.keepRunning()
 	h.heedRevocation()
-	h.Notices.reviewUnconfirmed()
 	h.NoticeDamage()
 	if h.Shelf.wasUndone() {
 		h.Partners.doubtAll()

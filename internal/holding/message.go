@@ -43,6 +43,7 @@ const (
 	opFarWord                   // its battery's time and whether it is leaving, as in a beacon
 	opFellow                    // key, version, and a device that has confirmed its pin of that
 	opRecital                   // the key, version and line of some pinned bodies whose numbers were drawn
+	opSettling                  // key and version of a settled one, and its owner's signature
 )
 
 // Anyone addresses a message to all who hear it.
@@ -99,6 +100,8 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		if h.heedRevocation(); m.Token == h.Notices.revokedKeys { // a link may still bring one from before
 			h.Notices.hearShare(&m)
 		}
+	case opSettling:
+		h.Notices.hearSettling(&m)
 	case opFellow:
 		h.Shelf.hearFellow(&m)
 	case opFarWord:

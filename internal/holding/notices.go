@@ -56,8 +56,7 @@ type notices struct {
 	start   levelling
 
 	hearsay     map[VersionID]bool // its state is above Kept only on another device's word
-	unconfirmed map[VersionID]confirmation
-	revokedKeys uint64 // see heedRevocation
+	revokedKeys uint64             // see heedRevocation
 
 	summaryAt, summaryEvery time.Duration
 	agreeing                int           // neighbours' summaries since the last was due
@@ -69,6 +68,8 @@ type share struct {
 	ids    []VersionID // highest version first
 	sum    uint32
 	sendAt time.Duration
+
+	settlingsSent int
 }
 
 func newNotices(d *Device) *notices {
@@ -84,7 +85,7 @@ func newNotices(d *Device) *notices {
 			}
 		}
 	}
-	n.loadUnconfirmed()
+	n.dropUnconfirmed()
 	for at := range n.shares {
 		n.shares[at].sendAt = wire.Never
 	}
@@ -143,7 +144,6 @@ func (n *notices) Changed() (keys []item.Key) {
 
 // record notes a notice's state, or forgets it if that is 0.
 func (n *notices) record(id VersionID, state notice) {
-	n.endWait(id)
 	if (state.isTold() || n.States[id].isTold()) && !slices.Contains(n.changed, id.Key) {
 		n.changed = append(n.changed, id.Key)
 	}
@@ -161,6 +161,7 @@ func (n *notices) record(id VersionID, state notice) {
 	if state == 0 {
 		n.Store.SetNote(NoteName(tieNotes, id), nil)
 		n.Store.SetNote(NoteName(beneathNotes, id), nil)
+		n.Store.SetNote(NoteName(settlingNotes, id), nil)
 		delete(n.States, id)
 		delete(n.hearsay, id)
 		n.Store.SetNote(NoteName(NoticeNotes, id), nil)
@@ -219,9 +220,6 @@ func (n *notices) take(id VersionID, state notice) {
 
 func (n *notices) raise(id VersionID, state notice) {
 	s := n.shareOf(id)
-	if state == Settled && n.endWait(id) {
-		n.passOn(s)
-	}
 	at, found := slices.BinarySearchFunc(s.ids, id, func(a, b VersionID) int {
 		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(a.Key, b.Key))
 	})
@@ -294,11 +292,7 @@ func (n *notices) passOn(s *share) {
 func (n *notices) encode(ids []VersionID) (w wire.Writer) {
 	for _, id := range ids {
 		id.Write(&w)
-		state := min(n.States[id], hidden)
-		if _, waits := n.unconfirmed[id]; waits {
-			state = Kept
-		}
-		w.Byte(byte(state))
+		w.Byte(byte(min(n.States[id], hidden)))
 	}
 	return w
 }
@@ -330,6 +324,7 @@ func (n *notices) step() {
 				w.Uint(uint64(page))
 				n.broadcast(append(w, n.encode(s.page(page))...))
 			}
+			n.sendSettlings(at)
 		}
 		n.WakeBy(s.sendAt)
 	}
@@ -373,7 +368,6 @@ func (n *notices) hearSummary(m *Heard) {
 		}
 	}
 	n.awaitShares(m.From, &theirs)
-	n.hearDenials(m.From, &theirs)
 	if m.To == n.Self {
 		n.broadcast(n.summary(Anyone))
 	} else if theirs == n.sums() {

@@ -32,7 +32,7 @@ func (d *Device) heededKeys() uint64 {
 	return keys
 }
 
-// dropHearsay has the owner confirm a version that was said to be settled. One that was said to be gone is left to its holders to tell of.
+// dropHearsay keeps only what an owner has signed. A version that was said to be gone is left to its holders to tell of.
 func (n *notices) dropHearsay() {
 	clear(n.highest)
 	for at := range n.shares {
@@ -40,7 +40,7 @@ func (n *notices) dropHearsay() {
 		for _, id := range slices.Clone(s.ids) {
 			if n.uncover(id); n.hearsay[id] {
 				if n.States[id] == Settled {
-					n.awaitOwner(id)
+					n.unsettle(id)
 				} else {
 					n.record(id, 0)
 					s.ids = Without(s.ids, id)

@@ -1,6 +1,6 @@
 # 1283. A finder hid a conflict for good
 
-**Fixed**, but for a forged settling while the owner is away (1344). **Found** by a model reading the code (R1.20).
+**Fixed**, with [1344](1344-revocation-invents-conflict.md). **Found** by a model reading the code (R1.20).
 
 **Showed** in custody's tests and in the simulator. A plain discard on the lost device stopped all readers being told of another owner's displaced version, and ended its repairs. A forged notice called it settled or cleared. Revoking changed nothing.
 
@@ -8,7 +8,7 @@
 
 **Fix.** It notes that, and drops such states when it gets a new list. Holders then tell of their bodies again, and a device that has itself settled or discarded one says so again. Each page of notices counts the revoked keys in its unused token, so a link brings none back from before.
 
-**Not chosen, on paper.** A signature does not help, since any device may discard.
+**Not chosen, on paper.** A signature does not help against a discard, since any device may discard.
 
 **Left.** A hidden version is told of again only once word comes from one of its holders. False word *of* a displaced version stays until somebody discards it. What b5f928ba noted as settled or cleared counts as the device's own knowledge.
 

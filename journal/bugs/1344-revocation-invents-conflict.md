@@ -1,15 +1,19 @@
 # 1344. A revocation flagged a settled version as a conflict
 
-**Fixed** on devices that had heard of the settling. **Found** by a model testing the fixes from outside. The fix of 1283 caused it.
+**Fixed.** **Found** by a model testing the fixes from outside. The fix of 1283 caused it.
 
 **Showed** on three real nodes. A wiped owner wrote a record again, proved the order and walked off. A stranger was revoked, and reads carried `Cairn-Conflict` until the owner returned.
 
 **Cause.** Each heard `Settled` became `Kept`, and only the owner could say it again.
 
-**Fix.** The word stands for a device's own readers, but is passed on only as `Kept` (`holding/unconfirmed.go`). It falls if the owner is revoked, tells of the version as kept, or is heard of and does not confirm it in 30 s.
+**Fix.** An owner signs that it has settled a version. The signature follows the notice, and every device keeps it and passes it on (`holding/settled.go`). A revocation undoes only a settling that lacks one, or whose key is revoked.
 
-**Left.** A device that first learns of the version after the revocation flags a conflict until the owner confirms.
+| Tried first | Why it went |
+| --- | --- |
+| Let the word stand for a device's own readers until the owner is heard of, and pass it on only as `Kept` | A forged `Settled` hid a conflict while the owner stayed away, and a device that came later flagged a true one |
 
-**Cost.** Part of 1283 is open again. A forged `Settled` hides the conflict flag while the owner stays away. Readers are still told of the displaced version.
+**Left.** A signature is not asked for. If no device of an island has caught it, or an earlier build did the settling, a revocation flags the conflict there until word comes from the owner.
 
-**Tests.** The story `TestARevocationMakesNoConflictOfWhatAnAbsentOwnerSettled` fails without the fix. `TestAnOwnerThatWasAwayAtARevocationUndoesAFindersSettling` has the other side, and marks the cost as a known bug.
+**Cost.** About 200 bytes on the air for each settled version in a share that is sent, four at most, and a note of that size.
+
+**Tests.** The story `TestARevocationMakesNoConflictOfWhatAnAbsentOwnerSettled` fails without the fix. `TestAnOwnerThatWasAwayAtARevocationUndoesAFindersSettling` has the other side, and was marked.

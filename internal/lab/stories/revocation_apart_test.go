@@ -62,6 +62,9 @@ func TestARevocationMakesNoConflictOfWhatAnAbsentOwnerSettled(t *testing.T) { //
 	staysSettled("after the revocation")
 	b.Play(colleague, scenario.Kill, scenario.Start)
 	staysSettled("after a restart")
+	b.Play(colleague, scenario.Kill, scenario.Wipe, scenario.Start)
+	b.RunFor(20 * time.Second)
+	staysSettled("where it is first heard of after the revocation")
 	b.Place(owner, beside(harbour, owner))
 	staysSettled("when the owner is back")
 }
