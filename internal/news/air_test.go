@@ -142,7 +142,7 @@ func (a *air) step() {
 			var w wire.Writer
 			d.Links.AppendBeacon(a.now, &w, beaconTicks*tick)
 			d.Out.Add(wire.Beacon, w)
-			d.SendLevel(a.now)
+			d.SendBeacon(a.now)
 		}
 		d.Step(a.now, a.frames, true)
 		d.Out.Flush()

@@ -146,7 +146,7 @@ func (c *crowd) play(span time.Duration, writing bool) {
 				var w wire.Writer
 				d.Links.AppendBeacon(c.now, &w, interval)
 				d.Out.Add(wire.Beacon, w)
-				d.SendLevel(c.now)
+				d.SendBeacon(c.now)
 				d.Out.Add(wire.Reads, make([]byte, otherBeaconBytes))
 			}
 			d.Step(c.now, max(newsFrames-c.queued[i], 0), c.queued[i] == 0)

@@ -81,7 +81,7 @@ func (n *News) Behind() bool { return n.verdict.behindFor > behindAfter }
 func (n *News) late() bool { return n.verdict.behindFor > overdueAfter }
 
 // InDoubt reports whether the device Doubts any owner's items. Only Tick changes it.
-func (n *News) InDoubt() bool { return n.doubted != 0 || len(n.deafAhead) > 0 }
+func (n *News) InDoubt() bool { return n.doubted|n.unasked != 0 || len(n.deafAhead) > 0 }
 
 // Doubts reports that the device may have lacked news of an owner's items for so long that its copies may not be served.
 func (n *News) Doubts(owner item.DeviceID) bool {
@@ -89,9 +89,9 @@ func (n *News) Doubts(owner item.DeviceID) bool {
 }
 
 // mayBeBeyondAsking reports whether an owner's news may have long been on a neighbour that hears no question. One that
-// hears nobody recites what it holds. One that hears others sees no need to, so it may hold anybody's.
+// hears nobody recites what it holds. One that hears others sees no need to, so it may hold that of any lot which its tallies do not clear.
 func (n *News) mayBeBeyondAsking(owner item.DeviceID) bool {
-	return n.unrecited || slices.Contains(n.deafAhead, owner)
+	return n.unasked.has(owner) || slices.Contains(n.deafAhead, owner)
 }
 
 // doubtedNow adds the neighbours' latest word to the last verdict, so that an alarm and its end do not wait for a tick at every hop.
@@ -109,7 +109,7 @@ func (n *News) judge(now time.Duration) {
 	v := &n.verdict
 	*v = verdict{behindFor: n.lateness.age(now)}
 	v.add(now, now-n.start.lateBy(now), nil)
-	n.deafAhead, n.unrecited = n.deafAhead[:0], false
+	n.deafAhead, n.unasked = n.deafAhead[:0], 0
 	for _, g := range n.gaps.list {
 		if g.counts = n.bearsOnPromise(now, g); g.counts {
 			n.weighGap(now, g, v)
@@ -130,8 +130,12 @@ func (n *News) bearsOnPromise(now time.Duration, g *gap) bool {
 	n.weighLink(now, g, l)
 	// A link that works one way raises no alarm, or one broken radio would stop an island.
 	if l != nil && l.OneWay() {
-		if g.richer && n.Links.Steady(l) && now > g.since+doubtAfter {
-			n.deafAhead, n.unrecited = append(n.deafAhead, g.peer), n.unrecited || l.HearsAnybody()
+		switch {
+		case !n.Links.Steady(l) || now <= g.since+doubtAfter:
+		case l.HearsAnybody():
+			n.unasked |= ^g.agreed.since(now - doubtAfter)
+		case g.richer:
+			n.deafAhead = append(n.deafAhead, g.peer)
 		}
 		return false
 	}

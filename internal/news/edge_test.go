@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -89,12 +88,11 @@ func alarmsAcrossAPoorLink(t *testing.T, seed uint64, editedAfter int, mateIsTol
 	return a.devices[behind].InDoubt()
 }
 
-// The reader cannot tell fresh news from news as old as the holder's first frame.
+// Bug 861. Only the holder's earlier state tells fresh news from news as old as its first frame.
 func TestFreshNewsOfALongSilentNeighbourRaisesNoAlarm(t *testing.T) {
-	judge := knownbug.Always(t, 861, "fresh news has raised the alarm$")
 	for seed := range uint64(10) {
 		if alarmsAcrossAPoorLink(t, seed, 30, true, true) {
-			judge.Errorf("seed %d: fresh news has raised the alarm", seed)
+			t.Errorf("seed %d: fresh news has raised the alarm", seed)
 		}
 	}
 }

@@ -115,8 +115,8 @@ type News struct {
 	doubted     owners          // the same
 	toldDoubted owners          // in the last state
 	wantsProof  bool            // of the sender of the last state
-	deafAhead   []item.DeviceID // neighbours that have more, and have long been unable to hear a question
-	unrecited   bool            // one of them hears others
+	deafAhead   []item.DeviceID // neighbours that have more, and have long heard nobody
+	unasked     owners          // whose news may be on a neighbour that has long heard only others
 }
 
 // New starts with the catalog in the store.
@@ -207,7 +207,12 @@ func (n *News) Change(number uint64) (store.Index, bool) {
 
 // changesSince returns how many of the remembered changes came after a time.
 func (n *News) changesSince(at time.Duration) int {
-	return sort.Search(len(n.changes), func(back int) bool { return n.changes[(n.count-1-uint64(back))%rememberedChanges].at <= at })
+	return sort.Search(len(n.changes), func(back int) bool { return n.changeBack(back).at <= at })
+}
+
+// changeBack returns the remembered change that so many others have followed.
+func (n *News) changeBack(back int) change {
+	return n.changes[(n.count-1-uint64(back))%rememberedChanges]
 }
 
 // Hear takes one of the messages that this package sends, other than notices and levels.

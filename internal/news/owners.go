@@ -9,13 +9,15 @@ import (
 )
 
 // A digest shows that two catalogs differ, but not where. So owners fall into lots, and devices with an old gap
-// trade a tally: a short check of each lot. A lot that agrees is in no doubt, and its clock begins again.
+// trade a tally: a short check of each lot. A lot that is as it has once been here is in no doubt, and its clock begins again.
 const (
 	lots = 32
-	// A lot that differs passes for the same in one tally of 17 million. The next has another salt.
-	lotCheckBytes = 3
+	// A lot is followed back through lotReach changes. One that differs then passes in one look of 17 million. The next tally has another salt.
+	lotCheckBytes, lotReach = 4, 255
 	// tallyEvery leaves most calls short.
 	tallyEvery = 5 * time.Second
+	// A device cannot know who hears it without being heard, so one beacon in so many has a tally unasked.
+	beaconsPerTally = 3
 )
 
 // owners is a set of lots.
@@ -50,24 +52,51 @@ type tally struct {
 func (s *lotSums) tally(salt uint16) tally {
 	t := tally{salt: salt}
 	for lot, sum := range s {
-		t.checks[lot] = uint32(item.Scramble(sum+uint64(salt)) >> (64 - 8*lotCheckBytes))
+		t.checks[lot] = t.checkOf(sum)
 	}
 	return t
+}
+
+func (t *tally) checkOf(sum uint64) uint32 {
+	return uint32(item.Scramble(sum+uint64(t.salt)) >> (64 - 8*lotCheckBytes))
+}
+
+// includedOf returns the lots of which this catalog has all that another has: they are the same, but for the latest changes here.
+func (n *News) includedOf(theirs *tally) (included owners) {
+	sums, undone := n.order.lots, [lots]int{}
+	look := func(lot int) { included |= owners(b2i(theirs.checkOf(sums[lot]) == theirs.checks[lot])) << lot }
+	for lot := range lots {
+		look(lot)
+	}
+	for back := 0; back < len(n.changes) && included != allOwners; back++ {
+		c := n.changeBack(back)
+		e := n.Store.Entry(c.index)
+		lot := lotOf(e.OwnerID)
+		if undone[lot]++; undone[lot] > lotReach || included.has(e.OwnerID) {
+			continue
+		}
+		if sums[lot] ^= item.VersionHash(e.Key, c.to); c.from > 0 {
+			sums[lot] ^= item.VersionHash(e.Key, c.from)
+		}
+		look(lot)
+	}
+	return included
 }
 
 // tallies are those that a device sends. They ride in its state.
 type tallies struct {
 	askedAt, sentAt time.Duration
 	count           uint16
+	beacons         int // since the last
 }
 
-// owesTally is false in a busy flood, in which every lot differs.
+// owesTally reports whether one is wanted, here or by a neighbour. A flood that jams the air leaves no room for that.
 func (n *News) owesTally(now time.Duration) bool {
-	return (n.verdict.wantsTally || n.tallies.askedAt > n.tallies.sentAt) && now >= n.tallies.sentAt+tallyEvery && !n.busy(now)
+	return (n.verdict.wantsTally || n.tallies.askedAt > n.tallies.sentAt) && now >= n.tallies.sentAt+tallyEvery && !(n.busy(now) && n.jam > 0)
 }
 
-func (n *News) writeTally(now time.Duration, w *wire.Writer) {
-	n.tallies.sentAt, n.tallies.count = now, n.tallies.count+1
+func (n *News) writeTally(w *wire.Writer) {
+	n.tallies.count, n.tallies.beacons = n.tallies.count+1, 0
 	t := n.order.lots.tally(n.tallies.count)
 	w.Fixed(uint64(t.salt), 2)
 	for _, check := range t.checks {
@@ -83,13 +112,16 @@ func readTally(r *wire.Reader) *tally {
 	return t
 }
 
-// agreement says when each lot was last the same here and at a neighbour, for those that have been.
+// agreement says when a neighbour last had nothing in each lot that is lacking here, for those of which that is known.
 type agreement struct {
 	seen owners
 	at   [lots]time.Duration
+	// Its last tally. What that has more may only be on its way.
+	last    *tally
+	heardAt time.Duration
 }
 
-// since returns the owners whose versions have been the same at a time or later. There are none before the first tally.
+// since returns the owners whose lots have agreed at a time or later. There are none before the first tally.
 func (a *agreement) since(at time.Duration) (same owners) {
 	if a == nil {
 		return 0
@@ -109,9 +141,18 @@ func (n *News) hearTally(now time.Duration, from item.DeviceID, theirs *tally) {
 	if g.agreed == nil {
 		g.agreed = &agreement{}
 	}
-	for lot, check := range n.order.lots.tally(theirs.salt).checks {
-		if check == theirs.checks[lot] {
-			g.agreed.seen, g.agreed.at[lot] = g.agreed.seen|1<<lot, now
-		}
+	n.reviewTally(now, g)
+	g.agreed.last, g.agreed.heardAt = theirs, now
+	n.reviewTally(now, g)
+}
+
+// reviewTally holds a gap's last tally against the catalog. Most gaps close before that is worth the work.
+func (n *News) reviewTally(now time.Duration, g *gap) {
+	a := g.agreed
+	if a.last == nil || now <= min(g.since, n.begun(g))+behindAfter && !g.sudden {
+		return
+	}
+	for lot := range n.includedOf(a.last).each {
+		a.seen, a.at[lot] = a.seen|1<<lot, a.heardAt
 	}
 }

@@ -24,6 +24,7 @@ const (
 	wantsTally
 	hasAcquittals
 	hasDisplaced
+	hasEarlier
 	headBits = iota
 )
 
@@ -47,6 +48,12 @@ func (n *News) mayLag(now time.Duration) bool {
 // leads reports whether the neighbour has had more than a mass for longer than the flood takes.
 func (g *gap) leads(now time.Duration, mass uint64) bool {
 	return g.lead > mass && now > g.leadAt+behindAfter
+}
+
+// SendBeacon is SendLevel for a beacon.
+func (n *News) SendBeacon(now time.Duration) {
+	n.tallies.beacons += b2i(len(n.Links.Neighbours()) > 0) // or it recites
+	n.SendLevel(now)
 }
 
 // SendLevel says what state the catalog is in, and echoes the greetings heard.
@@ -80,9 +87,13 @@ func (n *News) SendLevel(now time.Duration) {
 	if quotes := n.quotes(now); rides(hasQuotes, len(quotes) > 0) {
 		writeQuotes(now, &riders, quotes)
 	}
-	if rides(hasTally, n.owesTally(now)) {
+	trades := n.owesTally(now)
+	if trades {
+		n.tallies.sentAt = now
 		rides(wantsTally, n.verdict.wantsTally)
-		n.writeTally(now, &riders)
+	}
+	if rides(hasTally, trades || n.tallies.beacons >= beaconsPerTally) {
+		n.writeTally(&riders)
 	}
 	if due := n.dueAcquittals(now, riderRoom-len(riders)); rides(hasAcquittals, len(due) > 0) {
 		writeAcquittals(now, &riders, due)
@@ -97,6 +108,11 @@ func (n *News) SendLevel(now time.Duration) {
 	if now < n.gaps.quotedAt+silentAfter && n.busy(now) && n.jam == 0 { // those who hear the quote may have had many more changes
 		digestBytes = maxDigestBytes
 	}
+	if (called || trades) && len(riders)+digestBytes+2*massBytes <= riderRoom {
+		if earlier, ok := n.earlierState(now); rides(hasEarlier, ok) {
+			earlier.write(&riders, digestBytes)
+		}
+	}
 	n.order.write(w, digestBytes)
 	w.Uint(uint64(head))
 	w.Raw(riders)
@@ -104,8 +120,8 @@ func (n *News) SendLevel(now time.Duration) {
 		w.Fixed(uint64(token), 4)
 	}
 	n.Out.Add(wire.Level, *w)
-	// A device that is starting will ask for itself, and calls and tallies go alone.
-	if len(n.start.echoes) == 0 && head&(hasHails|hasTally) == 0 {
+	// A device that is starting will ask for itself, and calls and traded tallies go alone.
+	if len(n.start.echoes) == 0 && len(hails) == 0 && !trades {
 		n.sendReminders(now, now)
 		n.reciteWithState(now)
 	}
@@ -126,6 +142,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		raised  renewals
 		quotes  []quote
 		tallied *tally
+		earlier state
 	)
 	if head&hasHails != 0 {
 		hails = readHails(r)
@@ -159,6 +176,9 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if head&hasDisplaced != 0 {
 		theirs.displaced = uint32(r.Fixed(4))
 	}
+	if head&hasEarlier != 0 {
+		earlier = readState(r)
+	}
 	if !r.OK() {
 		return false
 	}
@@ -181,6 +201,9 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	}
 	if head&wantsTally != 0 && theirs.fingerprint() != n.order.fingerprint() {
 		n.tallies.askedAt = now
+	}
+	if head&hasEarlier != 0 {
+		n.hearEarlier(now, from, &earlier)
 	}
 	for _, h := range hails {
 		n.hearHail(now, from, h)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"example.com/cairn/internal/item"
 )
 
 // While writes go on, a device that gets a neighbour's news a few seconds late never includes its latest state, so their gap
@@ -40,6 +42,39 @@ func (t *trail) add(heardAt time.Duration, s *state) {
 
 func (t *trail) dropUpTo(at time.Duration) {
 	*t = slices.DeleteFunc(*t, func(p pastState) bool { return p.heardAt <= at })
+}
+
+// A neighbour that has missed a device's states cannot tell fresh news from news as old as their meeting.
+// So one that calls, or wants a tally, is also told the state of earlierBy ago.
+const earlierBy = overdueAfter
+
+// earlierState returns that state, if this run knows it and it is not the present one.
+func (n *News) earlierState(now time.Duration) (s state, ok bool) {
+	since := n.changesSince(now - earlierBy)
+	if since == 0 || since == rememberedChanges || !n.start.level || now < n.start.at+earlierBy {
+		return s, false
+	}
+	s = n.order.state
+	for back := range since {
+		c := n.changeBack(back)
+		effect := c.effect(n.Store.Entry(c.index).Key)
+		xor(s.digest[:], effect[:])
+		s.mass -= c.mass()
+	}
+	return s, true
+}
+
+// hearEarlier follows the state that it came with. It counts as if it had been heard at its time.
+func (n *News) hearEarlier(now time.Duration, from item.DeviceID, theirs *state) {
+	g, p := n.gaps.byPeer[from], pastState{state: *theirs, heardAt: now - earlierBy, lookedAt: now - earlierBy}
+	if g == nil || p.heardAt <= n.gaps.included[from].at {
+		return
+	}
+	if n.includes(theirs) {
+		g.catchUp(n, now, p)
+	} else if len(g.trail) == 0 || p.heardAt < g.trail[0].heardAt {
+		g.trail = slices.Insert(g.trail, 0, p)
+	}
 }
 
 // reviewTrails moves up the clocks that are overdue, as far as this catalog has caught up. The states take turns.
@@ -115,8 +150,8 @@ func (n *News) includesPast(theirs *state) bool {
 	// What a straggler has brought is among the latest. They are numbered above all others, so that they stay in the basis.
 	latest := min(reach/latestPart, len(changes))
 	b.count = rememberedChanges
-	for back := range uint64(latest) {
-		b.add(effect(n.changes[(n.count-1-back)%rememberedChanges]))
+	for back := range latest {
+		b.add(effect(n.changeBack(back)))
 	}
 	b.count, reach = 0, reach-latest
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -105,7 +104,7 @@ func TestStragglerAtOneSiteStopsNoReadsAtAnother(t *testing.T) {
 	}
 }
 
-// With under 8 writes a second, tallies confine this doubt to a 32nd of the owners.
+// Bug 773. Tallies confine this doubt to a 32nd of the owners.
 func TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
@@ -131,17 +130,9 @@ func TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites(t *testing.T)
 			s.RunFor(time.Minute)
 			metAt := s.Now()
 			s.walk(siteAt(1), eastMate)
-			var judge testing.TB = t
-			if editsPerSecond == edited {
-				judge = knownbug.Always(t, 773, "ended catching-up, once the edit had been stuck for 40 s$")
-			}
 			readOwnItem := func() {
-				switch read := s.Await(s.Read(colleague, colleague, westMap)); {
-				case read.Served():
-				case s.Now() < metAt+40*time.Second:
-					t.Errorf("the other site's read of its own item ended %v after only %v", read.Outcome, s.Now()-metAt)
-				default:
-					judge.Errorf("the other site's read of its own item ended %v, once the edit had been stuck for 40 s", read.Outcome)
+				if read := s.Await(s.Read(colleague, colleague, westMap)); !read.Served() {
+					t.Errorf("the other site's read of its own item ended %v after %v", read.Outcome, s.Now()-metAt)
 				}
 			}
 			for end := s.Now() + time.Minute; s.Now() < end; s.RunFor(time.Second) {

@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
 )
 
 const colleaguesMate = 4
@@ -35,21 +36,19 @@ func (s story) hearOneWay(meanwhile func()) {
 	s.Drop = nil
 }
 
-func TestALouderRadioWithOtherNewsStopsNoCurrentRead(t *testing.T) {
+func TestALouderRadioWithOtherNewsStopsNoCurrentRead(t *testing.T) { // bug 1342
 	t.Parallel()
-	judge := knownbug.Always(t, 1342, "^a current note is refused as catching-up$")
 	s, owned := partedWithTheNote(t)
 	s.Save(newcomer, owned[newcomer][0])
 	s.hearOneWay(func() {
 		if got := s.Await(s.Read(colleague, colleague, note)); got.Outcome != record.OK {
-			judge.Errorf("a current note is refused as %v", got.Outcome)
+			t.Errorf("a current note is refused as %v", got.Outcome)
 		}
 	})
 }
 
-func TestAHolderThatHearsOnlyOthersLeavesNoOldCopyWithABusierReader(t *testing.T) {
+func TestAHolderThatHearsOnlyOthersLeavesNoOldCopyWithABusierReader(t *testing.T) { // bug 1322
 	t.Parallel()
-	judge := knownbug.Always(t, 1322, "^the old version is still served$")
 	s, owned := partedWithTheNote(t)
 	edit := s.Save(owner, note)
 	s.Expect(s.ReadPatiently(backup, note), record.OK)
@@ -58,7 +57,29 @@ func TestAHolderThatHearsOnlyOthersLeavesNoOldCopyWithABusierReader(t *testing.T
 	}
 	s.hearOneWay(func() {
 		if s.RunFor(30 * time.Second); s.servesOlderThan(edit, colleague) {
-			judge.Errorf("the old version is still served")
+			t.Errorf("the old version is still served")
+		}
+	})
+}
+
+func TestALouderRadioThatLacksAnEditDoesNotStopItsReads(t *testing.T) { // bug 1342
+	t.Parallel()
+	s, owned := partedWithTheNote(t)
+	s.Save(newcomer, owned[newcomer][0])
+	s.walk(hill, owner)
+	var edit *sim.Call
+	for range 40 { // more than a digest reaches
+		edit = s.Save(owner, note)
+	}
+	s.Expect(s.ReadPatiently(colleague, note), record.OK)
+	s.Play(owner, scenario.Kill)
+	s.Save(newcomer, owned[newcomer][1])
+	s.hearOneWay(func() {
+		for range 30 {
+			if got := s.Await(s.Read(colleague, colleague, note)); got.Version != edit.Version || !got.Served() {
+				t.Fatalf("at %v a current note is refused as %v", s.Now(), got.Outcome)
+			}
+			s.RunFor(2 * time.Second)
 		}
 	})
 }
