@@ -251,8 +251,8 @@ func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 	if n.stepFarEnds(now); now >= n.levelDue {
 		n.tellState(now)
 	}
-	if now == n.calls.sentAt {
-		n.Out.Flush() // a beacon has had the calls
+	if now == n.calls.sentAt || now == n.tallies.sentAt {
+		n.Out.Flush() // a beacon has had the calls, or a tally that is waited for
 	}
 	due := wire.Never // without room, the radio brings the next step
 	if frames > 0 {
