@@ -35,7 +35,7 @@ type FarEnd struct {
 	// It was met before this device was level; and when it, or one beyond it, last lacked news that its own start waits for.
 	ofStart   bool
 	lackingAt time.Duration
-	// When its connection was last heard, and when it ended. Both are wire.Never while it is open.
+	// When it was last heard, and when its connection ended. Both are wire.Never while that is open.
 	lastHeard, partedAt time.Duration
 }
 
@@ -71,16 +71,36 @@ func (n *News) HearWitness(sentAt time.Duration, f *FarEnd, r *wire.Reader, name
 	}
 }
 
-// succeed goes on from a connection that has ended. Only a time in which the path cannot have worked is excused.
+// succeed goes on from a connection that has ended.
 func (f *FarEnd) succeed(old *FarEnd) {
 	if f.ownAt == wire.LongAgo {
 		f.OwesOwn = f.OwesOwn || old.OwesOwn
 	}
-	metAt := old.metAt
-	if outage := f.metAt - old.lastHeard; outage > 0 {
-		metAt = old.lackedFrom() + outage
+	f.metAt, f.levelAt = min(f.metAt, old.metAgain(f.metAt)), max(f.levelAt, old.levelAt)
+}
+
+// metAgain returns the metAt of a far end that has parted, and may have been in reach again since a time.
+// Only a time in which the path cannot have worked is excused.
+func (f *FarEnd) metAgain(since time.Duration) time.Duration {
+	if outage := since - f.lastHeard; outage > 0 {
+		return f.lackedFrom() + outage
 	}
-	f.metAt, f.levelAt = min(f.metAt, metAt), max(f.levelAt, old.levelAt)
+	return f.metAt
+}
+
+// mayReturn reports whether a far end that has parted may be about to be linked again.
+func (f *FarEnd) mayReturn(now time.Duration) bool {
+	return now <= max(f.partedAt, f.lastHeard)+returnsWithin
+}
+
+// Approach takes a sign of life on a connection that does not work yet, since it may be waiting behind what the last one has left on the path.
+// The clock of news that was lacking then runs on, but not for ever over a path that stays too slow.
+func (n *News) Approach(now time.Duration, peer item.DeviceID, since time.Duration) {
+	for _, f := range n.parted {
+		if f.peer == peer && f.Behind(now) > 0 && now < f.partedAt+maxClaim {
+			f.metAt, f.lastHeard = f.metAgain(since), now
+		}
+	}
 }
 
 // Meet begins to count a far end, which may have been in reach since some time before its connection opened.
@@ -117,7 +137,7 @@ func (n *News) handOn(old *FarEnd) (taken bool) {
 
 // farEndsOfLate returns the far ends that are linked, and those that may be about to be again.
 func (n *News) farEndsOfLate(now time.Duration) []*FarEnd {
-	n.parted = slices.DeleteFunc(n.parted, func(f *FarEnd) bool { return now > f.partedAt+returnsWithin })
+	n.parted = slices.DeleteFunc(n.parted, func(f *FarEnd) bool { return !f.mayReturn(now) })
 	return slices.DeleteFunc(slices.Concat(n.farEnds, n.parted), func(f *FarEnd) bool { return now-returnsWithin > f.lastHeard })
 }
 

@@ -85,7 +85,7 @@ func (n *News) isAwaited(now time.Duration, f *FarEnd) bool {
 func (n *News) awaitsFarEnds(now time.Duration, but *FarEnd) bool {
 	return !n.start.levelAfar && (n.Connecting != nil && n.Connecting(now, n.start.dialledFrom) ||
 		slices.ContainsFunc(n.farEnds, func(f *FarEnd) bool { return f != but && n.isAwaited(now, f) }) ||
-		slices.ContainsFunc(n.parted, func(f *FarEnd) bool { return f.OwesOwn && now < f.partedAt+returnsWithin }))
+		slices.ContainsFunc(n.parted, func(f *FarEnd) bool { return f.OwesOwn && f.mayReturn(now) }))
 }
 
 // awaitOtherLinks follows the only link that works. Its path may have just come up, and those of the others with it.

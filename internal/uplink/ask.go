@@ -31,6 +31,8 @@ const (
 	askLife = 30 * time.Second
 	// One that comes to nothing is repeated patientTries times. Then it rests, twice as long each time, and others get its place.
 	patientTries, longestRest = 3, 10 * time.Minute
+	// A far end that leads to an item mostly begins to send it within foundWithin and foundTrips round trips.
+	foundWithin, foundTrips = time.Second, 2
 	// servedRest keeps a body that has come, and was not stored, from being fetched again for the same weak wants.
 	servedRest = time.Minute
 	// maxAsks is how many wants of one class may stand on a link. maxRemembered also counts those that rest.
@@ -83,7 +85,8 @@ func (c *claim) covers(now time.Duration, other *claim) bool {
 // ask is a claim of this device's.
 type ask struct {
 	claim
-	tries     int // that have come to nothing
+	madeAt    time.Duration // since when it has stood
+	tries     int           // that have come to nothing
 	restUntil time.Duration
 	unsent    bool
 	open      bool // it is in that list of its link
@@ -236,12 +239,15 @@ func (u *Uplinks) place(w Want) (placed bool) {
 }
 
 // sources returns the links on which to ask, or none for all. Each far end that is asked searches its site by radio,
-// so the others are left alone until one that leads to the owner has failed.
+// so the others are left alone until one that leads to the owner has failed, or keeps a read waiting.
 func (u *Uplinks) sources(w Want, c *claim) (likely []*link) {
 	if p := u.partialOf(c.Ref); p != nil && u.find(p.from) != nil {
 		return []*link{u.find(p.from)}
 	}
-	untried := func(l *link) bool { return l != nil && u.requestOf(l.id, c.Key) == nil && !l.asks.inVain(u.now, c.Ref) }
+	failed := func(l *link) bool {
+		return l.asks.inVain(u.now, c.Ref) || c.class >= Awaited && l.idlesOn(u.now, c.Ref)
+	}
+	untried := func(l *link) bool { return l != nil && u.requestOf(l.id, c.Key) == nil && !failed(l) }
 	if via := u.asking.via; int(w.Index) < len(via) && untried(u.to(via[w.Index])) {
 		return []*link{u.to(via[w.Index])}
 	}
@@ -249,7 +255,7 @@ func (u *Uplinks) sources(w Want, c *claim) (likely []*link) {
 	for l := range u.working {
 		switch {
 		case l.id != owner && !l.told.LeadsTo(owner):
-		case l.asks.inVain(u.now, c.Ref):
+		case failed(l):
 			return nil
 		default:
 			likely = append(likely, l)
@@ -265,6 +271,12 @@ func (u *Uplinks) sources(w Want, c *claim) (likely []*link) {
 func (as *asks) inVain(now time.Duration, ref transfer.Ref) bool {
 	a := as.of[ref.Key]
 	return a != nil && a.Ref == ref && (a.tries > 0 || a.until > wire.LongAgo && (!a.stands(now) || a.rank(now) < a.class))
+}
+
+// idlesOn reports whether a link has had the time to bring a version that it is asked for, and brings nothing at all.
+func (l *link) idlesOn(now time.Duration, ref transfer.Ref) bool {
+	a := l.asks.of[ref.Key]
+	return a != nil && a.Ref == ref && a.stands(now) && now > max(a.madeAt, l.asks.fedAt)+foundWithin+foundTrips*l.roundTrip
 }
 
 func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
@@ -294,6 +306,9 @@ func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
 			as.of = map[item.Key]*ask{}
 		}
 		as.of[c.Key] = a
+	}
+	if !a.stands(u.now) {
+		a.madeAt = u.now
 	}
 	if a.claim, a.restUntil = c, c.until; a.tries >= patientTries {
 		a.restUntil += min(askLife<<min(a.tries-patientTries, 8), longestRest)

@@ -106,8 +106,8 @@ func (u *Uplinks) tellDue(l *link, d *draft) {
 		u.tellLetters(l, d, true)
 	}
 	m.credit, before = m.credit-(len(d.Writer)-before), len(d.Writer)
-	l.backlog.compare.fill(d)
 	u.tellNews(l, d, ownNews)
+	l.backlog.compare.fill(d)
 	u.tellNews(l, d, dueNews)
 	m.credit = min(m.credit+(len(d.Writer)-before)/newsPerBulletin, maxCredit)
 	u.tellLetters(l, d, true)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"example.com/cairn/internal/presence"
 	"example.com/cairn/internal/revoke"
@@ -154,7 +155,7 @@ func (u *Uplinks) takeBacklog(l *link, token uint64) *backlog {
 // begin sets a link to work once it can be, and reports whether it works.
 func (u *Uplinks) begin(l *link) bool {
 	if l.far == nil && l.backlog != nil && l.timed() {
-		l.far, l.standing = u.News.Meet(l.id, l.openedAt-RedialWithin, l.openedAt), standing{toldAt: wire.LongAgo}
+		l.far, l.standing = u.News.Meet(l.id, l.inReachSince(), l.openedAt), standing{toldAt: wire.LongAgo}
 		if b := l.backlog; !b.compared && b.compare.rows == nil {
 			u.beginComparison(l)
 		}
@@ -162,5 +163,11 @@ func (u *Uplinks) begin(l *link) bool {
 		u.Count("links_opened", 1)
 		u.Stir()
 	}
+	if l.far == nil {
+		u.News.Approach(u.now, l.id, l.inReachSince())
+	}
 	return l.far != nil
 }
+
+// inReachSince returns from when the path may have worked.
+func (l *link) inReachSince() time.Duration { return l.openedAt - RedialWithin }

@@ -23,6 +23,8 @@ const (
 	levelWithin = 10 * time.Second
 	// surveyEvery is how often guessed ages are shown to a far end that has fewer.
 	surveyEvery = 10 * time.Second
+	// maxListedOwn notices take the slowest link about 25 s, which a start has left before it may go on in doubt.
+	maxListedOwn = 500
 	// longestOwed is as good as any longer time.
 	longestOwed = 24 * time.Hour
 )
@@ -55,14 +57,15 @@ type place struct {
 
 // backlog is what one far end has yet to be told. It outlasts a connection, though not a restart of either end.
 type backlog struct {
-	peer     identity.Peer
-	session  uint32 // the far end's run
-	dialled  bool   // by this device. Two that dial each other have two links, and neither can take the other's place
-	token    uint64
-	compared bool          // once it is, the far end has all of the catalog but this
-	downAt   time.Duration // when its link was last heard, if that is down
-	compare  comparison
-	filling  filling
+	peer      identity.Peer
+	session   uint32 // the far end's run
+	dialled   bool   // by this device. Two that dial each other have two links, and neither can take the other's place
+	token     uint64
+	compared  bool          // once it is, the far end has all of the catalog but this
+	ownListed bool          // the same holds for its own items
+	downAt    time.Duration // when its link was last heard, if that is down
+	compare   comparison
+	filling   filling
 
 	places []place // by item
 	queues [lanes]queue
@@ -162,7 +165,27 @@ func (b *backlog) size() int {
 }
 
 // owesOwn reports whether the far end may have yet to be told of one of its own items.
-func (b *backlog) owesOwn() bool { return !b.compared || b.counts[ownNews]+b.counts[urgentNews] > 0 }
+func (b *backlog) owesOwn() bool {
+	return !b.compared && !b.ownListed || b.counts[ownNews]+b.counts[urgentNews] > 0
+}
+
+// listOwn adds all of the far end's own items without waiting for the comparison, unless that is the quicker way.
+func (u *Uplinks) listOwn(b *backlog) {
+	if b.compared || b.ownListed {
+		return
+	}
+	var own []store.Index
+	for i := range store.Index(u.Store.Len()) {
+		if u.Store.Entry(i).Version > 0 && !u.Store.IsChunk(i) && u.Store.Owner(i) == b.peer.Device {
+			own = append(own, i)
+		}
+	}
+	if b.ownListed = len(own) <= maxListedOwn; b.ownListed {
+		for _, i := range own {
+			b.add(u.now, i, place{ownNews, true})
+		}
+	}
+}
 
 // addDue adds a version that the far end lacks.
 func (u *Uplinks) addDue(b *backlog, since time.Duration, i store.Index, to place) {
@@ -259,7 +282,8 @@ type standing struct {
 
 // A standing says whether some of the far end's own items may be among the news, and whether it names the oldest of that news.
 // With the first comes the sum of those items' versions, so that a far end which has them all need not wait for the comparison.
-const owesOwnFlag, witnessFlag = 1, 2
+// A starting device that has another sum, and is still kept waiting, wants those items told first.
+const owesOwnFlag, witnessFlag, wantsOwnFlag = 1, 2, 4
 
 func (s *standing) dueAt(l *link) time.Duration {
 	switch {
@@ -290,6 +314,9 @@ func (u *Uplinks) tellStanding(l *link, d *draft) {
 	if l.backlog.owesOwn() {
 		flags |= owesOwnFlag
 	}
+	if l.far != nil && l.far.OwesOwn && !u.News.Level() && u.now > u.News.StartedAt()+levelWithin {
+		flags |= wantsOwnFlag
+	}
 	oldest := l.backlog.oldest()
 	if oldest != nil && oldest.waited(u.now) > standingEvery {
 		flags |= witnessFlag
@@ -310,7 +337,7 @@ func (u *Uplinks) tellStanding(l *link, d *draft) {
 func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	owed, s := r.Age(time.Millisecond), &l.standing
 	s.toCome = int(r.Uint(math.MaxInt32))
-	flags := r.Uint(owesOwnFlag | witnessFlag)
+	flags := r.Uint(owesOwnFlag | witnessFlag | wantsOwnFlag)
 	l.far.OwesOwn = flags&owesOwnFlag != 0 && uint32(r.Fixed(4)) != u.Store.Sum(u.Identity.DeviceID)
 	u.News.HearWitness(sentAt, l.far, r, flags&witnessFlag != 0)
 	if l.backlog.owedFor(u.now) >= heedWithin {
@@ -320,7 +347,9 @@ func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	if !r.OK() {
 		return
 	}
-	u.reviewFilling(l, owed)
+	if u.reviewFilling(l, owed); flags&wantsOwnFlag != 0 {
+		u.listOwn(l.backlog)
+	}
 	if theirs.Settled || u.now > l.openedAt+levelWithin {
 		u.News.LevelWith(u.now, sentAt, l.far)
 	}

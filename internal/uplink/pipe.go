@@ -54,8 +54,10 @@ type pipe struct {
 	unacked        int
 	heardAt, ackAt time.Duration
 
-	roundTrip, quickest time.Duration // the first is the latest
-	clock               farClock
+	roundTrip time.Duration // the latest
+	// quickest is the way out without a queue of this device's, plus the difference of the two clocks. The way back has the far end's queue.
+	quickest time.Duration
+	clock    farClock
 
 	sentBytes, receivedBytes uint64
 }
@@ -64,6 +66,7 @@ type pipe struct {
 type flight struct {
 	sentAt time.Duration
 	bytes  int
+	alone  bool // it left with no more than minWindow under way
 	cargo
 }
 
@@ -85,7 +88,7 @@ func (c farClock) doubt(now time.Duration) time.Duration {
 func newPipe(now time.Duration, bitsPerSecond int) pipe {
 	p := pipe{
 		began: now, sentBytes: handshakeBytes, receivedBytes: handshakeBytes, paidUntil: now, window: firstWindow, heardAt: now, ackAt: wire.Never,
-		quickest: stallAfter, clock: farClock{roundTrip: stallAfter, at: now},
+		quickest: wire.Never, clock: farClock{roundTrip: stallAfter, at: now},
 	}
 	p.limit(bitsPerSecond)
 	return p
@@ -149,7 +152,7 @@ func (p *pipe) seal(now time.Duration, messages []byte, c cargo) []byte {
 	if len(messages) == 0 {
 		cost = 0 // it is acknowledged only in passing, and must not fill the window meanwhile
 	}
-	p.flying, p.inFlight = append(p.flying, flight{now, cost, c}), p.inFlight+cost
+	p.flying, p.inFlight = append(p.flying, flight{now, cost, p.inFlight+cost <= minWindow, c}), p.inFlight+cost
 	return w
 }
 
@@ -179,11 +182,13 @@ func (p *pipe) acknowledge(now time.Duration, packets int, held, stamp time.Dura
 	if p.roundTrip <= p.clock.doubt(now) {
 		p.clock = farClock{now - p.roundTrip/2 - stamp, p.roundTrip, now}
 	}
-	if p.quickest = min(p.quickest, p.roundTrip); p.window == minWindow {
-		p.quickest = p.roundTrip // so little makes no queue: the path itself has become slower
+	out := stamp - held - last.sentAt
+	// So little makes no queue: the path itself has become slower. If that was taken for a queue, none has been seen.
+	if p.quickest = min(p.quickest, out); p.window == minWindow || last.alone && p.roundTrip <= maxRoundTrip {
+		p.quickest, p.queued = out, p.queued && out <= p.quickest+queueTarget
 	}
 	// The window doubles in each round trip until a queue forms. From then on it moves in proportion to the queue's distance from its target.
-	short, acked := 1-(p.roundTrip-p.quickest).Seconds()/queueTarget.Seconds(), float64(flew-p.inFlight)
+	short, acked := 1-(out-p.quickest).Seconds()/queueTarget.Seconds(), float64(flew-p.inFlight)
 	switch p.queued = p.queued || short < 0; {
 	case short < 0:
 		p.window = max(p.window+int(acked*max(short/4, -0.75)), minWindow)

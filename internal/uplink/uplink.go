@@ -151,8 +151,10 @@ func (u *Uplinks) Open(now time.Duration, c Connection) {
 	l.mail.pauses = map[string]time.Duration{}
 	if u.open = append(u.open, l); len(u.open) > MaxLinks {
 		u.refuse(l, "this device has too many links")
-	} else if u.admits(l) && c.Dialled {
-		u.sayHello(l)
+	} else if u.admits(l) {
+		if u.News.Approach(now, l.id, l.inReachSince()); c.Dialled {
+			u.sayHello(l)
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -43,9 +42,7 @@ func TestALinkKeepsItsPaceWhenItsPathHasBecomeSlower(t *testing.T) { // bug 1317
 	s.RunFor(time.Minute)
 	read := s.Read(eastVan, eastVan, 0)
 	read.ReadRequest.Wait = 15 * time.Second // it takes 3 s of the path
-	if judge := knownbug.Always(t, 1317, "^it is still arriving$"); s.Expect(read, record.OK, record.ChannelBusy).Outcome != record.OK {
-		judge.Errorf("it is still arriving")
-	}
+	s.Expect(read, record.OK)
 	s.End()
 }
 

@@ -162,3 +162,39 @@ func TestTwinsAtLinkedSitesNoticeEachOther(t *testing.T) {
 		})
 	}
 }
+
+// The next connection opens at once, but waits behind a queue for longer than a far end is given to return.
+func TestALinkThatIsSlowToWorkAgainKeepsItsClock(t *testing.T) { // bug 1357
+	longtest.Slow(t)
+	t.Parallel()
+	const hazard = manyNames - 1
+	sc := sitesWithLongNames(manyNames)
+	for n := range hazard {
+		sc.Items[n].Exists = false
+	}
+	sc.Links[0].BitsPerS = core.MinLinkBitsPerSecond
+	s := onDemand(t, sc)
+	s.Expect(s.ReadPatiently(eastReader, hazard), record.OK)
+	s.Play(westVan, scenario.Unlink)
+	s.editMany(0, hazard)
+	edit := s.Save(owner, hazard)
+	s.RunFor(time.Minute)
+	s.Play(westVan, scenario.Relink)
+	s.RunFor(25 * time.Second)
+	s.Reset(s.Paths[0])
+	s.Paths[0].Queued[0] = 8 * time.Second
+	s.RunFor(18 * time.Second)
+	s.Paths[0].Queued[0] = 0
+	if s.RunFor(17 * time.Second); s.listedAt(eastReader, hazard) == edit.Version {
+		t.Fatal("the link has caught up, so this shows nothing")
+	}
+	for range 30 {
+		if s.servesOlderThan(edit, eastReader) {
+			t.Fatalf("at %v the old version is still served", s.Now())
+		}
+		s.RunFor(time.Second)
+	}
+	s.Within(3*time.Minute, "the doubt has ended", func() bool { return !s.Status(eastReader).Behind })
+	s.expectToRead(edit, eastReader)
+	s.End()
+}

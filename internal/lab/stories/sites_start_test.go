@@ -6,7 +6,6 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -220,7 +219,7 @@ func TestAResetDoesNotEndAStartsWaitForItsOwnItems(t *testing.T) { // bug 1290
 }
 
 // beginBusyOutage returns once each site has saved thousands of notes with their slow link down.
-func beginBusyOutage(t *testing.T) (_ story, vansItem int) {
+func beginBusyOutage(t *testing.T, first ...func(_ story, vansItem int)) (_ story, vansItem int) {
 	t.Parallel()
 	longtest.Slow(t)
 	const each = 4000
@@ -232,6 +231,9 @@ func beginBusyOutage(t *testing.T) (_ story, vansItem int) {
 	sc.Links[0].BitsPerS = core.MinLinkBitsPerSecond
 	s := onDemand(t, sc)
 	s.Play(westVan, scenario.Unlink)
+	for _, play := range first {
+		play(s, 2*each)
+	}
 	s.editMany(0, 2*each)
 	return s, 2 * each
 }
@@ -254,10 +256,27 @@ func TestAStartAfterWritingInAnOutageDoesNotWaitForTheWholeComparison(t *testing
 	s, vansItem := beginBusyOutage(t)
 	s.Save(eastVan, vansItem)
 	s.restartEastVanAndRelink()
-	if s.RunFor(50 * time.Second); s.Status(eastVan).Level {
-		s.Save(eastVan, vansItem)
-	} else {
-		knownbug.Expect(t, 1291, "^the van still waits$").Errorf("the van still waits")
+	s.Within(50*time.Second, "the van goes on", func() bool { return s.Status(eastVan).Level })
+	s.Save(eastVan, vansItem)
+	s.Close()
+}
+
+func TestAStartOnAnOldDiskGoesOnOnlyWithItsOwnItems(t *testing.T) { // bug 1291
+	var forgotten *sim.Call
+	s, vansItem := beginBusyOutage(t, func(s story, vansItem int) {
+		s.Play(eastVan, scenario.Kill, scenario.Snapshot)
+		s.Place(eastVan, siteAt(0))
+		s.Play(eastVan, scenario.Start)
+		s.RunFor(20 * time.Second)
+		forgotten = s.Save(eastVan, vansItem)
+		s.Play(eastVan, scenario.Kill, scenario.Rollback)
+		s.Place(eastVan, siteAt(1))
+		s.Play(eastVan, scenario.Start)
+	})
+	s.restartEastVanAndRelink()
+	s.Within(50*time.Second, "the van goes on", func() bool { return s.Status(eastVan).Level })
+	if s.listedAt(eastVan, vansItem) < forgotten.Version {
+		t.Error("it does not know its own edit")
 	}
 	s.Close()
 }
