@@ -172,14 +172,20 @@ type lateVersion struct {
 // hearWitness follows the state that it came with. Any of those that a neighbour has named may come first, so a gap keeps the oldest few.
 func (n *News) hearWitness(now time.Duration, from item.DeviceID, x witness) {
 	g := n.gaps.byPeer[from]
-	if g == nil || !n.lacks(x) || !n.Proven(from) {
+	if g == nil || !n.Proven(from) {
+		return
+	}
+	// A lot may have agreed only because that neighbour lacked the same.
+	if x.waited > quoteAfter && (x.key != g.witness.key || x.version != g.witness.version) {
+		g.agreed = nil
+	}
+	if !n.lacks(x) {
 		return
 	}
 	g.late = slices.DeleteFunc(g.late, func(v lateVersion) bool { return !n.lacks(v.witness) })
 	if slices.ContainsFunc(g.late, func(v lateVersion) bool { return v.key == x.key }) {
 		return
 	}
-	// A lot may have agreed only because that neighbour lacked the same.
 	if g.agreed = nil; len(g.late) < maxLate {
 		g.late = append(g.late, lateVersion{x, max(now-x.waited, n.metAt(now, from))})
 	}

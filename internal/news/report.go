@@ -70,7 +70,8 @@ func (n *News) SendLevel(now time.Duration) {
 		writeHails(&riders, hails)
 	}
 	rides(isCatchingUp, len(n.start.echoes) > 0 && n.catchingUp(now))
-	if late := n.witness(now); rides(hasWitness, late.waited > 0) {
+	late := n.witness(now)
+	if rides(hasWitness, late.waited > 0) {
 		late.write(&riders)
 	}
 	rides(isStarting, !n.start.level)
@@ -92,7 +93,9 @@ func (n *News) SendLevel(now time.Duration) {
 		n.tallies.sentAt = now
 		rides(wantsTally, n.verdict.wantsTally)
 	}
-	if rides(hasTally, trades || n.tallies.beacons >= beaconsPerTally) {
+	// Whoever lacks so late a witness would doubt all owners before it could ask.
+	alarming := late.waited > doubtAfter-2*tallyEvery && n.jam == 0
+	if rides(hasTally, trades || alarming || n.tallies.beacons >= beaconsPerTally) {
 		n.writeTally(&riders)
 	}
 	if due := n.dueAcquittals(now, riderRoom-len(riders)); rides(hasAcquittals, len(due) > 0) {

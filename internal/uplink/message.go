@@ -80,12 +80,14 @@ func (u *Uplinks) fill(l *link, d *draft) {
 			u.tellOverlaps(d)
 		}
 	}
-	if l.far == nil || len(l.errands) > 0 || l.full() {
+	if l.far == nil || len(l.errands) > 0 {
+		return
+	}
+	if u.tellWants(l, d, Written); l.full() { // a few bytes, for a body that comes the other way
 		return
 	}
 	before := len(d.Writer)
 	u.tellNews(l, d, urgentNews)
-	u.tellWants(l, d, Written) // a few bytes, for a body that comes the other way
 	u.tellDue(l, d)
 	u.tellWants(l, d, Awaited)
 	u.serve(l, d, Awaited)

@@ -43,7 +43,7 @@ func TestWideSeedsOfFixedBugs(t *testing.T) {
 // The single seeds once showed bugs 1316 and 1318, and may be redrawn.
 func TestChainedSeedsBreakNoPromise(t *testing.T) {
 	longtest.Slow(t)
-	for first, seeds := range map[uint64]int{1: 20, 54000565: 1, 54001701: 1, 54002303: 1} {
+	for first, seeds := range map[uint64]int{1: 20, 54000565: 1, 54001701: 1, 54002303: 1, 54100389: 1, 54200236: 1, 54202176: 1} {
 		expectNoFailure(t, Search{First: first, Seeds: seeds, Chain: true})
 	}
 }

@@ -34,6 +34,23 @@ func TestAReadDoesNotAskOnlyTheLinkThatBroughtTheNews(t *testing.T) { // bug 131
 	s.End()
 }
 
+func TestAReadAsksOtherLinksOnceTheLikelyOneKeepsItWaiting(t *testing.T) { // bug 1316
+	t.Parallel()
+	const van = 1
+	sc := simtest.Row(2, simtest.Together, 500)
+	sc.Seed = seed
+	hub := addBase(sc, van)
+	addBase(sc, hub, van)
+	s := onDemand(t, sc)
+	s.Paths[0].Cut = true
+	s.awaitNews(10*time.Second, hub, s.Save(owner, 0))
+	s.Paths[0].Cut, s.Paths[2].Cut = false, true
+	s.RunFor(time.Minute)
+	s.Get(hub, 0)
+	s.Paths[2].Cut = false
+	s.End()
+}
+
 func TestALinkKeepsItsPaceWhenItsPathHasBecomeSlower(t *testing.T) { // bug 1317
 	t.Parallel()
 	s := onDemand(t, twoSites(simtest.Together, 100_000))
