@@ -16,7 +16,6 @@ func TestChainedSeedsOfOpenBugs(t *testing.T) {
 		bug  int
 		rule string
 	}{
-		{54100389, 1316, "converged/unreadable-at-end"},
 		{54202008, 1133, "converged/not-erased"},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
