@@ -154,6 +154,11 @@ func (n *News) closeGap(now time.Duration, peer item.DeviceID, mass uint64) {
 	if line := n.lifelines[peer]; line != nil {
 		line.copyingAt = wire.Never
 	}
+	if g := n.gaps.byPeer[peer]; g != nil { // a sketch names no state, but the next gap must not be dated back beyond it
+		last := n.gaps.included[peer]
+		last.at = max(last.at, min(g.since, g.heardAt))
+		n.gaps.included[peer] = last
+	}
 	n.start.match(peer, mass)
 	n.dropGap(now, peer)
 }
