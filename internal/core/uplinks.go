@@ -138,7 +138,8 @@ func (n *Node) collect(ref transfer.Ref, from item.DeviceID, eager bool) {
 // farPeers stand in for the neighbours of a device that has no radio.
 func (n *Node) farPeers() (peers []holding.Peer) {
 	for _, id := range n.uplinks.FarEnds() {
-		peers = append(peers, holding.Peer{ID: id, Quality: 1, RoundTrip: n.uplinks.RoundTrip(id)})
+		pace, waiting := n.uplinks.Pace(id)
+		peers = append(peers, holding.Peer{ID: id, Quality: 1, RoundTrip: n.uplinks.RoundTrip(id), BytesPerSecond: pace, WaitingBytes: waiting})
 	}
 	return peers
 }

@@ -46,6 +46,25 @@ func (p Peer) rank() int {
 	return bestRank - 1
 }
 
+// takes returns how long a far end's link needs for so many bytes more.
+func (p Peer) takes(bytes int) time.Duration {
+	if p.BytesPerSecond == 0 {
+		return 0
+	}
+	return time.Duration(p.WaitingBytes+bytes) * time.Second / time.Duration(p.BytesPerSecond)
+}
+
+// isOutpaced reports whether a far end would keep a version waiting much longer than another that has yet to be asked.
+func (p *Placement) isOutpaced(peer Peer, peers []Peer) bool {
+	takes := peer.takes(p.Size)
+	if p.working && p.peer == peer.ID { // it is among those that wait
+		takes = peer.takes(0)
+	}
+	return takes > time.Second && slices.ContainsFunc(peers, func(other Peer) bool {
+		return other.Quality >= GoodLink && !slices.Contains(p.tried, other.ID) && takes > time.Second+2*(other.takes(p.Size)+other.RoundTrip)
+	})
+}
+
 // choose prefers a device that is likely to hold the item. Of the others that rank alike it takes
 // the least burdened, so that no lost disk leaves much to repair.
 func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bool) {
@@ -66,6 +85,8 @@ func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bo
 			rank = lowRank
 		case unwilling || shunned, (p.Motive == ForWrite || p.isRepair()) && place < 0 && pl.isPastShare(peer.ID, p.Size):
 			rank = unwillingRank
+		case (p.Motive == ForWrite || p.isRepair() && place < 0) && p.isOutpaced(peer, peers):
+			rank = poorRank
 		case p.Awaited && peer.Shaky && (place < 0 || !pl.needsDelta(p, peers)):
 			rank, share = poorRank, 0 // so the best link is taken, which comes first
 		case place >= 0 && (peer.Quality >= GoodLink || p.Motive != ForWrite):

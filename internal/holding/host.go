@@ -90,6 +90,8 @@ type Peer struct {
 	Shaky   bool    // its link may fail for seconds at any time
 	// RoundTrip is that of a far end, which may take longer to answer than any neighbour.
 	RoundTrip time.Duration
+	// BytesPerSecond is what its link carries, if a limit is known, and WaitingBytes what would go before another version.
+	BytesPerSecond, WaitingBytes int
 }
 
 // Config is what a Holder works with.

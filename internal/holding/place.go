@@ -237,7 +237,8 @@ func (pl *Placer) WaitsForAir(p *Placement) bool {
 	if !p.engaged || !p.working || !pl.Host.Pulled(p.Staged.Key()) {
 		return false
 	} else if p.Motive == ForWrite {
-		return pl.Peer(p.peer).Quality >= GoodLink
+		peer := pl.Peer(p.peer)
+		return peer.Quality >= GoodLink && !p.isOutpaced(peer, pl.Host.Peers())
 	}
 	last, _, _, _ := pl.Host.Word(p.peer)
 	return pl.Now < last+patientRetry || pl.burdens.onTime(p.peer)

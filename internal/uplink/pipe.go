@@ -109,6 +109,15 @@ func (p *pipe) timeFor(bytes int) time.Duration {
 	return time.Duration(bytes) * 8 * time.Second / time.Duration(p.bitsPerSecond)
 }
 
+// bytesPerSecond is the rate, or what the path has carried when it had a queue if that is less. It is 0 if neither is known.
+func (p *pipe) bytesPerSecond() int {
+	rate := p.bitsPerSecond / 8
+	if carried := int(float64(p.window) / (p.clock.roundTrip + queueTarget).Seconds()); p.queued && (rate == 0 || carried < rate) {
+		return carried
+	}
+	return rate
+}
+
 func (p *pipe) spend(now time.Duration, bytes int) {
 	if p.sentBytes += uint64(bytes); p.bitsPerSecond != 0 {
 		p.paidUntil = max(p.paidUntil, now) + p.timeFor(bytes)

@@ -36,6 +36,7 @@ type request struct {
 	arrived bool // since it was last sought
 	absent  bool // it could not be sent, and nobody waits, so it is passed over until the next look
 	isChunk bool
+	bytes   int // of a version that is Written
 
 	// A request that has begun goes on to its end, since the read that waited for it is likely to be tried again.
 	data   []byte // nil until then
@@ -93,6 +94,9 @@ func (u *Uplinks) hearWant(l *link, sentAt time.Duration, r *wire.Reader) {
 	}
 	if i, known := u.Store.Find(q.Key); known {
 		q.perByte = u.perByte(i, q.reads)
+		if b, held := u.Store.Body(i, q.Version); held && q.class == Written {
+			q.bytes = b.Bytes
+		}
 	}
 	if q.yield(); rs.of == nil {
 		rs.of = map[item.Key]*request{}
@@ -183,15 +187,30 @@ func (u *Uplinks) serve(l *link, d *draft, least Class) {
 	}
 }
 
-// before finishes what has begun, unless a higher class comes.
+// before finishes what has begun, unless a higher class comes, or a note that is being saved.
 func (q *request) before(now time.Duration, other *request) bool {
 	switch {
 	case q.order(now) != other.order(now):
 		return q.order(now) > other.order(now)
+	case q.isNote() != other.isNote():
+		return q.isNote()
 	case (q.data == nil) != (other.data == nil):
 		return q.data != nil
 	}
 	return q.class > AtRisk && q.perByte > other.perByte
+}
+
+func (q *request) isNote() bool {
+	return q.bytes > 0 && q.bytes <= item.MaxUrgentBytes+item.MaxHeadBytes
+}
+
+// Pace returns about how many bytes a second go to a far end, or 0 if no limit has shown, and how many of writes and repairs wait for that.
+func (u *Uplinks) Pace(id item.DeviceID) (perSecond, waiting int) {
+	l := u.to(id)
+	for _, q := range l.requests.list {
+		waiting += max(q.bytes-q.offset, 0)
+	}
+	return l.bytesPerSecond(), waiting
 }
 
 // canSend holds back a version in doubt, unless it is a write or a last copy on its way to a backup.

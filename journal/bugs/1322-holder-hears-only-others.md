@@ -1,10 +1,10 @@
 # 1322. An old copy was served for good beside a holder that hears only others
 
-**Fixed in part.** **Found** by a model reading the journal (R2.6), and shown in the simulator.
+**Fixed**, in two steps. **Found** by a model reading the journal (R2.6), and shown in the simulator.
 
 **Cause.** A neighbour that cannot be asked cast doubt only on its own items. For the rest we relied on [its recital](50-deaf-holder.md), which only a device that hears nobody makes.
 
-**Fix.** If it hears others, and has been ahead for 40 s, the device that hears it doubts all owners. That raises no alarm (`news/doubt.go`).
+**First fix.** If it hears others, and has been ahead for 40 s, the device that hears it doubts all owners. That raises no alarm (`news/doubt.go`).
 
 We did not have every holder recite. That costs air everywhere, and no rate would cover a full disk in a minute.
 
@@ -13,5 +13,7 @@ We did not have every holder recite. That costs air everywhere, and no rate woul
 
 **Test.** `TestAHolderThatHearsOnlyOthersLeavesNoOldCopyServed`. Its story served the old copy on 6 seeds of 6, and now does on none of 20.
 
-**Open.** A model testing this from outside found that "ahead" goes by the whole catalog. A crew that has written more than the holder's is never in doubt, and still serves the old copy, as at b5f928ba.
-Doubting whenever the catalogs differ would widen [the needless refusals](1342-louder-radio-stops-reads.md) that this fix brought. `TestAHolderThatHearsOnlyOthersLeavesNoOldCopyWithABusierReader` is marked.
+**Second fix.** A model testing this from outside found that "ahead" went by the whole catalog. A crew that had written more than the holder's was never in doubt, and still served the old copy.
+Now any gap of 40 s counts, for the lots that [the holder's tallies](1342-louder-radio-stops-reads.md) do not clear. `TestAHolderThatHearsOnlyOthersLeavesNoOldCopyWithABusierReader` failed before.
+
+**Left.** Only those who hear the holder doubt. An alarm would let one loud radio stop reads at all sites for as long as it stays.

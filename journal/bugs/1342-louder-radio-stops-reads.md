@@ -1,11 +1,14 @@
 # 1342. A crew that hears a louder radio refuses current notes
 
-**Open, and not yet tried.** **Found** by a model testing the fix of [bug 1322](1322-holder-hears-only-others.md) from outside. b5f928ba does not have it.
+**Fixed.** **Found** by a model testing the fix of [bug 1322](1322-holder-hears-only-others.md) from outside. b5f928ba does not have it.
 
-**Shows** when a crew hears a van that hears only its own mate, and has three other items more. From about 55 s on, all who hear it refuse the items of absent owners as `catching-up`. No radio is broken.
+**Showed** when a crew hears a van that hears only its own mate, and has three other items more. From about 55 s on, all who hear it refused the items of absent owners as `catching-up`. No radio is broken.
 
-**Cause.** The crew cannot ask which items the van has more of, so it doubts them all. We kept that fix, since the old answers that it ends are worse.
+**Cause.** The crew cannot ask which items the van has more of, so it doubted them all.
 
-**To try.** Have a holder's states carry its tally and latest changes unasked, now and then. That would also mend the rest of bug 1322.
+**Fix.** Every third beacon has a tally unasked, and only the lots that it does not clear are doubted. A lot is cleared if it is as it has once been here, so edits that only the van lacks cast no doubt (`news/owners.go`).
 
-**Test.** `TestALouderRadioWithOtherNewsStopsNoCurrentRead` is marked.
+**Cost.** 130 bytes in every third beacon, which is under 0.1% of the air by the beacons' pace. Frames are of format 11. As with any stuck news, doubt takes in a 32nd of the owners for each that differs.
+After a restart, a device can no longer show that a lot in which it has more includes the van's.
+
+**Tests.** `TestALouderRadioWithOtherNewsStopsNoCurrentRead` failed before. `TestALouderRadioThatLacksAnEditDoesNotStopItsReads` has the crew ahead.

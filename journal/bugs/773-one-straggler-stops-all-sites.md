@@ -1,6 +1,6 @@
 # 773. With many writes, one straggler puts all linked sites in doubt
 
-**Open**, but fixed in part, in two steps. [The second](#the-second-fix) has what is left, and [a void run at full size](#at-full-size-again) still refused 9.6%. Found by [3,200 real processes](../region.md), which refused 41% of reads as `catching-up`, at all five sites at once. The simulator does the same from its second minute.
+**Fixed** for single edits, and **open** for a stuck backlog. [The third step](#tallies-in-a-busy-flood) has what is left. Found by [3,200 real processes](../region.md), which refused 41% of reads as `catching-up`, at all five sites at once. The simulator does the same from its second minute.
 
 **First guess.** A digest reaches 960 changes, which is 32 s of `region`'s writes and 11 s at its peak. A crew that has been away from a van for longer, and has written anything, cannot be shown to have nothing more until it has caught up.
 If that takes 40 s, its richer neighbours raise the alarm, and so does everybody who hears its state quoted. Tallies would narrow it, but are off in a busy flood. The alarm crosses every link. Among 200 crews there seems to be such a straggler nearly always.
@@ -112,7 +112,7 @@ At 90 a second that was at most 0.2% of any site's reads in the minutes before a
 
 Three hops that lose half of their frames need about 7 s of air, so this is still over four times the limit. The last 2% of the versions often take a third of the time.
 
-**Left.** Above 8 writes a second, a version that is truly stuck for 40 s still stops all owners at all sites. `TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites` is marked for that.
+**Left.** Above 8 writes a second, a version that is truly stuck for 40 s still stopped all owners at all sites.
 A site cannot simply be spared for its own items: a courier may have taken the only news of one to the other site.
 A tally could be a digest for each lot, solved like the whole. At a bit a change, one frame would reach 7,000 changes back, and so also explain a catalog in mid-backlog. It was not built.
 
@@ -152,3 +152,24 @@ Nor is its gain on whole runs shown. By 7f152bfa seed 7735 drew no alarm at all,
 Both spells reached all five sites, as did a short one at 70 s. No alarm was traced, since the records do not name an alarm's origin.
 The first spell began before the lab's stall at 440 s, and too early for the peak's own versions to be 40 s late. The second began 40 s after devices came back with 300 s of news to fetch. That suggests their backlog, and is the case to play next.
 Between the spells the target of 0.5% was missed too. Some refusals after the starts may be those of [bug 960](960-second-kind-of-refusal.md), which that build had.
+
+## Tallies in a busy flood
+
+Tallies were off above 8 writes a second, since every lot then differs. But a lot that a neighbour merely lags in is as it has once been here.
+
+**Fix.** A tally is held against each lot's last 255 changes, and again when the next comes, by when what was in flight has arrived. Its checks have a byte more, so a false match is no likelier for each look. It is now traded in a busy flood too, short of a jam.
+
+The story then still failed on 2 seeds of 20, for two causes. Tallies rode in frames with notices, which are the ones that get lost, so they now go alone. And a gap that a sketch had closed left no date, so a neighbour's call dated the next one back to their meeting.
+
+With more lots cleared, more rests on withdrawing that when the neighbour gets late news. Any new witness of over 20 s now does so, even one that is not lacking here. One of over 30 s brings a tally along. That did not change the failing seed, and was not measured apart.
+
+| The command at the top, seed 7734 with 90 writes a second for 300 s, one run each | `catching-up`, % | Miss |
+| --- | --- | --- |
+| 0f21b032 | 3.86 | 36.5 |
+| Tallies, and [earlier states](861-one-unexplained-state-stops-a-district.md#the-earlier-state) | 0.73 | 32.3 |
+
+Neither broke a promise.
+
+**Left.** If news of over half of the lots is stuck, all owners are in doubt at all sites. Nothing was played at 3,200 devices.
+
+**Test.** `TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites` failed before, and passes on 60 seeds.

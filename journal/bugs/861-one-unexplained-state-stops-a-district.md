@@ -1,6 +1,6 @@
 # 861. One state that nobody could explain stopped a district for 50 s
 
-**Open** for a needless alarm, which costs reads but gives no wrong answer. **Found** in `cairn lab sim storms --seed 7101` at 46c14088, which refused 1.7% of reads as `catching-up`. Nearly all of them came between 1,004 and 1,070 s.
+**Fixed**, by [the last step](#the-earlier-state). **Found** in `cairn lab sim storms --seed 7101` at 46c14088, which refused 1.7% of reads as `catching-up`. Nearly all of them came between 1,004 and 1,070 s.
 
 **The trace.** We played that run again with a print of every old gap, and of what its device really lacked.
 
@@ -33,8 +33,7 @@ With the first two, 289 s of that seed had six gaps that counted for 13 s or mor
 **The second rule broke promise 4, so it is gone.** It relied on the mate's own alarm. If the mate lacks the news too, and its states stop crossing 30 s after the meeting, that alarm never arrives.
 The device behind the reader then doubted after 70 or 71 s, on all of 10 seeds in the rig of `news`. Without the rule it does after 47 s. A refused read is better than a stale one.
 
-**What is open.** Fresh news of a close neighbour that has long been hardly heard raises a needless alarm, if its gap stays open for 12 s. In that rig it does on all 10 seeds.
-A fix might count a mate only while its states still come. That has not been tried.
+**What that left.** Fresh news of a close neighbour that had long been hardly heard raised a needless alarm, if its gap stayed open for 12 s. In that rig it did on all 10 seeds.
 
 **Wrong guesses.** We thought that unanswered calls end a gap before its alarm. In `storms`, seven can take over 50 s.
 The doubt lasted about as long as 21 calls, so we took the neighbour for one marked as drowned. It was called twice.
@@ -50,6 +49,14 @@ The doubt lasted about as long as 21 calls, so we took the neighbour for one mar
 `cairn lab sim large --seed 7301` was played whole at 5e93438e, before the fix. It broke no promise, missed 19.14%, and refused 0.034% of reads as `catching-up`. It took 74 minutes on a shared machine, with three threads, and about 15 GB.
 
 **Tests.** `TestASilentNeighboursOnlyStateIsExplainedOnceItsNewsHasCome` and `TestAGapToASilentNeighbourClosesOnTheWordOfOneWhoIsLevelWithIt` each fail without their rule.
-`TestAnAlarmCountsFromAFirstFrame` and `TestAnAlarmComesInTimeThoughAMateWithoutTheNewsFades` guard the promise. `TestFreshNewsOfALongSilentNeighbourRaisesNoAlarm` is marked.
+`TestAnAlarmCountsFromAFirstFrame` and `TestAnAlarmComesInTimeThoughAMateWithoutTheNewsFades` guard the promise.
 
-**Judged on paper since.** Counting a mate only while its states still come would not pass the marked test, in which the mate fades as the edit is made. The holder's own state would have to date its newest changes. That has not been built.
+## The earlier state
+
+Counting a mate only while its states still come would not help where the mate fades as the edit is made. The holder itself has to date its news.
+
+**Fix.** A device that is called, or asked for a tally, also tells its state of 12 s before. That counts as if it had been heard then, so no clock moves on a new kind of proof (`news/trail.go`).
+
+**Cost.** A second digest in such states, if anything has changed in that time.
+
+**Test.** `TestFreshNewsOfALongSilentNeighbourRaisesNoAlarm` failed on all 10 seeds, and passes. The two that guard the promise are unchanged.

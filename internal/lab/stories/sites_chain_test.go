@@ -138,3 +138,67 @@ func TestAHubSeeksAgainWhatItDroppedBeforeSendingItOn(t *testing.T) { // bug 132
 	}
 	s.End()
 }
+
+func TestABaseSavesOverItsQuickLink(t *testing.T) { // bug 1370
+	t.Parallel()
+	for name, declared := range map[string]bool{"the slow one has a rate": true, "its path is slow": false} {
+		t.Run(name, func(t *testing.T) {
+			sc := twoSites(simtest.Together, notes(8, 150_000)...)
+			sc.Links = nil
+			base := addBase(sc, westVan, eastVan)
+			sc.Links[0].BitsPerS, sc.Links[1].BitsPerS, sc.Links[1].RoundTrip = 64_000, 20_000_000, 20*time.Millisecond
+			for n := range sc.Items {
+				sc.Items[n].Owner, sc.Items[n].Exists = base, false
+			}
+			s := onDemand(t, sc)
+			if declared {
+				s.Paths[0].Limit = 64_000
+				s.Reset(s.Paths...)
+			}
+			s.RunFor(20 * time.Second)
+			for n := range sc.Items {
+				if n == 0 && !declared { // which shows that it is slow
+					s.Edit(base, n)
+					s.Within(12*time.Second, "it is saved", func() bool { return s.listedAt(base, n) > 0 }) // the slow path needs 19 s
+				} else {
+					s.Save(base, n)
+				}
+			}
+			s.Close()
+		})
+	}
+}
+
+func TestABasesNotePassesItsBodiesOnASlowLink(t *testing.T) { // bug 1370
+	t.Parallel()
+	sc := twoSites(simtest.Together, 150_000, 8)
+	sc.Links = nil
+	base := addBase(sc, westVan)
+	sc.Links[0].BitsPerS, sc.Links[0].RoundTrip = 64_000, 100*time.Millisecond
+	for n := range sc.Items {
+		sc.Items[n].Owner, sc.Items[n].Exists = base, false
+	}
+	s := onDemand(t, sc)
+	s.Edit(base, 0)
+	s.RunFor(5 * time.Second)
+	s.Save(base, 1)
+	s.Close()
+}
+
+func TestABaseSavesOverItsSlowLinkIfTheQuickOneLeadsToNoRoom(t *testing.T) { // bug 1370
+	t.Parallel()
+	sc := twoSites(simtest.Together, notes(3, 150_000)...)
+	sc.Links = nil
+	base := addBase(sc, westVan, eastVan)
+	sc.Links[0].BitsPerS, sc.Links[1].BitsPerS, sc.Links[1].RoundTrip = 64_000, 20_000_000, 20*time.Millisecond
+	sc.Specials = append(sc.Specials, scenario.Special{Device: eastVan, CopyBudgetBytes: 100_000})
+	for n := range sc.Items {
+		sc.Items[n].Owner, sc.Items[n].Exists = base, false
+	}
+	s := onDemand(t, sc)
+	for n := range sc.Items {
+		s.Edit(base, n)
+		s.Within(30*time.Second, "it is saved", func() bool { return s.listedAt(base, n) > 0 }) // the path needs 19 s
+	}
+	s.Close()
+}
