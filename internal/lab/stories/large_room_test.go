@@ -56,7 +56,7 @@ func TestAReadThatLackedRoomGetsItOnceTheOtherHasEnded(t *testing.T) { // bug 12
 		return s.Expect(call, want)
 	}
 	other := read(0, record.OK).ReadResult
-	read(smallBudget, record.CatchingUp) // while the other client is still taking its answer
+	read(smallBudget, record.NoRoom) // while the other client is still taking its answer
 	other.Taken()
 	s.RunFor(2 * time.Second)
 	read(smallBudget, record.OK)
