@@ -331,8 +331,18 @@ func (n *Node) wantChunks(w *waiter) {
 	if f := w.fetch; n.now < w.deadline {
 		if n.now >= f.wantedUntil {
 			n.fetching.due, f.fedAt, f.doublings = true, n.now, 0
+			n.evictFor(f)
 		}
 		f.wantedUntil = n.now + wantedFor
+	}
+}
+
+// evictFor has copies give way on a full disk, since chunks are not served from memory as a small body is.
+func (n *Node) evictFor(f *fetch) {
+	// A chunk more allows for the blocks that their files leave unfilled.
+	lacks := n.store.Shortfall() + int64(n.chunks.Count(f.parts).Lacking+item.MaxBodyBytes) - n.store.Free()
+	if lacks > 0 && !n.store.Reclaiming() && n.evictCopies(lacks) {
+		n.store.Reclaim()
 	}
 }
 
@@ -362,7 +372,7 @@ func (n *Node) awaitChunks(w *waiter) {
 		n.refuseForRoom(w, "The copy budget has no room for this body beside the backups and what is kept. Read it in ranges, or raise --copy-budget.")
 	case hopeful:
 		w.due = min(now+outlookPoll, w.deadline)
-	case n.store.Free() == 0:
+	case n.store.Free() <= int64(n.chunks.Count(f.parts).ToCome()):
 		n.refuseForRoom(w, "This device's disk is too full for a large body. Read it on another, or free some space.")
 	case now < movedAt+stalledAfter:
 		n.refuse(w, ChannelBusy)

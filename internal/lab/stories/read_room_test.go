@@ -55,3 +55,20 @@ func TestALargeReadThatLacksRoomIsToldSo(t *testing.T) { // bug 1369
 		})
 	}
 }
+
+func TestCopiesOnAFullCardGiveWayToALargeRead(t *testing.T) { // bug 1369
+	t.Parallel()
+	sc, body := crew(4, append([]int{1000}, notes(20, 100_000)...)...), noise.Bytes(400_000)
+	reader := addCrew(sc, 1, hill)[0]
+	s := beginUnder(t, "lru", sc)
+	s.saveLarge(body)
+	s.RunFor(2 * time.Minute) // after which the notes need no third holder
+	s.walk(camp, reader)
+	for n := range 20 {
+		s.Expect(s.ReadPatiently(reader, 1+n), record.OK)
+	}
+	s.RunFor(20 * time.Second)
+	s.FillCard(reader)
+	s.RunFor(20 * time.Second)
+	s.expectLarge(body, reader)
+}
