@@ -28,6 +28,7 @@ func TestAFollowUpIsMissedAtADeviceThatListsNothingAsHeard(t *testing.T) {
 	}
 }
 
+// Bug 1324.
 func TestAnOwnerThatHasLostItsDiskGivesANewVictimNoOldStatus(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
@@ -60,7 +61,7 @@ func TestAnOwnerThatHasLostItsDiskGivesANewVictimNoOldStatus(t *testing.T) {
 	device.MoveTo(0)
 	awaitAtBo(second)
 	if status() == "evacuated" {
-		knownbug.Expect(t, 1324, "^the new victim is evacuated$").Error("the new victim is evacuated")
+		t.Error("the new victim is evacuated")
 	}
 	await("the new victim is reported", func() bool { return status() == "reported" })
 }

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/knownbug"
 )
 
+// Bug 1207.
 func TestARecordThatIsRestoredOverALaterVersionKeepsItsFollowUpsThroughAnEdit(t *testing.T) {
 	_, _, _, c := pairOf(t, nil)
 	const name = "records/hazard/1"
@@ -24,6 +24,6 @@ func TestARecordThatIsRestoredOverALaterVersionKeepsItsFollowUpsThroughAnEdit(t 
 	}
 	must(c.Put(t.Context(), name, []byte(`{"status": "cleared", "sector": "C"}`), saved))
 	if status() != "active" {
-		knownbug.Expect(t, 1207, "has made it cleared").Errorf("the edit has made it %s", status())
+		t.Errorf("the edit has made it %s", status())
 	}
 }

@@ -34,6 +34,34 @@ func (s *Server) nameRecord(write *core.WriteRequest) {
 	write.Type += fmt.Sprint("; about=", about)
 }
 
+// boundRecord asks that a record says where it began. A status says so for its record if that has taken another's ID, since a deletion forgets it.
+func (s *Server) boundRecord(write *core.WriteRequest) {
+	if _, _, isRecord := board.KindOf(write.Name); isRecord {
+		write.Type = item.WithBounds(write.Type, item.Bounds{0})
+		return
+	}
+	owner, name, _ := item.Followed(write.Name)
+	if kind, _, isRecord := board.KindOf(name); !isRecord || !kind.HasStatus(path.Base(write.Name)) {
+		return
+	}
+	t := s.threads()
+	last, listed := t.standing(owner, name), s.device.Entry(owner, name).Version
+	about, named := item.About(write.Type)
+	switch {
+	case !last.Gone && last.After != 0 && (!named || about > last.OthersUpTo()):
+		write.Type = item.WithBounds(write.Type, item.Bounds{min(last.OthersUpTo(), listed)})
+	case last.Gone && (!named || about >= listed): // it names none of them, so it is for the first on the board
+		if rows := (&gathering{Server: s}).deletedUnder(t, owner, name); len(rows) > 0 {
+			write.Type = item.WithBounds(write.Type, item.Bounds{item.Version(rows[0].After)})
+		}
+	default: // an edit stays with its record
+		before := s.lastType(write.Name)
+		if was, _ := item.About(before); was == about {
+			write.Type = item.WithBounds(write.Type, item.BoundsOf(before))
+		}
+	}
+}
+
 // lastType returns the type of an own item's last write, in the outbox or else saved. Only a TAK event's deletion has one.
 func (s *Server) lastType(name string) string {
 	for _, entry := range slices.Backward(s.outbox.List()) {

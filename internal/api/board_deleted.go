@@ -6,6 +6,7 @@ import (
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/board"
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/followup"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/whereabouts"
 )
@@ -23,36 +24,56 @@ func (g *gathering) deletedRecords(t threads, listed []core.Listed) (records []s
 			continue
 		}
 		met[[2]string{owner, name}] = true
-		switch record, stays := g.deletedRecord(t, owner, name); {
-		case stays && g.selects(owner, name, whereabouts.FromDegrees(record.Place, nil)):
-			records = append(records, record)
-		case stays && record.Place == nil && g.selects(owner, name, g.selected.Near):
-			g.Unplaced++
+		for _, record := range g.deletedUnder(t, owner, name) {
+			if g.selects(owner, name, whereabouts.FromDegrees(record.Place, nil)) {
+				records = append(records, record)
+			} else if record.Place == nil && g.selects(owner, name, g.selected.Near) {
+				g.Unplaced++
+			}
 		}
 	}
 	return records
 }
 
-// deletedRecord gives what follow-ups keep of a deleted record, even if a new one has taken its name.
-func (g *gathering) deletedRecord(t threads, owner, name string) (record schema.Record, stays bool) {
+// deletedUnder gives what follow-ups keep of a name's deleted records, the latest first, even if a new one has taken it.
+func (g *gathering) deletedUnder(t threads, owner, name string) (records []schema.Record) {
 	kind, _, isRecord := board.KindOf(name)
 	if !isRecord {
-		return record, false
+		return nil
 	}
 	last := t.standing(owner, name)
-	if !last.Gone && last.After == 0 {
-		return record, false
+	if !last.Gone && last.After == 0 && last.Bounds == nil {
+		return nil
 	}
-	it := itemJSON(g.device.Entry(owner, name))
 	thread := slices.DeleteFunc(t.followUps(last), func(f schema.FollowUp) bool {
 		return !last.Gone && (f.Counts || f.Subject == schema.SubjectNewer)
 	})
-	for i := range thread {
-		thread[i].Bearing = schema.Bearing{Subject: schema.SubjectCurrent, Counts: true}
+	for _, part := range board.Parted(thread, t.boundsOf) {
+		if record, stays := g.deletedRecord(kind, last, g.device.Entry(owner, name), part); stays {
+			records = append(records, record)
+		}
 	}
+	return records
+}
+
+func (t threads) boundsOf(f schema.FollowUp) item.Bounds {
+	if f.Item != nil {
+		return item.BoundsOf(t.device.Entry(f.Item.Owner, f.Item.Name).Type)
+	}
+	for _, entry := range t.waitingFor(f.Queued.Owner, f.Queued.Name) {
+		if entry.ID == f.Queued.ID {
+			return item.BoundsOf(entry.Write.Type)
+		}
+	}
+	return nil
+}
+
+// deletedRecord takes what stands in the record's place, with the outbox and without.
+func (g *gathering) deletedRecord(kind schema.Kind, last followup.Entry, listed core.Listed, part board.Part) (record schema.Record, stays bool) {
+	it, thread := itemJSON(listed), part.Thread
 	it.FollowUps = schema.FollowUpsOf(thread)
 	record = schema.Record{
-		Item: &it, Owner: it.Owner, Name: it.Name,
+		Item: &it, Owner: it.Owner, Name: it.Name, After: uint64(part.After), About: uint64(part.About),
 		Problem: &schema.Problem{Reason: schema.ReasonDeleted, Detail: "Its owner has deleted it, so only its follow-ups are left."},
 	}
 	if placed := placedFollowUp(record); placed != nil {
@@ -67,7 +88,7 @@ func (g *gathering) deletedRecord(t threads, owner, name string) (record schema.
 // placedFollowUp returns the follow-up that stands for a deleted record on a map, or nil. A deletion has no place.
 func placedFollowUp(record schema.Record) *schema.Item {
 	for _, f := range record.FollowUps() {
-		if f.Item != nil && f.Item.Place != nil {
+		if f.Counts && f.Item != nil && f.Item.Place != nil {
 			return f.Item
 		}
 	}
@@ -77,10 +98,10 @@ func placedFollowUp(record schema.Record) *schema.Item {
 // recordShownBy returns the deleted record that a follow-up stands for.
 func (g *gathering) recordShownBy(t threads, l core.Listed) (schema.Record, bool) {
 	owner, name, _ := item.Followed(l.Name)
-	record, stays := g.deletedRecord(t, owner, name)
-	if !stays {
-		return record, false
+	for _, record := range g.deletedUnder(t, owner, name) {
+		if placed := placedFollowUp(record); placed != nil && placed.Owner == l.Owner && placed.Name == l.Name {
+			return record, true
+		}
 	}
-	placed := placedFollowUp(record)
-	return record, placed != nil && placed.Owner == l.Owner && placed.Name == l.Name
+	return schema.Record{}, false
 }

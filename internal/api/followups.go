@@ -56,7 +56,7 @@ func (t threads) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
 	queued := t.Server.queuedJSON(entry)
 	record := t.queuedEntry(queued)
 	last := t.standing(queued.Owner, queued.Name)
-	record.After, record.Kinship, record.BeganAt = last.After, last.Kinship, last.BeganAt
+	record.After, record.Kinship, record.Bounds, record.BeganAt = last.After, last.Kinship, last.Bounds, last.BeganAt
 	queued.Thread = t.of(record)
 	return queued
 }
@@ -68,7 +68,7 @@ func (t threads) toUnknown(owner, name string) []schema.FollowUp {
 
 // describe tells a reader that there is more to know of an item.
 func (t threads) describe(header http.Header, c *item.Commit) {
-	if all := t.followUps(followup.Entry{Owner: c.Owner, Name: c.Name, SameAs: item.SameAsOf(c.Type)}); len(all) > 0 {
+	if all := t.followUps(followup.Entry{Owner: c.Owner, Name: c.Name, SameAs: item.SameAsOf(c.Type), Bounds: item.BoundsOf(c.Type)}); len(all) > 0 {
 		header.Set(schema.HeaderFollowUps, strconv.Itoa(len(all)))
 	}
 }
@@ -92,9 +92,9 @@ func (t threads) followUps(record followup.Entry) (thread []schema.FollowUp) {
 	}
 	for _, l := range t.device.FollowUps(record.Name) {
 		if saved := listedEntry(l); !saved.Gone {
-			if owner, name, _ := item.Followed(l.Name); record.SameAs.Version != 0 {
+			if owner, name, _ := item.Followed(l.Name); record.SameAs.Version != 0 || len(record.Bounds) > 1 {
 				named := t.device.Entry(owner, name)
-				saved.NamedFirst = cmp.Or(item.SameAsOf(named.Type).Version, named.Version)
+				saved.Named, saved.NamedFirst = named.Version, cmp.Or(item.SameAsOf(named.Type).Version, named.Version)
 			}
 			saved.Gone = len(t.waitingFor(l.Owner, l.Name)) > 0
 			candidates, shown = append(candidates, saved), append(shown, schema.FollowUp{Item: new(itemJSON(l))})
@@ -126,12 +126,14 @@ func (t threads) standing(owner, name string) followup.Entry {
 		}
 		gone = entry.Write.Delete
 	}
-	kinship := item.NoKin
-	if record.Kinship == item.AllKin && after == record.After {
+	kinship, bounds := item.NoKin, record.Bounds
+	if after != record.After {
+		bounds = nil
+	} else if record.Kinship == item.AllKin {
 		kinship = item.AllKin
 	}
 	record = t.queuedEntry(t.Server.queuedJSON(waiting[len(waiting)-1]))
-	record.After, record.Kinship, record.BeganAt = after, kinship, began
+	record.After, record.Kinship, record.Bounds, record.BeganAt = after, kinship, bounds, began
 	return record
 }
 
@@ -152,12 +154,15 @@ func (t threads) waitingFor(owner, name string) []outbox.Entry {
 }
 
 func listedEntry(l core.Listed) followup.Entry {
-	kinship := item.KinshipOf(l.Type)
+	kinship, bounds := item.KinshipOf(l.Type), item.BoundsOf(l.Type)
 	if l.Displaced != 0 {
 		kinship = item.NoKin
 	}
+	if len(bounds) > 0 && l.Displaced > bounds[0] {
+		bounds = nil
+	}
 	return followup.Entry{
-		Kinship: kinship, Owner: l.Owner, Name: l.Name, Type: item.MediaType(l.Type), Version: l.Version, SameAs: item.SameAsOf(l.Type),
+		Kinship: kinship, Bounds: bounds, Owner: l.Owner, Name: l.Name, Type: item.MediaType(l.Type), Version: l.Version, SameAs: item.SameAsOf(l.Type),
 		After: max(item.RecordAfter(l.Type, l.Version), l.Displaced), // what its owner never saw, it has not edited
 		Age:   l.Age, AgeAtLeast: l.AgeAtLeast, Gone: l.Deleted || l.Version == 0,
 	}

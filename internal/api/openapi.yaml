@@ -765,6 +765,7 @@ components:
               present: {$ref: "#/components/schemas/Claim"}
               disputes: {type: array, description: "They say that it is further on, and nobody has knowingly taken them back.", items: {$ref: "#/components/schemas/Claim"}}
               after: {type: integer, description: "Versions up to this one were other records of its name. A follow-up about one of those does not count for it."}
+              about: {type: integer, description: "If it is deleted, what a follow-up to it gives as about=."}
               furthest: {type: string, description: "The furthest status of those. Whoever has seen them gives it as over= in a follow-up's type."}
               saw: {type: string, description: "Names the follow-ups that give a status, parted by dots. Whoever has seen them gives it as saw= in a follow-up's type. If that is too long, leave off the last names."}
               waiting: {type: boolean, description: "It, a follow-up with a status, or the deletion of one is in this device's outbox."}

@@ -148,11 +148,12 @@ func (s *Server) parseRest(r request, write *core.WriteRequest) error {
 		return err
 	}
 	s.nameRecord(write)
+	s.boundRecord(write)
 	return nil
 }
 
 func parseContent(r request, write *core.WriteRequest) error {
-	write.Type = r.Header.Get("Content-Type")
+	write.Type = item.WithBounds(r.Header.Get("Content-Type"), nil) // an earlier release serves them as part of the type
 	if err := item.CheckGivenType(write.Type); err != nil {
 		return badRequest("Nothing changed: %v.", err)
 	}

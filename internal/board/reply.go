@@ -57,12 +57,7 @@ func hasNote(f schema.FollowUp) bool {
 }
 
 func (r Reply) mayBeOfAnother(f schema.FollowUp) bool {
-	var about item.Version
-	if f.Item != nil {
-		about, _ = item.About(f.Item.Type)
-	} else {
-		about, _ = item.About(f.Queued.Type)
-	}
+	about, _ := aboutOf(f)
 	return r.OfDeleted != 0 && uint64(about) != r.OfDeleted
 }
 

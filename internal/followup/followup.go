@@ -26,7 +26,9 @@ type Entry struct {
 	OfWaiting   bool // it is a follow-up to a write that still waits
 
 	Kinship    item.Kinship // which versions up to After are of this record even so
-	NamedFirst item.Version // of a follow-up: the first version of what now stands under the owner and name that it follows
+	Bounds     item.Bounds  // likewise, where they cover a version
+	Named      item.Version // of a follow-up: the version that now stands under the owner and name that it follows
+	NamedFirst item.Version // and the first that this repeats
 
 	OutboxID uint64 // while it waits there. Later writes have higher ones
 	BeganAt  uint64 // of a record that waits: the OutboxID of its first write that does, since any deletion
@@ -76,11 +78,15 @@ func follows(followUp, record Entry) bool {
 	about, _ := item.About(followUp.Type)
 	return ok && item.Look(name) == item.Look(record.Name) &&
 		(item.Look(owner) == item.Look(record.Owner) || about != 0 && about == record.SameAs.Version ||
-			about != 0 && about < record.SameAs.Version && followUp.NamedFirst == record.SameAs.Version)
+			about != 0 && about < record.SameAs.Version && followUp.NamedFirst == record.SameAs.Version ||
+			record.Bounds.EndAt(about) || about != 0 && about < followUp.Named && record.Bounds.EndAt(followUp.Named))
 }
 
 // OthersUpTo returns the version up to which its name was that of other records, or 0.
 func (e Entry) OthersUpTo() item.Version {
+	if len(e.Bounds) > 0 {
+		return e.Bounds[0]
+	}
 	if e.Kinship != item.NoKin {
 		return 0
 	}
@@ -104,6 +110,8 @@ func Judge(followUp, record Entry) schema.Bearing {
 		return schema.Bearing{Subject: schema.SubjectUnknown, Counts: record.After == 0}
 	case record.Version != 0 && about > record.Version:
 		return schema.Bearing{Subject: schema.SubjectNewer}
+	case record.Bounds.Cover(about):
+		return schema.Bearing{Subject: schema.SubjectEarlier, Counts: record.Bounds.Include(about)}
 	}
 	// Another record may lie between a version and the one that it repeats.
 	return schema.Bearing{Subject: schema.SubjectEarlier, Counts: about > record.OthersUpTo() && (record.first() == 0 || about < record.first())}

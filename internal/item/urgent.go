@@ -22,6 +22,7 @@ func MarkUrgent(mediaType string) string { return urgentMark + mediaType }
 func MediaType(storedType string) string {
 	_, rest := cutSameMark(strings.TrimPrefix(storedType, urgentMark))
 	_, given := cutRecordMark(rest)
+	given, _ = cutBounds(given)
 	return given
 }
 

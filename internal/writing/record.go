@@ -27,4 +27,45 @@ func (wr *Writer) markRecord(c *item.Commit, i store.Index, restores, tip *item.
 		}
 	}
 	c.Type = item.MarkKinship(item.MarkRecord(c.Type, after), kinship)
+	c.Type = item.WithBounds(c.Type, wr.boundsOf(c, i, restores))
+}
+
+// boundsOf returns what a new commit's marks leave unsaid of its record.
+func (wr *Writer) boundsOf(c *item.Commit, i store.Index, restores *item.Commit) item.Bounds {
+	e := wr.Store.Entry(i)
+	_, _, isFollowUp := item.Followed(c.Name)
+	switch {
+	case isFollowUp && restores != nil:
+		return item.BoundsOf(restores.Type)
+	case isFollowUp: // it has its record's, if any
+		return item.BoundsOf(c.Type)
+	case c.IsRestored():
+		return wr.restoredBounds(c, restores, e.Version)
+	case e.Version != 0: // and a deletion has none
+		return item.BoundsOf(wr.Store.Type(i))
+	case item.BoundsOf(c.Type) != nil && c.Parent == 0 && c.Extra.Has(item.TagAfterUnmarked):
+		// Its request asks for them, and is no repeat. So whatever a lost disk had under this name is another record.
+		return item.Bounds{c.Version - 1}
+	}
+	return nil
+}
+
+// restoredBounds leave out all between the version that is brought back and the one that it goes over.
+func (wr *Writer) restoredBounds(c, restores *item.Commit, over item.Version) item.Bounds {
+	last := item.SameAsOf(c.Type).Version
+	bounds := item.Bounds{last - 1}
+	if restores != nil {
+		if last, bounds = restores.Version, item.BoundsOf(restores.Type); restores.Owner == wr.Identity.Device && (over == 0 || item.KinshipOf(c.Type) == item.AllKin) {
+			return bounds
+		}
+		if bounds == nil && item.KinshipOf(restores.Type) == item.AllKin {
+			bounds = item.Bounds{0}
+		} else if bounds == nil {
+			bounds = item.Bounds{item.RecordAfter(restores.Type, last)}
+		}
+	}
+	if bounds.Cover(last) { // as only a commit that was made up can say
+		return nil
+	}
+	return append(bounds, last, max(last, over))
 }

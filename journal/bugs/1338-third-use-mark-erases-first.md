@@ -10,6 +10,8 @@
 
 **Cost.** If the user has read another version since the first mark, the second goes beside it, as `found (2)`.
 
-**Left.** The board has one row for all deleted records of an ID.
+The board also had one row for all deleted records of an ID, so one victim's "evacuated" hid another's "found". A status on a record that has taken another's ID now keeps where that began, by the bounds of [1207](1207-restore-drops-status.md), for 14 bytes. Each deleted record has its own row and marker, and the page marks any of them.
 
-**Test.** `board_reused_twice.txtar` in `cmd/cairn`.
+**Left.** A record that nobody marked at a device that still listed it shares the row of the one before it. The marking device then has only a deletion, which does not say where its record began. Giving deletions that mark would leave the same case one record further back, and was not tried.
+
+**Test.** `board_reused_twice.txtar` in `cmd/cairn`, `TestOneDeletedVictimsEvacuationHidesNoOtherOfThatID` in `client`, and `TestEachDeletedVictimOfOneIDHasItsOwnRowAndMarker` in Chromium. `TestAVictimThatIsFirstMarkedAfterItsDeletionHasItsOwnRow` is marked for what is left.

@@ -45,6 +45,7 @@ type Record struct {
 	Owner    string        `json:"owner"`
 	Name     string        `json:"name"`
 	After    uint64        `json:"after,omitempty"` // versions up to this were other records of its name
+	About    uint64        `json:"about,omitempty"` // if it is deleted, what a follow-up to it gives as about=
 	Place    *Place        `json:"place"`
 	USNG     string        `json:"usng"`
 	Fields   *RecordFields `json:"fields"` // nil if its body is the Problem

@@ -114,7 +114,7 @@ export async function followUpView(view) {
   const seen = view.parameters.get("seen") ?? seenOf(record);
   const say = marking?.given.say ?? "";
   if (!view.signal.aborted) remember(link("follow-up", { ...original, seen, ...marking?.given }));
-  const form = new Form(view, await Draft.open(view, `follow-up/${prefix}${say}${say && seen === "0" ? "/deleted" : ""}`), { place: say && seen === "0" ? null : record?.place }, seen);
+  const form = new Form(view, await Draft.open(view, `follow-up/${prefix}${say}${say && seen === "0" ? `/deleted${marking?.given.about ?? ""}` : ""}`), { place: say && seen === "0" ? null : record?.place }, seen);
   const changed = el("div", { id: "conflict" });
   const refresh = keepFresh(view.signal, async () => {
     const now = await standing(original);
@@ -130,7 +130,7 @@ export async function followUpView(view) {
     marking?.prepare(form) ?? actions(...commonFollowUps.map((words) => button(words, () => ((form.name.value = words), form.changed())))));
   open(view, form, [el("h1", {}, "Add a follow-up"), el("p", {}, "To ", el("b", {}, nameText(original.name)), ", by ", nameText(original.owner)), changed], {
     leave: itemLink(original),
-    about: async () => aboutFor(form.fields.base, await standing(original)),
+    about: async () => marking?.given.about ?? aboutFor(form.fields.base, await standing(original)),
     async target(content) {
       const words = form.name.value.trim();
       const body = marking ? marking.bodyOf(form, content) : content.body;

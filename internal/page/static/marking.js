@@ -20,7 +20,7 @@ export class Marking {
   static async of(view, item) {
     const kind = kindIn(item.name);
     if (!kind) return undefined;
-    const given = Object.fromEntries([...view.parameters].filter(([key]) => ["say", "over", "saw", "at"].includes(key)));
+    const given = Object.fromEntries([...view.parameters].filter(([key]) => ["say", "over", "saw", "at", "about"].includes(key)));
     const answer = given.say ? undefined : await new Records(view).get(item).catch(expected);
     const board = answer instanceof Error ? undefined : answer;
     const statuses = given.say ? [given.say] : board?.kinds.find(({ name }) => name === kind)?.statuses;
@@ -29,7 +29,7 @@ export class Marking {
 
   /**
    * @param {string} kind @param {string[] | undefined} statuses that the form can give, unless the device has not told
-   * @param {Record<string, string>} given by the status panel: the status to say, the one that it takes back, the follow-ups that were shown, and the place
+   * @param {Record<string, string>} given by the status panel: the status to say, the one that it takes back, the follow-ups that were shown, the place, and a deleted record's version
    */
   constructor(kind, statuses, given) {
     this.kind = kind;

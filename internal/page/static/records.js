@@ -20,7 +20,7 @@ import { firstVersion, keyOf } from "./threads.js";
 /**
  * @typedef {{kind: string, id: string, owner: string, name: string, place: Place | null, usng: string, fields: RecordFields | null,
  *   problem?: {reason: string, detail: string}, present: Claim, disputes: Claim[], furthest: string, saw: string, open: boolean,
- *   waiting?: boolean, outdated?: boolean, heard: {owner: string, name: string, version: number}[]}
+ *   after?: number, about?: number, waiting?: boolean, outdated?: boolean, heard: {owner: string, name: string, version: number}[]}
  *   & ({item: Item, queued?: undefined} | {item?: undefined, queued: QueuedWrite})} BoardRecord
  */
 /** @typedef {{kind: string, sector: string, status: string, records: number, people: number, before_edit?: number}} Count */
@@ -107,7 +107,7 @@ export class Records {
 export const isDeleted = ({ problem }) => problem?.reason === "deleted";
 
 /** Returns the item whose marker stands for a record. Of a deleted one that is a follow-up. @param {BoardRecord} record @returns {Entry | undefined} */
-export const markedBy = (record) => (isDeleted(record) ? record.item?.follow_ups?.find(({ item }) => item?.place)?.item : record.item ?? record.queued);
+export const markedBy = (record) => (isDeleted(record) ? record.item?.follow_ups?.find(({ item, counts }) => counts && item?.place)?.item : record.item ?? record.queued);
 
 /** @param {BoardRecord} record */
 const isUnheardOf = ({ item }) => item !== undefined && item.checked_ms > oldMs;
@@ -141,7 +141,7 @@ const source = (claim) => [el("b", {}, nameText(claim.by)), `, ${age(claim)}`];
 export function recordRow(record, here) {
   const { kind, id, owner, name, fields, place, usng, present } = record;
   const facts = [peopleText(record), fields?.triage && `triage ${fields.triage}`, fields?.sector && `sector ${fields.sector}`].filter(Boolean).join(" · ");
-  return el("li", {}, el("a", { className: "row", href: isDeleted(record) ? link("deleted", { owner, name }) : itemLink(record) },
+  return el("li", {}, el("a", { className: "row", href: isDeleted(record) ? link("deleted", { owner, name, after: String(record.after ?? 0) }) : itemLink(record) },
     el("strong", {}, `${capital(kind)} `, nameText(id)), facts && " · ", nameText(facts),
     fields?.note && el("p", { className: "caption" }, nameText(fields.note.slice(0, 200))),
     el("p", { className: "facts tags" }, ...statusTags(record), present.status !== "unknown" && el("span", {}, ...source(present))),
@@ -158,7 +158,7 @@ export function statusPanel(view, { owner, name }, ofDeleted = false) {
   keepFresh(view.signal, async () => draw()); // ages go on while the device is silent
   keepFresh(view.signal, async () => {
     const board = await records.get({ owner, name });
-    const record = board.records.find((one) => isDeleted(one) || !ofDeleted);
+    const record = board.records.find((one) => !ofDeleted || (isDeleted(one) && [null, String(one.after ?? 0)].includes(view.parameters.get("after"))));
     const statuses = board.kinds.find((kind) => kind.name === record?.kind)?.statuses;
     for (const word of record?.heard ?? []) raiseOpened({ incident: view.status().incident_id, ...word }, word.version);
     draw = () => show(panel, ...(record && statuses ? panelOf(record, statuses, ofDeleted, view.status().place) : [ofDeleted && notice("plain", "It is no longer on the board")]));
@@ -172,7 +172,7 @@ function panelOf(record, statuses, isAlone, here) {
   const { owner, name, present, disputes, furthest, saw, place, problem, fields } = record;
   const seen = isDeleted(record) ? 0 : firstVersion(record.item ?? record.queued);
   const move = (/** @type {string} */ say, /** @type {number} */ rank) => linkButton(capital(say), link("follow-up", {
-    owner, name, say, saw, at: place ? placeText(place) : "", ...(seen !== undefined && { seen: String(seen) }),
+    owner, name, say, saw, at: place ? placeText(place) : "", ...(seen !== undefined && { seen: String(seen) }), ...(record.about && { about: String(record.about) }),
     ...((rank < statuses.indexOf(furthest) || say === "cancelled") && { over: furthest }),
   }));
   return [
@@ -183,7 +183,7 @@ function panelOf(record, statuses, isAlone, here) {
     el("b", {}, "Mark it as"),
     actions(...statuses.map((say, rank) => (say !== present.status || disputes.length > 0 || present.before_edit) && move(say, rank))),
     isAlone && place && el("p", { className: "facts" }, record.usng, " ", el("b", {}, way(here, place))),
-    isAlone && el("ul", {}, ...(record.item?.follow_ups ?? []).flatMap((followUp) => (followUp.item ? el("li", { className: "follow-up" }, followUpRow(followUp)) : []))),
+    isAlone && el("ul", {}, ...(record.item?.follow_ups ?? []).flatMap((followUp) => (followUp.item && followUp.counts ? el("li", { className: "follow-up" }, followUpRow(followUp)) : []))),
   ];
 }
 
