@@ -25,6 +25,9 @@ func (n *Node) nameOf(id item.DeviceID) string {
 	return cmp.Or(n.store.OwnerNamed(id), fmt.Sprintf("#%08x", uint32(id)))
 }
 
+// Level reports whether the catalog has been brought level since the start, or the last pause.
+func (n *Node) Level() bool { return n.news.Level() }
+
 // Status describes the device.
 func (n *Node) Status(clock Clock) Status {
 	now, custody := n.at(clock), n.keeper.Status()

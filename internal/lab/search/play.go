@@ -27,7 +27,7 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 	}
 	defer s.Close()
 	g := &game{Sim: s, plan: p, large: map[record.Digest][]byte{}, settled: map[int]bool{}, toldOfDisplaced: map[int]bool{}}
-	if p.Holders {
+	if g.levels = watchLevels(g); p.Holders {
 		g.watch = watchHolders(g)
 	}
 	g.watchImages()
@@ -61,6 +61,7 @@ type game struct {
 	watch           *watch           // nil unless the plan is for that
 	rotten          []int            // devices on which a chunk was damaged
 	onImage         map[int][]uint64 // by item: the versions on its owner's disk when that was last changed
+	levels          *levels
 	findings        []check.Finding
 }
 
@@ -81,6 +82,7 @@ func (g *game) when(call *sim.Call, then func()) { g.awaited = append(g.awaited,
 func (g *game) runTo(at time.Duration) {
 	g.RunUntil(at-g.Now(), func() bool {
 		g.checkOrder()
+		g.levels.check()
 		g.awaited = slices.DeleteFunc(g.awaited, func(a awaited) bool {
 			if a.call.Done {
 				a.then()

@@ -132,6 +132,9 @@ func (d *device) driveSlowDisk() { d.node.DriveDisk(d.card.syncTime > 0 || d.car
 
 func (d *device) step(clock core.Clock) {
 	for _, frame := range d.heard {
+		if d.sim.OnHear != nil {
+			d.sim.OnHear(d.index, frame)
+		}
 		d.node.Hear(clock, frame.Bytes)
 	}
 	d.tellLinks(clock)

@@ -50,6 +50,8 @@ type Sim struct {
 	Drop func(frame medium.Delivery, to int) bool
 	// OnSend, if set, sees every frame that a node hands to its radio.
 	OnSend func(from int, frame core.Frame)
+	// OnHear, if set, sees every frame that a node is given. It is called as Drop is.
+	OnHear func(to int, frame medium.Delivery)
 	// OnFault and OnHoldings, if set, see those as they are recorded.
 	OnFault    func(device int, kind string)
 	OnHoldings func(device int, holdings []core.Holding)
@@ -139,6 +141,12 @@ func (s *Sim) Now() time.Duration { return s.air.Now() }
 
 // Node returns a device's node, or nil while it is stopped. Its methods take Clock(device).
 func (s *Sim) Node(device int) *core.Node { return s.devices[device].node }
+
+// Awake reports whether a device's node may be looked at: it runs, is not paused, and has not just lost its power.
+func (s *Sim) Awake(device int) bool {
+	d := s.devices[device]
+	return d.node != nil && !d.paused && d.failure == nil
+}
 
 // Clock returns the time as a device sees it.
 func (s *Sim) Clock(device int) core.Clock { return s.devices[device].clock(s.Now()) }
