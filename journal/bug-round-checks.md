@@ -19,8 +19,32 @@ A model that had not written the change read each of these against b5f928ba.
 | Stories that now end in the checker (1134) | Stricter. But `MayBreak` has no count, and passes if it is not used |
 | The new rule `pin-not-synced` | It weakens nothing. It exempts a once damaged device for good |
 | The twins' story, `handheld.sh`, and the field test of restoring | As strict, or stricter |
+| The two "away" cases of `TestAFalseReceiptDoesNotOutlastARevocation` (1343) | Same check and timing, and one more after the return. But they passed and are now marked, so part of 1282 is open again. The mark would have outlasted a fix, and now fails once the bug does not show |
+| `TestDevicesAgreeInWhateverOrderItemsArrive`, deleted with bug 1100 | **Looser.** Its successor in `cot` shuffles words, but does not go through the picture or ask that the latest unrelated marker is shown. Restored for both. One owner's versions are no longer shuffled: they go by their numbers |
+| `TestEchoesAndRepeatsWriteNothing`, now `TestEchoesWriteNothingAndRepeatsTakeTurns` | As strict for echoes. That a repeat writes nothing was bug 1100. Their writes are bounded now, and none may reach a client. The bound grows with the time taken, so a slow machine tests less |
+| `level_busy_test.go` | Stricter: the same rounds, seeds and times, with bug 41's mark gone and two more cases |
+| Marks taken off bugs 773, 861, 1283, 1291, 1316, 1317, 1320, 1329, 1331 and 1332; `no-room` in `large_room_test.go` (1369) | As strict, or stricter |
+| Bug 1330's seed, replaced by a story | Stricter: it plays owner and backup, and fails if it misses the sync |
+| The simulator's wait before a refusal (1346) | It follows the real driver. No rule changed |
+| `not-saved-appeared`, which allows for versions signed again above false news | As strict wherever `announced-early` holds. Stories that waive that rule get one more version for each that was retired |
+| `mayHaveLainAside`, in the check of the latest write | **Looser**: one more case counts as misdated. It takes a lost disk between the two writes, and then a clock that jumps past their distance while that device is off |
+| `wasOnImage`, in the search | **Looser** than its reason. It drops `displaced-lost` for any body on the owner's last image, pending or not, whenever that was erased, and does not count it as excused. Not yet narrowed |
 
-**Not yet read by another:** two cases of `TestAFalseReceiptDoesNotOutlastARevocation`, new in this round, which passed until the fix of bug 1343 and are now marked.
+## Promises that say less than at b5f928ba
+
+Only changes that the README's known issues did not name are listed.
+
+| Promise | Now | From |
+| --- | --- | --- |
+| At need a write may fill 90% of a budget | Only while the devices in reach could repair any one of them. Three to seven devices refuse photos at 75% | 1277 |
+| With `If-Range`, a range of the same version fetches only its chunks | Repeats, restores, second signings and writes by a slow clock come whole, also with `If-Match`. Bug 1341 names only the refusal on a small budget | 1217 |
+| The outbox refuses beyond 32 MB | Large bodies count only with their lists. The code is as it was, and the promise was reworded | 1018 |
+| An age is right within 2 s + 1%, across links too | It may be further out, and is then marked as a guess. No measurement can do better | 1044 |
+| Thirds give way before a write is refused | Only on fresh word that owner and backup stay | |
+| A conflict takes a lost or old disk, a twin or a pause | Or a request that was held up | |
+| An owner in memory saves beside one neighbour | It needs two. Yet a queued write leaves its outbox with one | |
+
+The last three refuse or flag more in order to lose less.
 
 ## Runs that failed
 
