@@ -72,13 +72,16 @@ func newGaps() gaps {
 // fingerprint is what all digests of one state have in common.
 func (s *state) fingerprint() uint64 { return s.digest[0] ^ s.mass }
 
+// isEmpty goes by the digest too, since a version that was signed by a clock at its very beginning has no mass.
+func (s *state) isEmpty() bool { return s.mass == 0 && s.digest[0] == 0 }
+
 // account takes a neighbour's state, and reports whether this catalog includes it.
 func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (includes bool) {
 	gs := &n.gaps
 	if theirs.copied {
 		gs.copierAt = now
 	}
-	if theirs.mass == 0 || gs.included[from].fingerprint == theirs.fingerprint() || n.includes(theirs) {
+	if theirs.isEmpty() || gs.included[from].fingerprint == theirs.fingerprint() || n.includes(theirs) {
 		n.include(now, from, theirs, now)
 		return true
 	}

@@ -12,6 +12,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, s := range []Search{
 		{First: 52202551, Order: true}, // bug 1331
 		{First: 53008800, Wide: true},  // bug 1332
+		{First: 1752},                  // bug 1382
 		{First: 51008882, Wide: true},  // an older version arrives just as a start pins a pending one
 		{First: 54200246, Chain: true}, // a deletion replaces a write that is pending on an image
 	} {
