@@ -27,6 +27,8 @@ A model that had not written the change read each of these against b5f928ba.
 | Bug 1330's seed, replaced by a story | Stricter: it plays owner and backup, and fails if it misses the sync |
 | The simulator's wait before a refusal (1346) | It follows the real driver. No rule changed |
 | `not-saved-appeared`, which allows for versions signed again above false news | As strict wherever `announced-early` holds. Stories that waive that rule get one more version for each that was retired |
+| Marks taken off bugs 1207 and 1324; clients may import `internal/silence` | Stricter; and that package imports nothing of the node |
+| `still-serving` waived in the one-way stories | Sound: it names only the two devices that no frame of the other crew reaches. It also covers them once the link works both ways |
 | `mayHaveLainAside`, in the check of the latest write | **Looser**: one more case counts as misdated. It takes a lost disk between the two writes, and then a clock that jumps past their distance while that device is off |
 | `wasOnImage`, in the search | **Looser** than its reason. It drops `displaced-lost` for any body on the owner's last image, pending or not, whenever that was erased, and does not count it as excused. Not yet narrowed |
 
