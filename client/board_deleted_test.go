@@ -9,7 +9,6 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/crewtest"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/longtest"
 )
 
@@ -50,14 +49,14 @@ func (r reuse) mark(label string, about uint64) {
 	must(r.bo.Put(r.t.Context(), reusedName+"/@ada/"+label, nil, client.WriteOptions{Wait: time.Minute, Type: fmt.Sprint("text/plain; about=", about)}))
 }
 
-func (r reuse) expect(judge testing.TB, want string) {
-	judge.Helper()
+func (r reuse) expect(want string) {
+	r.t.Helper()
 	var statuses []string
 	for _, record := range must(r.bo.Board(r.t.Context(), client.Selection{}, time.Minute)).Records {
 		statuses = append(statuses, record.Present.Status)
 	}
 	if slices.Sort(statuses); strings.Join(statuses, " ") != want {
-		judge.Errorf("the board has %v, not %s", statuses, want)
+		r.t.Errorf("the board has %v, not %s", statuses, want)
 	}
 }
 
@@ -69,17 +68,17 @@ func TestOneDeletedVictimsEvacuationHidesNoOtherOfThatID(t *testing.T) {
 	second := r.create()
 	r.mark("evacuated", second)
 	deletion := r.delete()
-	r.expect(t, "evacuated found")
+	r.expect("evacuated found")
 	r.mark("cancelled", second)
 	must(r.bo.Delete(t.Context(), reusedName+"/@ada/evacuated", client.WriteOptions{Wait: time.Minute}))
-	r.expect(t, "found")
+	r.expect("found")
 	r.mark("extricated", deletion) // as "cairn mark" does for one who has read the board
-	r.expect(t, "extricated")
+	r.expect("extricated")
 	r.create()
-	r.expect(t, "extricated reported")
+	r.expect("extricated reported")
 }
 
-// What is left of bug 1338.
+// Bug 1338.
 func TestAVictimThatIsFirstMarkedAfterItsDeletionHasItsOwnRow(t *testing.T) {
 	r := newReuse(t)
 	r.mark("found", r.create())
@@ -87,5 +86,10 @@ func TestAVictimThatIsFirstMarkedAfterItsDeletionHasItsOwnRow(t *testing.T) {
 	second := r.create()
 	r.delete()
 	r.mark("evacuated", second)
-	r.expect(knownbug.Always(t, 1338, `^the board has \[evacuated\],`), "evacuated found")
+	r.expect("evacuated found")
+	third := r.create()
+	r.delete()
+	r.create()
+	r.mark("extricated", third)
+	r.expect("evacuated extricated found reported")
 }

@@ -34,7 +34,7 @@ func (s *Server) nameRecord(write *core.WriteRequest) {
 	write.Type += fmt.Sprint("; about=", about)
 }
 
-// boundRecord asks that a record says where it began. A status says so for its record if that has taken another's ID, since a deletion forgets it.
+// boundRecord asks that a record says where it began. A status says so for its record if that has taken another's ID, since a type has room for only a few starts.
 func (s *Server) boundRecord(write *core.WriteRequest) {
 	if _, _, isRecord := board.KindOf(write.Name); isRecord {
 		write.Type = item.WithBounds(write.Type, item.Bounds{0})
@@ -59,6 +59,20 @@ func (s *Server) boundRecord(write *core.WriteRequest) {
 		if was, _ := item.About(before); was == about {
 			write.Type = item.WithBounds(write.Type, item.BoundsOf(before))
 		}
+	}
+}
+
+// keepRecordStarts has the deletion of a record that has taken another's ID say where each began.
+func (s *Server) keepRecordStarts(deletion *core.WriteRequest) {
+	if _, _, isRecord := board.KindOf(deletion.Name); !isRecord {
+		return
+	}
+	last := listedEntry(s.device.Entry(s.device.Identity().Device, deletion.Name))
+	if start := last.OthersUpTo(); last.Bounds == nil && start != 0 {
+		last.Bounds = item.Bounds{start}
+	}
+	if last.After != 0 || last.Gone {
+		deletion.Type = item.WithBounds(deletion.Type, last.Bounds)
 	}
 }
 

@@ -48,7 +48,7 @@ func (g *gathering) deletedUnder(t threads, owner, name string) (records []schem
 	thread := slices.DeleteFunc(t.followUps(last), func(f schema.FollowUp) bool {
 		return !last.Gone && (f.Counts || f.Subject == schema.SubjectNewer)
 	})
-	for _, part := range board.Parted(thread, t.boundsOf) {
+	for _, part := range board.Parted(thread, last.Bounds, t.boundsOf) {
 		if record, stays := g.deletedRecord(kind, last, g.device.Entry(owner, name), part); stays {
 			records = append(records, record)
 		}

@@ -158,7 +158,7 @@ func listedEntry(l core.Listed) followup.Entry {
 	if l.Displaced != 0 {
 		kinship = item.NoKin
 	}
-	if len(bounds) > 0 && l.Displaced > bounds[0] {
+	if len(bounds) > 0 && l.Displaced > slices.Max(bounds.Starts()) {
 		bounds = nil
 	}
 	return followup.Entry{

@@ -138,6 +138,7 @@ func (s *Server) parseRest(r request, write *core.WriteRequest) error {
 	}
 	if write.Delete {
 		s.keepEventType(write)
+		s.keepRecordStarts(write)
 		return nil
 	}
 	s.stampEvent(r, write)

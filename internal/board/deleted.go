@@ -15,17 +15,18 @@ type Part struct {
 	Thread []schema.FollowUp // of all those records; only its own count
 }
 
-// Parted tells a name's deleted records apart, the latest first. A status knows where its record began, unless that was the first, or deleted already.
+// Parted tells a name's deleted records apart, the latest first. What stands under the name knows where the last few began, and so does a status of its own record.
 // Any other follow-up goes by the version that it is about. One that names none is the first record's, or, if that is version 0, of any.
-func Parted(thread []schema.FollowUp, boundsOf func(schema.FollowUp) item.Bounds) (parts []Part) {
+func Parted(thread []schema.FollowUp, standing item.Bounds, boundsOf func(schema.FollowUp) item.Bounds) (parts []Part) {
 	said := map[int]item.Version{}
 	for i, f := range thread {
 		if bounds := boundsOf(f); bounds != nil {
 			said[i] = bounds[0]
 		}
 	}
-	starts := slices.Compact(append([]item.Version{0}, slices.Sorted(maps.Values(said))...))
-	end := item.MaxVersion
+	starts := slices.AppendSeq(append(standing.Starts(), 0), maps.Values(said))
+	slices.Sort(starts)
+	starts, end := slices.Compact(starts), item.MaxVersion
 	for _, start := range slices.Backward(starts) {
 		part, hasOwn := Part{After: start, Thread: slices.Clone(thread)}, false
 		for i, f := range thread {

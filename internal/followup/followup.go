@@ -84,8 +84,8 @@ func follows(followUp, record Entry) bool {
 
 // OthersUpTo returns the version up to which its name was that of other records, or 0.
 func (e Entry) OthersUpTo() item.Version {
-	if len(e.Bounds) > 0 {
-		return e.Bounds[0]
+	if starts := e.Bounds.Starts(); starts != nil {
+		return slices.Max(starts)
 	}
 	if e.Kinship != item.NoKin {
 		return 0

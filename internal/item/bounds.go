@@ -47,6 +47,29 @@ func (b Bounds) Include(v Version) bool {
 // EndAt reports whether a version is the last of a stretch that a restore has brought back.
 func (b Bounds) EndAt(v Version) bool { return slices.Index(b, v)%2 == 1 }
 
+// Starts returns the version below each record that they know of, its own last. An empty stretch stands for an earlier record's start.
+func (b Bounds) Starts() (starts []Version) {
+	for pair := range slices.Chunk(b, 2) {
+		if starts = append(starts, pair[0]); pair[0] != pair[len(pair)-1] {
+			break
+		}
+	}
+	return starts
+}
+
+// Then returns the bounds of the next record, which starts above a version. They are none if these are.
+func (b Bounds) Then(start Version) (next Bounds) {
+	for _, earlier := range b.Starts() {
+		if earlier < start {
+			next = append(next, earlier, earlier)
+		}
+	}
+	if next == nil {
+		return nil
+	}
+	return append(next, start)
+}
+
 func cutBounds(t string) (rest string, bounds Bounds) {
 	at := strings.LastIndex(t, boundsStart)
 	if at < 0 {

@@ -41,7 +41,9 @@ func (wr *Writer) boundsOf(c *item.Commit, i store.Index, restores *item.Commit)
 		return item.BoundsOf(c.Type)
 	case c.IsRestored():
 		return wr.restoredBounds(c, restores, e.Version)
-	case e.Version != 0: // and a deletion has none
+	case e.Deleted:
+		return item.BoundsOf(wr.Store.Type(i)).Then(e.Version)
+	case e.Version != 0:
 		return item.BoundsOf(wr.Store.Type(i))
 	case item.BoundsOf(c.Type) != nil && c.Parent == 0 && c.Extra.Has(item.TagAfterUnmarked):
 		// Its request asks for them, and is no repeat. So whatever a lost disk had under this name is another record.

@@ -12,6 +12,6 @@
 
 The board also had one row for all deleted records of an ID, so one victim's "evacuated" hid another's "found". A status on a record that has taken another's ID now keeps where that began, by the bounds of [1207](1207-restore-drops-status.md), for 14 bytes. Each deleted record has its own row and marker, and the page marks any of them.
 
-**Left.** A record that nobody marked at a device that still listed it shares the row of the one before it. The marking device then has only a deletion, which does not say where its record began. Giving deletions that mark would leave the same case one record further back, and was not tried.
+That alone missed a record that is first marked after its deletion. So the deletion of such a record, and the next record, keep the last few starts too, for 22 bytes each. Records that earlier releases deleted and marked have neither, and still share a row.
 
-**Test.** `board_reused_twice.txtar` in `cmd/cairn`, `TestOneDeletedVictimsEvacuationHidesNoOtherOfThatID` in `client`, and `TestEachDeletedVictimOfOneIDHasItsOwnRowAndMarker` in Chromium. `TestAVictimThatIsFirstMarkedAfterItsDeletionHasItsOwnRow` is marked for what is left.
+**Test.** `board_reused_twice.txtar` in `cmd/cairn`, `board_deleted_test.go` in `client`, and `TestEachDeletedVictimOfOneIDHasItsOwnRowAndMarker` in Chromium.
