@@ -226,7 +226,7 @@ func (au *auditor) hearVerdict(m *Heard) {
 			p.doubt(au.Now)
 		}
 	}
-	p.restart.answeredAt = au.Now
+	p.restart.answeredAt, p.restart.wordOf = au.Now, au.Now
 	isFirst := a.answerer == Incarnation{}
 	if isFirst && answerer != p.known {
 		// What was placed since the audit began may have gone with the partner's last run. What is placed from now on is with this one.

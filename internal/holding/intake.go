@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxOpenPerSender is more than one device places at once. No sender's burst takes another's turn.
-	maxOpenPerSender = 192
+	maxOpenPerSender = 768
 	// A reservation lapses when its placement has been silent this long.
 	askLapse   = 2 * time.Second
 	offerLapse = 10 * time.Second

@@ -63,7 +63,13 @@ type restart struct {
 	session    uint32
 	seenAt     time.Duration
 	answeredAt time.Duration // when it last answered a claim, or the wait for that began
+	wordOf     time.Duration // the same, less the age of the word that began the wait
 	awaited    bool
+}
+
+// answerBy shortens the wait by up to half, if the word has come from so far that it has used up the promised minute.
+func (r *restart) answerBy() time.Duration {
+	return min(r.answeredAt+answerWithin, max(r.answeredAt+answerWithin/2, r.wordOf+RepairWithin))
 }
 
 func partnerNote(id item.DeviceID) string { return partnerNotes + strconv.FormatUint(uint64(id), 10) }
@@ -239,10 +245,10 @@ func (ps *Partners) awaitAnswer(p *partner) {
 	}
 	if session != r.session {
 		if r.session, r.seenAt = session, ps.Now; !r.awaited {
-			r.awaited, r.answeredAt = true, ps.Now
+			r.awaited, r.answeredAt, r.wordOf = true, ps.Now, last
 		}
 	}
-	if r.awaited && ps.Now > r.answeredAt+answerWithin {
+	if r.awaited && ps.Now > r.answerBy() {
 		ps.giveUp(p, func(b store.Body) bool {
 			return (b.Since < r.seenAt || b.Since > ps.Now) && ps.shelf.isNeededHere(b)
 		})

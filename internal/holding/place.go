@@ -404,7 +404,9 @@ func (pl *Placer) hearWorking(p *Placement) {
 	if pl.Host.Pulled(p.Staged.Key()) {
 		p.pulledAt = pl.Now
 	} else if p.Motive != ForWrite && pl.Now > p.pulledAt+unpulledFor {
-		p.collectBy, p.sendAt = pl.Now, pl.Now
+		if _, another := pl.choose(p, pl.Host.Peers()); another || !p.isRepair() { // or it would only shun the one card that there is
+			p.collectBy, p.sendAt = pl.Now, pl.Now
+		}
 	} else if p.Motive != ForWrite {
 		p.sendAt = min(p.sendAt, p.pulledAt+unpulledFor)
 	}

@@ -20,6 +20,8 @@ const (
 	// Enough repairs are under way at once that the air never waits for the next handshake.
 	maxRepairsAtOnce  = 20
 	repairBytesAtOnce = 1_000_000
+	// maxOpenLarge bounds those of more than a frame, with the ones that are not being pulled, since they are repeated for longer.
+	maxOpenLarge = 64
 	// What can wait has one part in so many, since every neighbour may have some.
 	calmPart = 4
 	// Transfers at the pace aim.Fair take one part in fairPart of the channel, among all neighbours, or a burst of writes would shut out reads.
@@ -224,9 +226,9 @@ func (s *spread) load(n aim.Need) float64 {
 	var large, small, open, bytes float64
 	for _, p := range s.underWay {
 		if open++; p.Size > wire.MaxMessageBytes {
-			open += 2 // it is repeated for longer
+			open += maxOpenPerSender/maxOpenLarge - 1
 		}
-		if p.need.Pace < n.Pace || n.Free() && !p.need.Free() || s.Now >= p.Began+askLapse && !s.Host.Pulled(p.Staged.Key()) {
+		if p.need.Pace < n.Pace || n.Free() && !p.need.Free() || s.needsNoAir(p) {
 			continue
 		}
 		if p.Size <= wire.MaxMessageBytes {
@@ -248,6 +250,13 @@ func (s *spread) load(n aim.Need) float64 {
 	default:
 		return max(load*calmPart, bytes*calmPart/repairBytesAtOnce)
 	}
+}
+
+// needsNoAir reports whether a placement's peer has stopped asking. A small repair leaves as soon as it is pulled, and then
+// waits for a card, or for the repeat of a lost frame. Dozens share each frame, so a few such losses would hold up all the rest.
+func (s *spread) needsNoAir(p *Placement) bool {
+	sent := p.working && p.need.Pace == aim.Due && p.Size <= wire.MaxMessageBytes
+	return (sent || s.Now >= p.Began+askLapse) && !s.Host.Pulled(p.Staged.Key())
 }
 
 // take begins a step, if it has a place and some peer will do.

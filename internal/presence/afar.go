@@ -104,7 +104,7 @@ func (t *Table) takeAfar(d *device, heardAt, lostAt time.Duration, session uint3
 	}
 	d.heardAt, d.session, f.heardAt = heardAt, session, heardAt
 	if d.noteDisk(lostAt, session, disk); !d.lostLately(heardAt) && heardAt > max(f.soughtUntil, f.nearAt+nearFor) {
-		d.airedAt, d.sessionAirings = heardAt, airings
+		d.airedAt, d.sessionAirings, d.restartAirings = heardAt, airings, 0
 	}
 	t.setFarWord(d.id, f)
 }

@@ -56,9 +56,13 @@ func (t *Table) AppendBeacon(now time.Duration, own Vouching, w *wire.Writer, cr
 
 // unaired is how much fresher word of a device is than what the neighbours have been told.
 // A loss of which they have not been told comes before all that, the latest first.
+// Next is a restart, which may be a loss that only an audit can show.
 func (d *device) unaired() time.Duration {
 	if d.lossUnaired() {
 		return wire.Never/2 + d.lostAt
+	}
+	if d.restartAirings > 0 {
+		return wire.Never/4 + time.Duration(d.restartAirings)
 	}
 	return d.heardAt - d.airedAt
 }
@@ -82,7 +86,7 @@ func (d *device) air(now time.Duration, w *wire.Writer) {
 	if d.unaired() < worthAiring { // a mere repeat
 		sighting.placed = false
 	}
-	d.sessionAirings = min(d.sessionAirings+1, airings)
+	d.sessionAirings, d.restartAirings = min(d.sessionAirings+1, airings), max(d.restartAirings, 1)-1
 	if d.lossAirings++; !d.lossUnaired() || d.lossAirings >= airings {
 		d.airedLoss, d.lossAirings = d.lostAt, 0
 	}
@@ -177,6 +181,9 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		if heardAt > d.heardAt || d.disk == 0 && session == d.session {
 			d.heardAt, d.session = max(heardAt, d.heardAt), session
 			d.noteDisk(lostAt, session, disk)
+		}
+		if told && session == d.session {
+			d.restartAirings = 0
 		}
 		if t.noteRun(now, from, d, session, heardAt); level {
 			t.noteCheck(d, checked)

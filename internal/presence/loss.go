@@ -34,7 +34,9 @@ func (d *device) noteDisk(at time.Duration, session uint32, disk Disk) {
 		d.lostAt = max(d.lostAt, at)
 	}
 	if session != d.countedIn && disk.Starts != 0 {
-		d.sessionAirings = 0
+		if d.sessionAirings = 0; d.countedIn != 0 {
+			d.restartAirings = airings
+		}
 	}
 	if d.disk, d.lastDisk = disk.ID, disk.ID; replaced || disk.Starts != 0 {
 		d.starts, d.countedIn = disk.Starts, session

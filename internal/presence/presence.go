@@ -25,6 +25,7 @@ type device struct {
 
 	lossAirings    uint8 // of a later loss than airedLoss
 	sessionAirings uint8 // since the session was first counted
+	restartAirings uint8 // that word of its latest restart is yet to have ahead of other word
 	tellers        [maxTellers]teller
 
 	lostAt    time.Duration

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/longtest"
 )
@@ -33,6 +32,19 @@ func TestSevenThousandNotesAreRepairedInTheMinuteWithFewReviews(t *testing.T) {
 	s.Within(time.Minute, "every note has a backup again", func() bool { return s.Status(backup).Backups == notes })
 	if each := (s.Now() - began) / time.Duration(s.Status(owner).Counters["reviews"]-before); each < 250*time.Millisecond {
 		t.Errorf("the owner looked at all its notes every %v", each)
+	}
+}
+
+// Bug 1278. With their handshakes, these notes need about 40 s of the air.
+func TestRepairsOfNotesKeepTheAirFullThoughFramesAreLost(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const notes = 12_000
+	s := begin(t, addNotes(crew(2), notes, 100))
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(time.Minute)
+	if back := s.Status(backup).Backups; back < notes {
+		t.Errorf("after a minute, %d of %d notes have a backup again", back, notes)
 	}
 }
 
@@ -111,7 +123,6 @@ func TestThousandsOfNotesAreRepairedInTheMinuteOnACardWithNoJournal(t *testing.T
 	t.Parallel()
 	longtest.Slow(t)
 	const notes = 4000
-	judge := knownbug.Always(t, 1278, `^violations: \d+, survives/late-repair \d+\n`)
 	sc := addNotes(crew(2), notes, 100)
 	sc.SyncMs = 250
 	s := begin(t, sc)
@@ -119,6 +130,5 @@ func TestThousandsOfNotesAreRepairedInTheMinuteOnACardWithNoJournal(t *testing.T
 	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
 	s.Within(2*time.Minute, "every note has a backup again", func() bool { return s.Status(backup).Backups == notes })
 	s.RunFor(5 * time.Second)
-	s.T = judge
 	s.End()
 }

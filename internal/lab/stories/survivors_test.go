@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -81,10 +80,9 @@ func TestARollbackTooFarAwayForAnAuditIsRepaired(t *testing.T) {
 	s.chain(slices.Concat([]int{owner}, between, []int{backup})...)
 	s.RunFor(2 * time.Minute)
 	s.Play(backup, scenario.Kill, scenario.Rollback, scenario.Start)
-	s.Within(3*time.Minute, "word has come all the way, and the owner has made a new backup", func() bool {
+	s.Within(time.Minute, "word has come all the way, and the owner has made a new backup", func() bool {
 		return slices.ContainsFunc(between, func(device int) bool { return s.Status(device).Backups > 0 })
 	})
-	s.T = knownbug.Expect(t, 1327, `^violations: 1, survives/late-repair 1\n`)
 	s.End()
 }
 
