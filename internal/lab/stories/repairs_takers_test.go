@@ -6,7 +6,6 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/holding"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
@@ -120,8 +119,8 @@ func TestAHeavyDiskIsRepairedInTimeBesideAWriterOutOfEarshot(t *testing.T) {
 		s.Write(writer, writer, photos[second%len(photos)], 120_000)
 		s.RunFor(time.Second)
 	}
-	if judge := knownbug.Expect(t, 160, "^after a minute"); !s.onTwoDevices(maps) {
-		judge.Errorf("after a minute, %d maps have one holder, though all needed only 40 s of the channel", s.singles(owner))
+	if !s.onTwoDevices(maps) {
+		t.Errorf("after a minute, %d maps have one holder, though all needed only 40 s of the channel", s.singles(owner))
 	}
 	s.EndTogether()
 }
