@@ -82,7 +82,7 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 	w.Uint(uint64(h.Shelf.boundBytes() / burdenUnit))
 	WriteFlag(w, h.Shelf.burdens.overdrawn)
 	bs, room := h.Shelf.burdens, max(h.Shelf.backupAllowance()-h.Shelf.backupBytes(), 0)
-	if bs.beacons++; bs.beacons%slowEvery == 1 || bs.isLow() || bs.leaving() || room < h.reserve {
+	if bs.beacons++; bs.beacons%slowEvery == 1 || bs.isLow() || bs.leaving() || room < max(h.reserve, h.Shelf.backupAllowance()/2) {
 		bs.writeEnd(w)
 		w.Uint(uint64(bs.atHome.Items))
 		w.Uint(uint64((bs.atHome.Bytes + atHomeUnit - 1) / atHomeUnit))

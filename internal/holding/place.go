@@ -334,6 +334,10 @@ func (pl *Placer) engageNext(p *Placement) bool {
 	if p.far != 0 {
 		peers = []Peer{{ID: p.far, Quality: 1}}
 	}
+	if pl.takesRoomOfRepairs(p, peers) {
+		p.Ticket, p.Refusals, p.Refused = 0, p.Refusals+1, true
+		return false
+	}
 	id, found := pl.choose(p, peers)
 	if p.Awaited && pl.Host.Alone() {
 		found = false // links outlast a silence, and asking each in turn would take seconds

@@ -12,10 +12,29 @@ func (s *Shelf) roomForRepairs() int64 { return max(s.budget-s.reserve/2-s.backu
 // leavesRoomForRepairs reports whether, after a write, the devices in reach could still take all that any one of them keeps.
 // A write that adds no more than a note is never held back. Nor is any where that would gain nothing: in a pair, or for a disk
 // that outweighs the budgets of all but the largest other, which may be its partner.
-func (pl *Placer) leavesRoomForRepairs(p *Placement) bool {
+func (pl *Placer) leavesRoomForRepairs(p *Placement) bool { return pl.leavesRoomWith(p, 0) }
+
+// takesRoomOfRepairs reports whether a new write is to be refused, though it may fit the backups' share. A few who walk
+// away from their crew will rejoin it, so here the room counts of all who are not yet presumed lost, and of any that has yet to tell it.
+func (pl *Placer) takesRoomOfRepairs(p *Placement, peers []Peer) bool {
+	untold := func(peer Peer) bool { return pl.burdens.told[peer.ID].room == 0 }
+	if p.Motive != ForWrite || p.Staged != nil || p.StandsFor != 0 || pl.leavesRoomForRepairs(p) || slices.ContainsFunc(peers, untold) {
+		return false
+	}
+	var away int64
+	for id, b := range pl.burdens.told {
+		if pl.Now < b.heardAt+presumedLost && findPeer(peers, id).Quality < usableLink {
+			away += b.free
+		}
+	}
+	return !pl.leavesRoomWith(p, away)
+}
+
+// leavesRoomWith counts so much room beside that in reach.
+func (pl *Placer) leavesRoomWith(p *Placement, elsewhere int64) bool {
 	grows := int64(p.Size - pl.weighed(pl.HeldOf(p.Key)).Bytes)
 	crew := []burden{{pinned: pl.shelf.boundBytes(), free: pl.shelf.roomForRepairs()}}
-	free := crew[0].free - grows
+	free := crew[0].free + elsewhere - grows
 	for _, peer := range pl.Host.Peers() {
 		if peer.Quality >= usableLink {
 			member := burden{pinned: pl.burdens.pinned(peer.ID) + burdenUnit, free: pl.burdens.told[peer.ID].free}
@@ -26,11 +45,19 @@ func (pl *Placer) leavesRoomForRepairs(p *Placement) bool {
 		return true
 	}
 	for n, lost := range crew {
-		if bytes := int64(lost.pinned); bytes+grows > free-lost.free && bytes <= takersBudgets(crew, n) {
+		if bytes := int64(lost.pinned); bytes+misplaced(bytes, len(crew)-1)+grows > free-lost.free && bytes <= takersBudgets(crew, n) {
 			return false
 		}
 	}
 	return true
+}
+
+// misplaced is the room that survivors who have a choice of takers may leave on the last of them, which cannot use it.
+func misplaced(bytes int64, survivors int) int64 {
+	if survivors <= 2 {
+		return 0
+	}
+	return bytes / int64(survivors)
 }
 
 // takersBudgets reckons each budget from what its device keeps and has free, since beacons tell no more.

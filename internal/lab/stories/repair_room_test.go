@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/longtest"
@@ -58,10 +57,29 @@ func TestWritesLeaveACrewTheRoomToRepairALostMember(t *testing.T) {
 func TestWritesLeaveASmallCrewThatRoomToo(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
-	judge := knownbug.Always(t, 1277, `^[12]?\d photos have one holder$`)
-	if _, single := fillAndLoseOne(t, 5); single > 0 {
-		judge.Errorf("%d photos have one holder", single)
+	if filled, single := fillAndLoseOne(t, 5); filled <= 0.5 || single > 0 {
+		t.Errorf("writes filled %.2f of the budgets, and %d photos have one holder", filled, single)
 	}
+}
+
+// By themselves the three could repair the loss of one only up to half of their budgets.
+func TestAFewWhoWalkAwayCountOnTheirCrewsRoom(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const few, photos, bytes = 3, 78, 100_000
+	sc := crew(8)
+	sc.CopyBudgetBytes = 4_000_000
+	for n := range photos {
+		addItems(sc, n%few, "photos/", 1, bytes)
+	}
+	s := beginUnder(t, "lru", unwritten(sc))
+	s.walk(hill, upTo(0, few)...)
+	s.RunFor(time.Minute)
+	for n := range photos {
+		s.Expect(s.Write(n%few, n%few, n, bytes), record.Saved)
+		s.RunFor(time.Second)
+	}
+	s.End()
 }
 
 // Bug 1329. The third device could take neither's items, so holding writes back would gain nothing.
