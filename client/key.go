@@ -14,6 +14,7 @@ import (
 type sending struct {
 	key     string
 	base    uint64        // the version that the write was made over, or 0
+	tipMs   int64         // when the device gave that, or 0
 	guessed bool          // the device has not said so
 	repeats bool          // an earlier call or another program made the first try
 	undated bool          // it may be either, and has only its condition to go by
@@ -34,8 +35,8 @@ func (c *Client) sendingOf(ctx context.Context, id ItemID, anySpelling bool, o W
 	s := sending{key: o.IdempotencyKey, base: o.Restores}
 	if s.base == 0 {
 		floor, _ := c.raiseFloor(id, 0) // floors that fail are reported once it is saved
-		tip, known := c.tip(ctx, id, anySpelling)
-		s.base, s.guessed = max(floor, tip), !known
+		page, known := c.tip(ctx, id, anySpelling)
+		s.base, s.tipMs, s.guessed = max(floor, page.Tip), page.TipMs, !known
 	}
 	if s.key == "" { // it carries the time and the base to any later call
 		s.key = schema.ClientKeys.NewOver(time.Now(), s.base)
@@ -43,23 +44,25 @@ func (c *Client) sendingOf(ctx context.Context, id ItemID, anySpelling bool, o W
 	return s
 }
 
-// tip returns the version that a write of an own item would go over. If the device is slow to say, it
+// tip lists the version that a write of an own item would go over. If the device is slow to say, it
 // is 0: a base that is too low can get a repeat refused, but never lets it pass a later write.
-func (c *Client) tip(ctx context.Context, id ItemID, anySpelling bool) (version uint64, known bool) {
+func (c *Client) tip(ctx context.Context, id ItemID, anySpelling bool) (page Listing, known bool) {
 	ctx, cancel := context.WithTimeout(ctx, firstTryWithin)
 	defer cancel()
-	var page Listing
 	a, err := c.exchange(ctx, request{method: http.MethodGet, path: "/v1/items", query: url.Values{"owner": {id.Owner}, "name": {id.Name}}}, 0)
 	if _, _, other := a.storedAs(); err != nil || a.decode(&page) != nil || other && !anySpelling || a.header.Get(schema.HeaderIncident) != id.Incident {
-		return 0, false
+		return Listing{}, false
 	}
-	return page.Tip, true
+	return page, true
 }
 
 // describe gives a try its base, and the time since the first.
 func (s sending) describe(header http.Header, elapsed time.Duration, first bool) {
 	if s.base != 0 && !(s.guessed && first && elapsed <= firstTryWithin) { // a first try with an old base would pass for one that was held up
 		header.Set(schema.HeaderSentOver, strconv.FormatUint(s.base, 10))
+	}
+	if s.tipMs != 0 {
+		header.Set(schema.HeaderTipMs, strconv.FormatInt(s.tipMs, 10))
 	}
 	switch {
 	case s.undated, s.repeats && s.age == 0:

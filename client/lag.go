@@ -5,6 +5,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"example.com/cairn/internal/api/schema"
 )
 
 // A device places a write by its arrival, less the wait that it states. So a try that is held up must not arrive as if it were new.
@@ -23,13 +25,22 @@ func beneath(conn net.Conn) net.Conn {
 	return conn
 }
 
-// limitLag applies deliveredWithin to a connection that can lose packets.
-func limitLag(conn net.Conn) {
+// lagLimit is 0 for a large body, which a device reads only as fast as its card takes it: the system would end that wait too.
+// The time of the look at the tip must then show if the try was held up.
+func (s sending) lagLimit(bodyBytes int) time.Duration {
+	if bodyBytes > schema.LargeAbove && s.tipMs != 0 {
+		return 0
+	}
+	return deliveredWithin
+}
+
+// limitLag applies a limit, or 0 for none, to a connection that can lose packets.
+func limitLag(conn net.Conn, limit time.Duration) {
 	conn = beneath(conn)
 	far, isTCP := conn.RemoteAddr().(*net.TCPAddr)
 	if socket, ok := conn.(syscall.Conn); ok && isTCP && !far.IP.IsLoopback() {
 		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(limitResending) // it fails only on a closed connection
+			_ = raw.Control(func(socket uintptr) { limitResending(socket, limit) }) // it fails only on a closed connection
 		}
 	}
 }

@@ -2,5 +2,7 @@
 
 package client
 
+import "time"
+
 // limitResending does nothing, since the option is Linux's.
-func limitResending(uintptr) {}
+func limitResending(uintptr, time.Duration) {}

@@ -180,7 +180,7 @@ func (c *Client) settle(ctx context.Context, r request, body []byte, options Wri
 		wait = schema.MaxWait
 		r.query.Del("wait") // the device knows its radio's rate
 	}
-	var connected atomic.Bool
+	var connected atomic.Pointer[net.Conn]
 	for inDoubt := sent.repeats; ; inDoubt = true {
 		date := func(header http.Header) {
 			elapsed := max(time.Since(began), time.Since(began.Round(0))) // only the wall clock counts a suspension
@@ -188,18 +188,21 @@ func (c *Client) settle(ctx context.Context, r request, body []byte, options Wri
 		}
 		date(r.header) // for a transport that copies the request, or does not report its connection
 		r.body, r.connected = bytes.NewReader(body), func(conn net.Conn, header http.Header) {
-			connected.Store(true)
-			limitLag(conn)
+			connected.Store(&conn)
+			limitLag(conn, sent.lagLimit(len(body)))
 			date(header)
 		}
 		a, err := c.exchange(ctx, r, wait)
+		if conn := connected.Load(); err == nil && conn != nil { // other requests use it next
+			limitLag(*conn, 0)
+		}
 		if err == nil {
 			if err = a.failure(); err == nil {
 				return a, nil
 			}
 		}
 		refusal, answered := errors.AsType[*Error](err)
-		unknown := errors.Is(err, ErrUnconfirmed) || a.status == http.StatusInternalServerError || !answered && connected.Load()
+		unknown := errors.Is(err, ErrUnconfirmed) || a.status == http.StatusInternalServerError || !answered && connected.Load() != nil
 		if !inDoubt && !unknown || sent.repeats && answered && refusal.Kind == schema.KeyReused {
 			return a, err
 		}

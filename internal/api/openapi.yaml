@@ -94,6 +94,7 @@ paths:
           schema: {type: integer, minimum: 0}
         - &guessed {name: Cairn-Repeat-After-Guessed, in: header, description: "That time rests on a wall clock, so it gives only the age.", schema: {type: boolean}}
         - &over {name: Cairn-Sent-Over, in: header, description: "The item's tip before the first try. A repeat may go over that one, whatever the clocks say.", schema: {type: integer, format: int64, minimum: 0}}
+        - &looked {name: Cairn-Tip-Ms, in: header, description: "The tip_ms that came with that tip. A write that is then held up for over 2 s erases no other.", schema: {type: integer, format: int64, minimum: 0}}
         - &after
           name: Cairn-After
           in: header
@@ -160,7 +161,7 @@ paths:
     delete:
       summary: Save a deletion, which is a version
       description: With Cairn-Same-As and Cairn-Age-Ms it brings back an export's deletion, even of a name that the owner does not know.
-      parameters: [*queue, *key, *repeat, *guessed, *over, *after, *seen, *wrote, *now, *match, *w_same, *w_age, *w_restores, *w_at_least]
+      parameters: [*queue, *key, *repeat, *guessed, *over, *looked, *after, *seen, *wrote, *now, *match, *w_same, *w_age, *w_restores, *w_at_least]
       responses: *written
   /v1/items:
     get:
@@ -794,6 +795,7 @@ components:
         next: {type: string, description: Absent on the last page.}
         behind: {type: boolean, description: "The catalog is known to lack news, or has not been compared with another."}
         tip: {type: integer, format: int64, description: "With name, for an own item: what a write would go over, which may still wait. It is for Cairn-Sent-Over, and no floor or If-Match."}
+        tip_ms: {type: integer, format: int64, description: "When that was so, by the device's own time. It is for Cairn-Tip-Ms."}
         cursor: {type: string, description: "For watch. Every page repeats the first one's, so there is no gap."}
     Crew:
       type: object

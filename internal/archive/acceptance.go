@@ -10,10 +10,14 @@ import (
 
 const acceptanceStart = "cairn accepted\n"
 
+// witnessesStart begins a record of the same form, with a version's witnesses.
+const witnessesStart = "cairn witnesses\n"
+
 // versionHead is what a file says of a version.
 type versionHead struct {
 	recordHead
 	acceptance []byte // see core.Node.Acceptance, or nil
+	witnesses  []byte // see core.Node.Witnesses, or nil
 	summed     bool   // its record has a checksum, without which it passes for intact
 }
 
@@ -22,10 +26,18 @@ func cutAcceptance(content []byte) (acceptance []byte, found bool) {
 }
 
 func writeVersion(w io.Writer, head versionHead, sealed []byte) error {
-	if head.acceptance != nil {
-		if err := writeRecord(w, recordHead{}, append([]byte(acceptanceStart), head.acceptance...)); err != nil {
-			return err
-		}
+	if err := writeAhead(w, acceptanceStart, head.acceptance); err != nil {
+		return err
+	}
+	if err := writeAhead(w, witnessesStart, head.witnesses); err != nil {
+		return err
 	}
 	return writeRecord(w, head.recordHead, sealed)
+}
+
+func writeAhead(w io.Writer, start string, content []byte) error {
+	if content == nil {
+		return nil
+	}
+	return writeRecord(w, recordHead{}, append([]byte(start), content...))
 }

@@ -24,6 +24,8 @@ type Device interface {
 	Import(sealed []byte, age time.Duration, flags ...core.ImportFlag) (fresh bool, err error)
 	Acceptance(*item.Sealed) []byte
 	IsAccepted(sealed, acceptance []byte) bool
+	Witnesses(*item.Sealed) []byte
+	TakeWitnesses([]byte)
 	Has(item.Key, item.Version) bool
 	Misses(item.Key, item.Version) bool
 	Unnamed() int
@@ -57,7 +59,7 @@ func Export(w io.Writer, d Device, order Order) error {
 	for listed := range Catalog(d, query) {
 		if sealed, age, ok := d.Export(listed.Owner, listed.Name); !ok {
 			gaps.lack(listed, listed.Held == listed.Version || d.Misses(item.KeyOf(listed.Owner, listed.Name), listed.Version))
-		} else if err := writeVersion(w, versionHead{headOf(Age{age, listed.AgeAtLeast}, d.Wall()), d.Acceptance(sealed), true}, sealed.Plain().Bytes); err != nil {
+		} else if err := writeVersion(w, versionHead{headOf(Age{age, listed.AgeAtLeast}, d.Wall()), d.Acceptance(sealed), d.Witnesses(sealed), true}, sealed.Plain().Bytes); err != nil {
 			return err
 		} else if whole, err := writeChunks(w, d, sealed); err != nil {
 			return err

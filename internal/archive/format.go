@@ -10,12 +10,14 @@
 //	4 bytes  CRC-32 of the above, which no signature covers
 //	         the content: a version's signed commit and its body, or Gaps as JSON; then its CRC-32
 //
-// A large version has its list for a body, and a record for each chunk follows it. One under a revoked key follows its exporter's acceptance.
+// A large version has its list for a body, and a record for each chunk follows it. One under a revoked key follows its exporter's acceptance,
+// and one with a long past its witnesses.
 // A file of format 1 has only records of kind 0, whose content has no CRC.
 package archive
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -199,7 +201,7 @@ func (c *Contents) readFile(file *bufio.Reader, incidentID string, take versionT
 	if err != nil {
 		return err
 	}
-	var acceptance []byte // of the next version
+	var acceptance, witnesses []byte // of the next version
 	for c.Files++; ; {
 		head, content, err := readRecord(file)
 		if err != nil || len(content) == 0 {
@@ -217,9 +219,11 @@ func (c *Contents) readFile(file *bufio.Reader, incidentID string, take versionT
 			c.Gaps = append(c.Gaps, gaps)
 		} else if word, found := cutAcceptance(content); found && intact {
 			acceptance = word
-		} else if err := take(c.Files, versionHead{head, acceptance, summed}, content, intact); err != nil {
+		} else if proof, found := bytes.CutPrefix(content, []byte(witnessesStart)); found && intact {
+			witnesses = proof
+		} else if err := take(c.Files, versionHead{head, acceptance, witnesses, summed}, content, intact); err != nil {
 			return err
-		} else if acceptance = nil; !isChunk(content) {
+		} else if acceptance, witnesses = nil, nil; !isChunk(content) {
 			c.Versions++
 		}
 	}

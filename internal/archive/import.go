@@ -79,6 +79,9 @@ func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (res
 		if intact {
 			fresh, err = d.Import(sealed, age.Duration, flags...)
 		}
+		if head.witnesses != nil {
+			d.TakeWitnesses(head.witnesses)
+		}
 		if isChunk(sealed) { // its version is refused in the end, unless that is whole
 			if last := len(all) - 1; last >= 0 && all[last].chunksToCome > 0 {
 				t := &all[last]

@@ -25,6 +25,12 @@ func (n *Node) Export(clock Clock, owner, name string) (s *item.Sealed, age time
 	return s, max(now-e.SavedAt, 0), s != nil
 }
 
+// Witnesses returns the proof that an exported version has replaced those of much earlier runs, or nil.
+func (n *Node) Witnesses(s *item.Sealed) []byte { return n.keeper.Shelf.ExportWitnesses(&s.Commit) }
+
+// TakeWitnesses follows the import of that version.
+func (n *Node) TakeWitnesses(witnesses []byte) { n.keeper.Shelf.ImportWitnesses(witnesses) }
+
 // PinPending lets a node that is never stepped export the writes that it had confirmed when it crashed.
 func (n *Node) PinPending(clock Clock) { n.keeper.PinPending(n.at(clock)) }
 

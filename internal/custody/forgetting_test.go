@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
 
@@ -64,7 +65,24 @@ func TestAQueuedWriteGoesOverNoUnconfirmedOneThatItsUserHasNotSeen(t *testing.T)
 	}
 }
 
-func TestAVersionThatNoWitnessFollowsAnyMoreIsNotToldOf(t *testing.T) {
+func TestADeletionDropsNoCorrectionOfAnUnconfirmedWriteThatItsUserHasNotSeen(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	read := owner.save("note", "gas leak")
+	c.lose = losing(holding.OpOffer)
+	owner.expect(writing.Unconfirmed, firstTry("all clear", "theirs"))
+	owner.begin(owner.queue(firstTry("still leaking", "mine"))())
+	deletion := overSeen(writing.Request{Name: "note", Delete: true, IdempotencyKey: "rm", First: true}, read)
+	deletion.Seen.Keys = []string{"mine"}
+	id := owner.begin(owner.queue(deletion)())
+	c.lose = nil
+	if c.run(time.Minute); c.results[id].Outcome != writing.Saved {
+		t.Errorf("the deletion gets %+v, and %q is on top", c.results[id], owner.head(0).Body())
+	}
+}
+
+// returnAfterManyRuns brings a backup back once every device has dropped some kinds of note, as later ones would push them out.
+func returnAfterManyRuns(t *testing.T, dropped ...string) (owner *member) {
 	c := newCrew(t, 1, 3)
 	owner, away := c.devices[0], c.devices[1]
 	owner.save("note", "empty")
@@ -74,18 +92,28 @@ func TestAVersionThatNoWitnessFollowsAnyMoreIsNotToldOf(t *testing.T) {
 		owner.save("note", fmt.Sprint(n))
 	}
 	for _, d := range c.devices {
-		for name := range maps.Collect(d.Store.Notes("witness/")) {
-			d.Store.SetNote(name, nil)
+		for _, kind := range dropped {
+			for name := range maps.Collect(d.Store.Notes(kind)) {
+				d.Store.SetNote(name, nil)
+			}
 		}
 		c.must(d.Store.Sync())
 		d.restart()
 	}
 	away.island = 0
 	c.run(time.Minute)
-	judge := knownbug.Always(t, 1314, "^readers are told of a displaced version$")
-	if owner.Notices.Conflict(owner.KeyOf(0)) {
-		t.Error("readers are told of a conflict")
+	return owner
+}
+
+func TestAVersionThatNoWitnessFollowsAnyMoreIsNotToldOf(t *testing.T) { // bug 1314
+	owner := returnAfterManyRuns(t, "witness/")
+	if owner.crew.expectHolders(store.Displaced, "empty"); owner.Displaced(owner.KeyOf(0)) != 0 {
+		t.Error("readers are told of a displaced version")
 	}
+}
+
+func TestAVersionOfWhichEveryProofIsGoneIsNotToldOf(t *testing.T) {
+	judge, owner := knownbug.Always(t, 1314, "^readers are told of a displaced version$"), returnAfterManyRuns(t, "witness/", "write/")
 	if owner.Displaced(owner.KeyOf(0)) != 0 {
 		judge.Error("readers are told of a displaced version")
 	}

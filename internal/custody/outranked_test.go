@@ -58,3 +58,44 @@ func TestAnImagesVersionStaysBelowAConflictAmongItsSuccessors(t *testing.T) {
 		t.Errorf("%q is on top", top)
 	}
 }
+
+func TestAForkIsShownAgainToAWipedOwnerThatHadYetToHearOfItsItem(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	owner.save("note", "empty")
+	backup.island, owner.skew = 1, -time.Hour
+	c.join("stranger")
+	owner.wipe()
+	c.run(time.Minute)
+	owner.save("note", "2 trapped")
+	owner.kill()
+	backup.island = 0
+	c.run(time.Second)
+	c.devices[2].Recover(0)
+	c.run(time.Minute)
+	owner.wipe()
+	owner.newsless, owner.stalled = true, true
+	c.run(15 * time.Second)
+	owner.newsless, owner.stalled = false, false
+	c.run(time.Minute)
+	c.expectOnTop("2 trapped")
+}
+
+func TestARepeatThatOnlyAWallClockDatesEarlierEndsBelowANewWrite(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup, old := c.devices[0], c.devices[1], keyed("locked", "never met")
+	old.SentOver = owner.save("note", "empty")
+	sent := c.now
+	backup.island, owner.skew = 1, -time.Hour
+	c.join("stranger")
+	owner.wipe()
+	c.run(time.Minute)
+	owner.save("note", "2 trapped")
+	backup.island = 0
+	owner.hearNews(backup)
+	old = c.repeatOf(old, sent)
+	old.Guessed = true
+	c.await(owner.begin(old))
+	c.run(time.Minute)
+	c.expectOnTop("2 trapped")
+}

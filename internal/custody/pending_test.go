@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // leavePending gives a third device, which is then out of reach, a saved write that its card has yet to pin.
@@ -60,4 +61,19 @@ func TestAWriteThatACardLeavesPendingIsNotTakenForDisplaced(t *testing.T) {
 			c.expectNoNoticeForAMinute(slow)
 		})
 	}
+}
+
+func TestASignedWriteOutlastsTheLossOfTheLog(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.save("note", "empty")
+	c.lose = losing(holding.OpOffer)
+	owner.expect(writing.Unconfirmed, firstTry("2 trapped", "a"))
+	owner.kill()
+	owner.disk.Lose("log")
+	c.lose = nil
+	owner.start()
+	c.run(time.Minute)
+	c.expectHolders(store.Pinned, "2 trapped", 0, 1)
+	owner.expect(writing.Saved, keyed("2 trapped", "a"))
 }

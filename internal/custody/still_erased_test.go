@@ -22,9 +22,42 @@ func TestAHeldUpFirstTryThatLandsRightBehindItsCorrectionKeepsIt(t *testing.T) {
 	}
 }
 
-func TestASecondResentFirstTryThatNoCommitNamesErasesNothing(t *testing.T) {
-	c := newCrew(t, 1, 2)
-	owner, first, second := c.devices[0], firstTry("empty", "first"), firstTry("clear", "second")
+func TestATryThatSaysWhenItLookedErasesNoCorrection(t *testing.T) { // bug 1214
+	for _, how := range []string{"plain", "with no base", "in a stall", "as a repeat", "beside a waiting correction", "after a lost disk", "only racing"} {
+		t.Run(how, func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			owner, held := c.devices[0], firstTry("empty", "held up")
+			if c.run(time.Minute); how != "with no base" {
+				held.SentOver = owner.save("note", "not searched")
+			}
+			if held.LookedAt, held.Stalled = owner.clock(), how == "in a stall"; how != "only racing" {
+				c.run(5 * time.Second)
+			}
+			correction := owner.begin(writing.Request{Name: "note", Body: []byte("2 trapped")})
+			if how != "beside a waiting correction" {
+				c.await(correction)
+			}
+			switch c.step(); how {
+			case "as a repeat":
+				held.RepeatAfter = time.Millisecond
+			case "after a lost disk":
+				owner.wipe()
+				c.run(10 * time.Second)
+			}
+			owner.expect(writing.Saved, held)
+			if c.run(time.Minute); how == "only racing" {
+				c.expectAnyRole("2 trapped")
+			} else {
+				c.expectConflict("2 trapped", true)
+			}
+		})
+	}
+}
+
+// forgetRefusals has an owner refuse two writes, and so many more that no commit names those. It then loses its disk.
+func forgetRefusals(t *testing.T) (c *crew, first, second writing.Request) {
+	c, first, second = newCrew(t, 1, 2), firstTry("empty", "first"), firstTry("clear", "second")
+	owner := c.devices[0]
 	owner.refuse(first)
 	owner.refuse(second)
 	for n := range item.MaxOvertaken {
@@ -33,12 +66,50 @@ func TestASecondResentFirstTryThatNoCommitNamesErasesNothing(t *testing.T) {
 	owner.save("note", "1 trapped")
 	owner.wipe()
 	c.run(time.Minute)
+	return c, first, second
+}
+
+func TestASecondResentFirstTryThatNoCommitNamesErasesNothing(t *testing.T) {
+	for _, firstIsResent := range []bool{true, false} {
+		c, first, second := forgetRefusals(t)
+		owner := c.devices[0]
+		if firstIsResent {
+			owner.expect(writing.Saved, first)
+		}
+		c.run(time.Minute)
+		owner.save("note", "2 trapped")
+		owner.restart()
+		owner.expect(writing.Saved, second)
+		c.run(time.Minute)
+		c.expectConflict("2 trapped", true)
+	}
+}
+
+func TestWritesAfterForgottenRefusalsPileUpNoConflicts(t *testing.T) {
+	for _, racing := range []bool{false, true} {
+		c, _, _ := forgetRefusals(t)
+		owner := c.devices[0]
+		base := owner.Highest(owner.KeyOf(0))
+		for n := range 3 {
+			reading := firstTry(fmt.Sprint(n, " ppm"), fmt.Sprint("reading ", n))
+			if racing {
+				reading.SentOver = base
+			}
+			owner.expect(writing.Saved, reading)
+		}
+		c.run(time.Minute)
+		c.expectAnyRole("0 ppm")
+		c.expectAnyRole("1 ppm")
+	}
+}
+
+func TestAResentFirstTryThatNoCommitNamesErasesNoEditWithoutABase(t *testing.T) {
+	c, first, _ := forgetRefusals(t)
+	owner, judge := c.devices[0], knownbug.Always(t, 1215, "^the latest edit is erased$")
+	latest := owner.expect(writing.Saved, firstTry("2 trapped", "latest")).Version
 	owner.expect(writing.Saved, first)
 	c.run(time.Minute)
-	latest := owner.save("note", "2 trapped")
-	owner.expect(writing.Saved, second)
-	c.run(time.Minute)
 	if _, kept := owner.Store.Body(0, latest); !kept {
-		knownbug.Expect(t, 1215, "^the latest edit is erased$").Error("the latest edit is erased")
+		judge.Error("the latest edit is erased")
 	}
 }

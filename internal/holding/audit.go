@@ -281,6 +281,8 @@ func (au *auditor) obey(p *partner, claimed store.Body, v Verdict) error {
 			au.partners.AskToCompare(b.Partner) // it may count on this device
 		}
 		au.shelf.release(b)
+	case b.Version < e.Version && v == Lacking: // the owner has yet to hear of the higher version, and so has not ruled
+		p.doubt(au.Now)
 	case b.Version < e.Version:
 		au.shelf.takeJudgement(b, v.fate())
 		return au.shelf.Apply(b, v.fate())

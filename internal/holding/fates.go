@@ -27,6 +27,8 @@ func (s *Shelf) Install(b store.Body, e life.Event, sealed *item.Sealed) error {
 	if e != life.Fetch {
 		s.witnesses.consider(sealed, last)
 		s.noteDrawn(&sealed.Commit)
+	} else {
+		s.witnesses.considerCopy(sealed)
 	}
 	if e != life.Fetch && !followsOn && len(sealed.Passed) == item.MaxPassed {
 		s.SeekChain(sealed.Key())

@@ -163,6 +163,10 @@ func (s *Shelf) hearWitness(m *Heard) {
 	if s.Owns(i) || s.HeldOf(c.Key()).Role == store.Pinned {
 		s.takeWitness(c)
 	}
+	s.heedWitness(i, c)
+}
+
+func (s *Shelf) heedWitness(i store.Index, c *item.Commit) {
 	if s.Owns(i) {
 		s.owner.Reconsider(i)
 	}

@@ -37,6 +37,16 @@ func (d *Device) Acceptance(s *item.Sealed) []byte {
 	return look(d, func(core.Clock) []byte { return d.core.Acceptance(s) })
 }
 
+// Witnesses returns the proof that a version has replaced those of much earlier runs, or nil.
+func (d *Device) Witnesses(s *item.Sealed) []byte {
+	return look(d, func(core.Clock) []byte { return d.core.Witnesses(s) })
+}
+
+// TakeWitnesses follows the import of that version.
+func (d *Device) TakeWitnesses(witnesses []byte) {
+	d.do(func(core.Clock) { d.core.TakeWitnesses(witnesses) })
+}
+
 // IsAccepted reports whether that is a sound device's word on this version.
 func (d *Device) IsAccepted(sealed, acceptance []byte) bool {
 	return look(d, func(core.Clock) bool { return d.core.IsAccepted(sealed, acceptance) })

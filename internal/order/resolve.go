@@ -123,7 +123,8 @@ func outranks(run Run, lower, higher Saved) bool {
 		l, h := lower.Ticket, higher.Ticket
 		metFirst := h.Seq < l.Seq && h.Latest < l.Earliest
 		sentFirst := h.Kind == Dated && h.Sent+lag < l.Earliest && lower.Trust > history.SetBack // when a repeat was met says nothing
-		return (metFirst || sentFirst) && lower.At > written && !higher.Again && !lower.IsRestored() && !higher.IsRestored()
+		seemsFirst := h.Kind == Guessed && h.Run == l.Run && l.Kind == First && higher.Trust >= history.WallClock && written+lag < l.Earliest
+		return (metFirst || sentFirst || seemsFirst) && lower.At > written && !higher.Again && !lower.IsRestored() && !higher.IsRestored()
 	case isMeasured(lower) && isMeasured(higher):
 		return lower.At > written && !higher.Again
 	case lower.Ticket != nil && lower.Ticket.IsNewIn(run) && higher.Trust != history.Measured: // a bent age is likelier than a twin

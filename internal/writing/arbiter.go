@@ -274,7 +274,7 @@ func (a *arbiter) describe(s order.Saved) order.Saved {
 	tookOver, _ := a.writer.tookOver()
 	s.Revoked, s.Inherited = s.Unvouched || !a.Identity.Signed(s.Commit), !s.Supplants && s.At < tookOver
 	by := a.shelf.ReplacedBy(s.Key(), history.MarkOf(s.Commit))
-	s.Replaced = by != nil && !a.Host.Flags(by)
+	s.Replaced = by != nil && !a.Host.Flags(by) || a.writer.receipts.wasWrittenOver(s.Commit)
 	r := a.writer.receipts.byMark[s.Mark]
 	if s.IsRestored() && !s.Restore.Overwrites {
 		r = a.writer.receipts.byVersion[holding.VersionID{Key: s.Key(), Version: item.SameAsOf(s.Type).Version}]

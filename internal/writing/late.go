@@ -7,20 +7,35 @@ import (
 	"example.com/cairn/internal/order"
 )
 
-// isLate reports whether a first try has been held up on its way, so that its arrival proves no order. Its base was the
-// tip just before it was sent, and yet lacks a write that Tip had been giving for longer than a request may take.
-// Writers that only race each other miss no such write, and one with such a condition says what it may go over.
+// isLate reports whether a try has been held up on its way past another write, so that its arrival proves no order. Its base was the
+// tip just before it was sent. Either that look is older than a request may take, or the base lacks a write that Tip had been giving
+// for so long. Writers that only race each other show neither, and one with a condition says what it may go over.
 func (wr *Writer) isLate(key item.Key, r Request, t order.Ticket) bool {
-	if t.Kind != order.First || t.Restore || r.SentOver == 0 || r.IfMatch != 0 || r.IfAbsent || r.After != "" || r.Seen != nil {
+	if t.Restore || r.IfMatch != 0 || r.IfAbsent || r.After != "" || r.Seen != nil {
 		return false
 	}
-	if r.Stalled { // so the look at the tip may have failed
+	heldUp := wr.wasHeldUp(r, t)
+	if !heldUp && (t.Kind != order.First || r.SentOver == 0 || r.Stalled) { // in a stall, the look at the tip may have failed
 		return false
 	}
 	missed := func(other *receipt) bool {
 		named := r.SentOver >= other.ticket.Ceiling() || other.version != 0 && r.SentOver >= other.version
-		return !named && other.ticket.Run.ID != 0 && other.inTipAt+ageError < t.Earliest
+		return !named && other.ticket.Run.ID != 0 && (heldUp || other.inTipAt+ageError < t.Earliest)
 	}
-	return slices.ContainsFunc(wr.queues[key], func(w *write) bool { return w.isInTip() && missed(w.receipt) }) ||
-		r.SentOver < wr.Highest(key) && wr.receipts.first(func(other *receipt) bool { return other.key == key && other.ending == saved && missed(other) }) != nil
+	if slices.ContainsFunc(wr.queues[key], func(w *write) bool { return (heldUp || w.isInTip()) && missed(w.receipt) }) {
+		return true
+	}
+	return r.SentOver < wr.Highest(key) &&
+		(heldUp && wr.tip(key).Ticket == nil || wr.receipts.first(func(other *receipt) bool { return other.key == key && other.ending == saved && missed(other) }) != nil)
+}
+
+// wasHeldUp reports whether a try seems to have been sent long after its client's look at the tip, or in another disk's time.
+func (wr *Writer) wasHeldUp(r Request, t order.Ticket) bool {
+	switch {
+	case r.LookedAt == 0:
+		return false
+	case t.Kind == order.First:
+		return r.LookedAt+ageError < t.Earliest || r.LookedAt > t.Latest+ageError
+	}
+	return t.Kind == order.Dated && r.LookedAt >= wr.run.Began && r.LookedAt+ageError < t.Earliest
 }

@@ -82,8 +82,8 @@ func (wr *Writer) Queue(id uint64, r Request) {
 		return
 	}
 	w.id, w.held, wr.changed = id, false, true
-	// A deletion that cannot be refused need not have succeeded first.
-	seesAll := wr.isOverSeen(w, wr.tip(w.key)) && !slices.ContainsFunc(wr.ahead(w), func(p *write) bool { return wr.missesQueued(w, p) })
+	// A deletion that cannot be refused need not have succeeded first. Any write ahead of it may be the tip by then.
+	seesAll := wr.isOverSeen(w, wr.tip(w.key)) && !slices.ContainsFunc(wr.ahead(w), func(p *write) bool { return !wr.isOverSeen(w, p.asTip()) })
 	if w.Delete && w.IfMatch == 0 && w.After == "" && !w.IfAbsent && w.ticket.IsNewIn(wr.run) && !w.late && !wr.isPassed(w) && seesAll {
 		wr.drop(slices.DeleteFunc(wr.ahead(w), func(p *write) bool {
 			return !p.queued || p.sealed != nil || !p.mayBePassed() || !p.ticket.Before(w.ticket)

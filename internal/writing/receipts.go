@@ -57,6 +57,9 @@ type receipt struct {
 	overUnnamed bool           // that one left out writes which could still be repeated
 	undoesSent  bool           // one of those may have left the device
 	late        bool           // see isLate
+	lacksNames  bool           // it is overUnknown, and no commit here names all that the other disk had met
+	baseless    bool           // it was signed though nothing told it from a resent write, see mayBeResent
+	sawOver     bool           // it was signed as the successor of over
 	labels      Labels         // as it was signed
 	settles     []item.Version // the conflicts that the owner knew of when it met the write as new
 
@@ -249,6 +252,15 @@ func (rs *receipts) first(suits func(*receipt) bool) *receipt {
 	return cmp.Or(holding.First(rs.kept, suits), holding.First(rs.recent, suits))
 }
 
+// wasWrittenOver reports whether this disk has signed a commit, and has saved a successor of it.
+func (rs *receipts) wasWrittenOver(c *item.Commit) bool {
+	own := rs.byMark[c.Mark]
+	return own != nil && own.version == c.Version &&
+		rs.first(func(r *receipt) bool {
+			return r.key == own.key && r.over == c.Version && r.sawOver && r.ending == saved
+		}) != nil
+}
+
 func (r *receipt) noteName() string { return receiptNotes + hex.EncodeToString(r.name[:]) }
 
 func (r *receipt) times() []*time.Duration {
@@ -257,6 +269,11 @@ func (r *receipt) times() []*time.Duration {
 
 func (r *receipt) flags() []*bool {
 	return []*bool{&r.ticket.Restore, &r.ticket.Unset, &r.cancels, &r.undoesSent, &r.overUnknown, &r.overUnnamed}
+}
+
+// laterFlags share one byte.
+func (r *receipt) laterFlags() []*bool {
+	return []*bool{&r.late, &r.lacksNames, &r.baseless, &r.sawOver}
 }
 
 func (r *receipt) encode() (w wire.Writer) {
@@ -282,7 +299,13 @@ func (r *receipt) encode() (w wire.Writer) {
 	}
 	w.Raw(r.about[:])
 	w.Uint(r.ticket.Connection)
-	holding.WriteFlag(&w, r.late)
+	var bits byte
+	for n, flag := range r.laterFlags() {
+		if *flag {
+			bits |= 1 << n
+		}
+	}
+	w.Byte(bits)
 	r.labels.write(&w)
 	for _, version := range r.settles {
 		holding.WriteVersion(&w, version)
@@ -305,7 +328,11 @@ func (r *receipt) decode(note []byte) (ok bool) {
 		*flag = holding.ReadFlag(&in)
 	}
 	if copy(r.about[:], in.Raw(len(r.about))); in.More() { // format 4 ended here
-		r.ticket.Connection, r.late = in.Uint(math.MaxUint64), holding.ReadFlag(&in)
+		r.ticket.Connection = in.Uint(math.MaxUint64)
+		bits := in.Byte()
+		for n, flag := range r.laterFlags() {
+			*flag = bits>>n&1 != 0
+		}
 		r.labels.read(&in)
 	}
 	for in.More() {

@@ -27,6 +27,7 @@ func (wr *Writer) sign(t turn) {
 	if !w.isInTip() {
 		w.inTipAt = wr.Now
 	}
+	w.baseless = w.namesNoBase(t.tip) && w.SentOver == 0
 	if t.unchecked || w.late { // so it proves nothing later either
 		w.ticket.Kind, w.ticket.Earliest = order.Unchecked, order.Unknown
 	}
@@ -41,13 +42,14 @@ func (wr *Writer) sign(t turn) {
 	wasEscaped, wasVersion := w.escaped, w.version
 	if w.again == nil {
 		w.over, w.overUnknown = e.Version, e.Version != 0 && t.tip.Ticket == nil
-		w.overUnnamed = wr.hidesRepeats(t.tip)
+		w.overUnnamed, w.sawOver = wr.hidesRepeats(t.tip), t.tip.Ticket != nil && c.Parent == e.Version
 	}
 	if !w.escaped {
 		w.created = e.Version == 0 || e.Deleted
 	}
 	w.labels = LabelsOf(c.Type, c.Place)
 	wr.receipts.sign(w.receipt, s.Version)
+	wr.noteLackOfNames(t)
 	err = wr.shelf.Move(b, life.Sign, s)
 	wr.shelf.Date(b, w.timing)
 	wr.signed[w.key] = item.Ancestor{Line: c.Line, Last: c.Version}

@@ -16,8 +16,6 @@ import (
 const (
 	// recoverFirst is how long a write waits for the version that it will replace.
 	recoverFirst = 3 * time.Second
-	// witnessesFirst is how long it waits for the witnesses of writes that the disk has forgotten.
-	witnessesFirst = 2 * time.Second
 	// newsWithin is how soon a device has the news of its whole island.
 	newsWithin = time.Minute
 )
@@ -276,54 +274,4 @@ func (wr *Writer) failsAsNew(t turn) bool {
 // isPassed reports whether a write has been saved, or dropped, and is not the held version.
 func (wr *Writer) isPassed(w *write) bool {
 	return wr.shelf.Replaced(w.key, w.mark()) || wr.shelf.Outranked(w.key, w.mark())
-}
-
-// mayBeResent reports whether a write that names no base may be one that the disk has forgotten, and that no commit
-// here names. A proxy sends a first try again as it was.
-func (wr *Writer) mayBeResent(w *write, over tip) bool {
-	if over.Commit == nil || w.IdempotencyKey == "" || w.Keyless || w.ticket.Kind == order.Dated || w.SentOver >= over.Version || w.IfMatch != 0 || w.After != "" {
-		return false
-	}
-	return (over.Ticket == nil || wr.forgotLately(w.key) != nil) && wr.mayBeUnnamed(w, over) || wr.mayBeListed(w.key, over)
-}
-
-// mayBeUnnamed reports whether the commits here may leave a write out. They have room for only so many that were saved
-// or refused, and a deletion names nothing that its signer had not heard of.
-func (wr *Writer) mayBeUnnamed(w *write, over tip) bool {
-	undoesDeletion := w.ticket.Kind == order.Undated && w.IfAbsent && over.Deleted
-	byLostDisk := over.Ticket == nil && over.At < wr.firstBegan+ageError // an earlier release kept no receipt for long
-	return !wr.shelf.NamesAllWrites(w.key) || byLostDisk && (undoesDeletion || len(over.Commit.Overtaken()) == item.MaxOvertaken)
-}
-
-// forgotLately returns the last write that went over a version which this disk had not signed, while what that replaced may be repeated.
-func (wr *Writer) forgotLately(key item.Key) *receipt {
-	if r := wr.receipts.forgot[key]; r != nil && wr.Now <= r.at+history.RepeatFor {
-		return r
-	}
-	return nil
-}
-
-// mayBeListed reports whether an item has forgotten writes that only an earlier release's list names.
-func (wr *Writer) mayBeListed(key item.Key, over tip) bool {
-	forgot := wr.forgotLately(key)
-	return wr.hidesRepeats(over) || forgot != nil && forgot.overUnnamed || (over.Ticket == nil || forgot != nil) && wr.followsListed(key, over)
-}
-
-// awaitsWitness gives the holders a while to settle that.
-func (wr *Writer) awaitsWitness(t turn) bool {
-	if !t.unchecked || wr.Host.Alone() {
-		return false
-	}
-	if t.askedAt == 0 {
-		t.askedAt = wr.Now
-		wr.shelf.SeekChain(t.key)
-	}
-	waits := wr.Now < t.askedAt+witnessesFirst
-	if waits && wr.Now >= t.askListsAt && wr.mayBeListed(t.key, t.tip) {
-		t.askListsAt = wr.Now + holding.UrgentRetry
-		for _, holder := range slices.Compact([]item.DeviceID{holding.Anyone, wr.HeldOf(t.key).Partner}) {
-			wr.shelf.AskListed(t.key, t.mark(), holder)
-		}
-	}
-	return waits
 }

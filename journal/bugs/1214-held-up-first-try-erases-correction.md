@@ -10,10 +10,13 @@
 
 **A first attempt** made a needless conflict in a run of 24 real nodes: a client's look at a paused device timed out, and it sent its floor. A try that arrives while the owner answers nothing now counts as timely. A second attempt excused every try that was read late, and so one behind another request on its connection. It also looked only at the top version, and missed a try that two corrections had passed.
 
-**Left.** That try, one with no base, or one that lands within those 2 s, looks exactly like a second writer's. Flagging those would give conflicts to writers who only race each other. `put`, `rm` and the page send conditions, which cover both.
+**Second fix.** That try, one with no base, or one that lands within those 2 s, looked exactly like a second writer's. So a request can now say more. The listing that gives the tip gives its time too, and the Go client sends that back as `Cairn-Tip-Ms`.
+A try or dated repeat that seems to have been sent over 2 s after that look keeps every write that its base lacks. Writers who only race each other have looked just now. `put`, `rm` and the page send conditions, which cover both.
+
+**Left.** A client that sends neither that time nor a condition, and a try that is overtaken within 2 s of its look. The next paragraph shows that no owner can mend those.
 
 **A third attempt** took out those 2 s. The marked test then passes, but its requests are also, byte for byte and at the same times, those of a second writer that looked at the tip just before the correction. A whole disk would then conflict with itself, with no fault. An owner has only bytes and times to go by, so no fix keeps both promises. 100 seeds of the search did not show that cost, since a simulated look takes no time.
 
-**Cost.** A program that sends an outdated `Cairn-Sent-Over`, and not the tip, gets a conflict.
+**Cost.** A program that sends an outdated `Cairn-Sent-Over`, and not the tip, gets a conflict. So does one that waits over 2 s between its look and its write, if another writes meanwhile. The API has one more field and header.
 
-**Test.** `TestAFirstTryThatWasHeldUpErasesNoCorrection` in `internal/custody`. `TestAHeldUpFirstTryThatLandsRightBehindItsCorrectionKeepsIt` is marked for what is left.
+**Test.** `TestAFirstTryThatWasHeldUpErasesNoCorrection` and `TestATryThatSaysWhenItLookedErasesNoCorrection` in `internal/custody`, and `TestAWriteThatAProxyHoldsUntilJustAfterItsCorrectionKeepsThat` in `client`. `TestAHeldUpFirstTryThatLandsRightBehindItsCorrectionKeepsIt` is marked for what is left.

@@ -8,10 +8,12 @@
 
 **Fix, in part.** Both now count as unknown, so a first try with its own key and no current base is saved as a conflict. If the backup still has the older witness, the owner then puts the edit back on top.
 
-**Left.** That version begins a new chain, so a second such try counts as new. It has the same bytes as a new write, and only the lost disk could tell them apart.
+**Second fix.** The next version hid that lack, so a second such try counted as new. The owner now notes it for a day. Meanwhile such a try keeps, as a conflict, any edit that had a base, a condition or no key of its own.
+
+**Left.** It still erases an edit that had its own key and no base either. Take n such requests, of which the first k are new and the rest resent. The owner sees the same for every k, and must keep the kth. So it would have to keep all n, or refuse them.
 
 **Tried:** flagging all such tries for a day. The marked test passes. But each reading of a sensor that sends its own keys and no base is then displaced. With readings of about 2 KB and a budget of 1 MB, the 527th was refused as `no-room`, where all 1,200 are saved now. That was undone. Answering 428 would stop the same programs at once.
 
-**Cost.** After a lost disk, one conflict for each such item whose client sends its own key and no base.
+**Cost.** After a lost disk, one conflict for each such item whose client sends its own key and no base, and for a day one more after each edit by another kind of client.
 
-**Test.** `TestAResentFirstTryThatNoCommitHadRoomToNameErasesNothing` in `internal/custody`. `TestASecondResentFirstTryThatNoCommitNamesErasesNothing` is marked for what is left.
+**Test.** `TestAResentFirstTryThatNoCommitHadRoomToNameErasesNothing` and `TestASecondResentFirstTryThatNoCommitNamesErasesNothing` in `internal/custody`. `TestAResentFirstTryThatNoCommitNamesErasesNoEditWithoutABase` is marked for what is left.

@@ -1,16 +1,15 @@
 # 1314. Readers are told of a displaced version that its owner had seen
 
-**Open. No fix was built.**
+**Fixed while its owner has the receipts.** **Found** by a model reading the manual and the journal (R2.14).
 
-**Found** by a model reading the manual and the journal (R2.14).
-
-**Shows** in the test below: a holder returns after more than eight of the owner's runs have edited the item, and every device has since dropped the witnesses. Its old version is kept and told of, though not as a conflict while the owner has its receipt.
+**Showed** when a holder returned after more than eight of the owner's runs had edited the item, and every device had since dropped the witnesses. Its old version was kept and told of.
 
 **Cause.** A commit names eight lines, and a device keeps 4,096 witnesses.
 
-| Option | Against |
-| --- | --- |
-| The owner clears a notice that no holder confirms | Here one does. And a holder that is away looks like none. |
-| The owner's receipt lets the body go | A receipt shows that the version was signed here, but not that its successor was written over it. A mistake would erase saved work. |
+**Fix.** A receipt now says whether its write was signed as the successor of the version below. If that write was saved, and the owner also has the receipt of the shown commit, it lets the body go.
 
-**Test.** `TestAVersionThatNoWitnessFollowsAnyMoreIsNotToldOf` in `internal/custody`, marked as expected to fail.
+**Left.** After 16,384 more keys those receipts go too. No device then has a record that tells the version from one that an image had forgotten, which must be kept. Only tables without a bound could mend that.
+
+**Cost.** None: the flag shares a byte with another.
+
+**Test.** `TestAVersionThatNoWitnessFollowsAnyMoreIsNotToldOf` in `internal/custody`. `TestAVersionOfWhichEveryProofIsGoneIsNotToldOf` is marked for what is left.

@@ -4,6 +4,7 @@ package schema
 const (
 	HeaderAfter         = "Cairn-After"                // a condition: the key of the write that it was made over
 	HeaderSentOver      = "Cairn-Sent-Over"            // a version of the item that existed before its first try
+	HeaderTipMs         = "Cairn-Tip-Ms"               // Listing.TipMs of the listing that gave that version
 	HeaderRepeatGuessed = "Cairn-Repeat-After-Guessed" // "true" if HeaderRepeatAfter rests on a wall clock
 )
 

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/lab/simtest"
 )
 
 // In these a holder has an old version, and cannot see from a commit whether its owner had seen it.
@@ -96,4 +98,54 @@ func TestAWriteThatNewsOvertookOnAStalledCardIsNotTakenForDisplaced(t *testing.T
 			s.expectForgotten(edit.Version, colleague)
 		})
 	}
+}
+
+func TestAnExportShowsThatAVersionFromManyRunsAgoWasReplaced(t *testing.T) {
+	t.Parallel()
+	const base = newcomer + 1
+	for name, last := range lastWrites {
+		for _, exporter := range []int{owner, base} {
+			t.Run(fmt.Sprint(name, ", from device ", exporter), func(t *testing.T) {
+				s := story{simtest.Start(t, crew(5, 3000), sim.Options{InMemory: []int{base}})} // so it has only copies
+				s.RunFor(10 * time.Second)
+				old := s.Get(backup, note)
+				s.walk(hill, backup, colleague)
+				s.editInManyRuns()
+				s.editInManyRuns()
+				last(s)
+				s.Await(s.ReadPatiently(exporter, note))
+				s.RunFor(2 * time.Second)
+				sealed, age, _ := s.Node(exporter).Export(s.Clock(exporter), s.Owner(note), s.Items[note].Name)
+				if _, err := s.Node(colleague).Import(s.Clock(colleague), sealed.Bytes, age); err != nil {
+					t.Fatal(err)
+				}
+				s.Node(colleague).TakeWitnesses(s.Node(exporter).Witnesses(sealed))
+				s.expectForgotten(old.Version, backup, colleague)
+				s.End()
+			})
+		}
+	}
+}
+
+// Its owner has been given the write again, and so has not written over it unseen.
+func TestADeletionErasesAForgottenWriteWhoseRepeatWaits(t *testing.T) {
+	t.Parallel()
+	s := begin(t, crew(3, 3000))
+	s.walk(hill, colleague)
+	write := s.Save(owner, note)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.walk(hill, owner)
+	s.Play(owner, scenario.Start)
+	s.RunFor(10 * time.Second)
+	s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: colleague, Arg: 60_000})
+	s.Expect(s.Repeat(write), record.Unconfirmed)
+	s.Play(colleague, scenario.Kill, scenario.Wipe, scenario.DiskOK)
+	deletion := s.Delete(owner, owner, note)
+	deletion.Queue = true
+	s.Expect(deletion, record.Unconfirmed)
+	s.Play(colleague, scenario.Start)
+	s.RunFor(30 * time.Second)
+	s.walk(camp, owner, colleague)
+	s.Within(time.Minute, "the write is erased", func() bool { return len(s.Holders(note, write.Version)) == 0 })
+	s.EndTogether()
 }
