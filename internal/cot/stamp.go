@@ -12,20 +12,31 @@ import (
 //
 //	TYPE;saw=ID.HOME.SEEN
 //
-// all are the device's words on the subject. The event replaces those with an earlier time. If it only repeats a word that stands,
-// or if it is late, so that those may have come since it was made, it replaces just what its item's last version did.
+// all are the device's words on the subject. The event replaces those with an earlier time that the device could have served.
+// If it only repeats a word that stands, or if it is late, so that those may have come since it was made, it replaces nothing new.
 func Stamp(e Event, owner, name, contentType string, all []Word, isLate bool) string {
 	w := WordOf(e, owner, "").Named(name)
-	last := slices.DeleteFunc(slices.Clone(all), func(old Word) bool { return old.Owner != owner || old.Name != name })
-	isRepeat := len(last) > 0 && last[0].Says == w.Says && !IsReplaced(last[0], all)
-	knew := func(old Word) bool {
-		return IsReplaced(old, last) || !old.At.IsZero() && compareTimes(w, old) > 0 && (!isLate && !isRepeat || old.Says == w.Says)
-	}
-	stamped := fmt.Sprintf("%s;saw=%s.%s.", contentType, code(name, w.Says, w.At.UnixMilli()), w.home)
-	if len(stamped) > maxTypeBytes {
+	room := maxTypeBytes - len(contentType) - len(";saw=..") - 2*codeBytes
+	if room < 0 {
 		return contentType
 	}
-	return stamped + strings.Join(w.idsOf(all, knew, maxTypeBytes-len(stamped)), "")
+	isRepeat := slices.ContainsFunc(all, func(old Word) bool { // nothing sends an ending anew by itself
+		return old.Says == w.Says && !IsReplaced(old, all) && (w.Kind != Ending || !w.At.After(old.At))
+	})
+	isLast := func(old Word) bool { return old.Owner == owner && old.Name == name }
+	had := slices.DeleteFunc(slices.Clone(all), func(old Word) bool {
+		isEarlier := !old.At.IsZero() && compareTimes(w, old) > 0
+		return !isLast(old) && !(isEarlier && (old.isRead && !isLate && !isRepeat || old.Says == w.Says))
+	})
+	w.seen = w.idsOf(all, func(old Word) bool { return slices.ContainsFunc(had, old.Is) || IsReplaced(old, had) }, room)
+	// With those names in its id, no words can name each other.
+	w.id = code(name, w.Says, w.At.UnixMilli(), w.seen)
+	for _, last := range all {
+		if isLast(last) && last.aware && last.Says == w.Says && last.At.Equal(w.At) && len(last.seen)*codeBytes <= room { // it is that very word
+			w.id, w.seen = last.id, last.seen
+		}
+	}
+	return fmt.Sprintf("%s;saw=%s.%s.%s", contentType, w.id, w.home, strings.Join(w.seen, ""))
 }
 
 // stampInType finds one beside a malformed parameter too, unlike package mime.

@@ -69,6 +69,7 @@ type Word struct {
 	seen    []string  // the ids of the words that it replaces
 	aware   bool      // it has such a list
 	whole   bool      // its type says all of this
+	isRead  bool      // its body is at hand
 	fate    fate
 }
 
@@ -274,6 +275,7 @@ func (w Word) MayReplace() bool { return w.aware || !w.At.IsZero() }
 // With returns a listed word as its body has it. "cairn put" keeps a type, and what it writes is a word that nobody has seen.
 func (w Word) With(e Event) Word {
 	listed := w
+	w.isRead = true
 	if w.describe(e); listed.whole && (w.Says != listed.Says || !w.At.Equal(listed.At)) {
 		w.id, w.home, w.client, w.latest, w.Waited = code(w.id, w.Owner, w.version), "", "", false, 0
 		w.dated, w.made = time.Time{}, time.Time{}

@@ -89,7 +89,7 @@ func (s *Server) bringBackUnseen(ctx context.Context, c *session, u *unproved) (
 		if c.clockShowsSeen(old.record, old.lesson, word, u.came) {
 			return false
 		}
-		err := writeAnywhere(func(taken []string) (string, error) { return s.bringBack(ctx, old.record, taken) })
+		err := writeAnywhere(func(taken []string) (string, error) { return s.bringBack(ctx, old.record, word, taken) })
 		failed = errors.Join(failed, err)
 		return err == nil
 	})
@@ -98,7 +98,7 @@ func (s *Server) bringBackUnseen(ctx context.Context, c *session, u *unproved) (
 
 // bringBack stores a copy that no word has named, since others may have named the word by now, and its item may be written over.
 // One that its own writer has since given up stays away.
-func (s *Server) bringBack(ctx context.Context, r record, taken []string) (name string, _ error) {
+func (s *Server) bringBack(ctx context.Context, r record, late cot.Word, taken []string) (name string, _ error) {
 	all := s.shared.records(r.key())
 	words, now := all.words(), s.shared.item(idOf(r.word)).word
 	isGivenUp := now.SharesClientWith(r.word) && now.Says != r.word.Says && (now.IsRemoved() || !now.IsOfReported()) ||
@@ -107,7 +107,10 @@ func (s *Server) bringBack(ctx context.Context, r record, taken []string) (name 
 		return "", nil
 	}
 	e, isSettled := r.entry.Clone(), func(old cot.Word) bool { return cot.IsSettled(old, words) }
-	e.SetMoment("time", all.lastTime().Add(time.Millisecond))
+	// It is later than the word that had waited, but a third client may have seen it and corrected it.
+	if !slices.ContainsFunc(words, func(w cot.Word) bool { return w.At.After(r.word.At) && !w.SharesClientWith(late) }) {
+		e.SetMoment("time", all.lastTime().Add(time.Millisecond))
+	}
 	word := inFreeItem(cot.WordOf(e, s.self, ""), words, isSettled, taken).InPlaceOf(r.word).Replacing(words, isSettled)
 	return word.Name, s.writeThen(ctx, entryOf(e, word, time.Since(r.entry.made)), func() {})
 }

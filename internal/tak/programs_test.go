@@ -78,3 +78,29 @@ func TestTheServerWritesOverNoPutThatItHasNotHeardOf(t *testing.T) {
 	crew.say(s, marker("shed", "CLEAR", time.Now().Add(-time.Second)))
 	s[1].draws("shed", "CLEAR", "GAS")
 }
+
+// Bug 1383.
+func TestOneEventThatIsPutOnSeveralDevicesStands(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy", "dee")
+	s[3].connectAs("Crew").say(s, emergency("sos", "TRAPPED", time.Now()))
+	at := time.Now().Truncate(time.Millisecond)
+	for _, station := range s[:3] {
+		station.put("sos", cancellation("sos", at), at)
+		merge(0, s...)
+		s[3].draws("sos")
+	}
+}
+
+// Bug 1385.
+func TestAnUnchangedPutAtAnotherDeviceSettlesNoDispute(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy")
+	s[1].MoveTo(1)
+	at := time.Now().Truncate(time.Millisecond)
+	later := at.Add(time.Second)
+	s[1].put("house", marker("house", "GAS", at), at)
+	for _, station := range []*station{s[0], s[2]} {
+		station.put("house", marker("house", "CLEAR", later), later)
+		merge(0, s...)
+		s[1].draws("house", "CLEAR", "GAS")
+	}
+}

@@ -137,3 +137,18 @@ func TestABacklogThatGoesOnInANewSessionReplacesNothingShownSince(t *testing.T) 
 	s[0].connect().say(s, append(backlog(6*time.Minute, 9*time.Minute), marker("house", "CLEAR", began.Add(9*time.Minute)))...)
 	s[1].draws("house", "CLEAR", "GAS")
 }
+
+// Bug 1384.
+func TestAWordThatIsBroughtBackStaysBelowAThirdClientsCorrection(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[1].connectAs("Chief").say(s, marker("house", "CLEAR", time.Now()))
+	crew, scout := s[0].connectAhead("Crew", -time.Hour), s[1].connectAs("Scout")
+	crew.see("house", "CLEAR")
+	crew.say(s, marker("house", "SEARCHING", time.Now().Add(-time.Hour)))
+	scout.see("house", "SEARCHING")
+	scout.say(s, marker("house", "GAS", time.Now()))
+	crew.say(s, report("phone-Crew", "Crew"))
+	if stands := remarksOf(s[1].server.shared.stands("house").event); stands != "GAS" {
+		t.Errorf("%s stands", stands)
+	}
+}
