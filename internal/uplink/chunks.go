@@ -68,10 +68,31 @@ func (q *request) yield() {
 	}
 }
 
-// order is a request's class as it is served.
-func (q *request) order(now time.Duration) Class {
+// turns keeps reads that never end from starving the chunks of a write, a repair or another read.
+// Those yield for as long as one read waits, and from then on get every other byte.
+type turns struct {
+	freeAt time.Duration // when no read last had anything to send
+	owed   int           // bytes
+}
+
+const yieldFor = 5 * time.Second
+
+// sent follows a piece.
+func (t *turns) sent(now time.Duration, q *request, bytes int) {
 	if q.isChunk {
-		return min(q.rank(now), Wanted)
+		t.owed = max(t.owed-bytes, 0)
+	} else if q.rank(now) == Awaited && now > t.freeAt+yieldFor {
+		t.owed = min(t.owed+bytes, maxFill)
 	}
-	return q.rank(now)
+}
+
+// order is a request's class as it is served.
+func (t *turns) order(now time.Duration, q *request) Class {
+	switch {
+	case !q.isChunk:
+		return q.rank(now)
+	case t.owed > 0:
+		return min(q.rank(now), Awaited)
+	}
+	return min(q.rank(now), Wanted)
 }

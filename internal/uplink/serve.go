@@ -49,6 +49,7 @@ type requests struct {
 	of   map[item.Key]*request
 	list []*request // oldest first
 	sent []sending  // of what was Written
+	turns turns
 }
 
 type sending struct {
@@ -169,11 +170,12 @@ func (u *Uplinks) Pulled(key item.Key) bool {
 
 // serve fills a packet with the best of what can be sent, of at least some class.
 func (u *Uplinks) serve(l *link, d *draft, least Class) {
+	t := &l.requests.turns
 	for d.room() >= leastPiece {
 		var best *request
 		for _, q := range l.requests.list {
 			switch {
-			case q.absent || q.order(u.now) < least || best != nil && !q.before(u.now, best):
+			case q.absent || t.order(u.now, q) < least || best != nil && !t.before(u.now, q, best):
 			case u.canSend(q):
 				best = q
 			default:
@@ -181,6 +183,7 @@ func (u *Uplinks) serve(l *link, d *draft, least Class) {
 			}
 		}
 		if best == nil {
+			*t = turns{freeAt: u.now}
 			return
 		}
 		u.sendPiece(l, d, best)
@@ -188,10 +191,14 @@ func (u *Uplinks) serve(l *link, d *draft, least Class) {
 }
 
 // before finishes what has begun, unless a higher class comes, or a note that is being saved.
-func (q *request) before(now time.Duration, other *request) bool {
+func (t *turns) before(now time.Duration, q, other *request) bool {
 	switch {
-	case q.order(now) != other.order(now):
-		return q.order(now) > other.order(now)
+	case t.order(now, q) != t.order(now, other):
+		return t.order(now, q) > t.order(now, other)
+	case q.isChunk != other.isChunk && t.order(now, q) == Awaited:
+		return q.isChunk
+	case (q.class == Written) != (other.class == Written):
+		return q.class == Written
 	case q.isNote() != other.isNote():
 		return q.isNote()
 	case (q.data == nil) != (other.data == nil):
@@ -241,6 +248,7 @@ func (u *Uplinks) sendPiece(l *link, d *draft, q *request) {
 	piece := q.data[q.offset:min(q.offset+d.room()-len(w), len(q.data))]
 	d.add(kindPiece, append(w, piece...))
 	u.Count("link_body_bytes", len(piece))
+	rs.turns.sent(u.now, q, len(piece))
 	if q.offset += len(piece); q.offset == len(q.data) {
 		if rs.remove(q.Ref); q.class == Written {
 			rs.sent = append(rs.sent, sending{cmp.Or(q.of.key, q.Key), u.now})

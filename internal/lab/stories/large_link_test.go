@@ -140,3 +140,58 @@ func TestAVanThatIsOutgrownInAnOutageGoesOnReadingPhotos(t *testing.T) {
 	}
 	s.End()
 }
+
+// keepLinkFull has a device read photos from the first on, so that some always wait, until something is done.
+func (s story) keepLinkFull(device, first int, limit time.Duration, what string, done func() bool) {
+	s.T.Helper()
+	for end := s.Now() + limit; !done(); first++ {
+		if s.Now() > end {
+			s.T.Fatalf("after %v, it is still not true that %s", limit, what)
+		}
+		s.Read(device, device, first)
+		s.RunFor(500 * time.Millisecond)
+	}
+}
+
+func TestChunksGetAShareOfALinkThatReadsKeepFull(t *testing.T) { // bug 1373
+	t.Parallel()
+	for name, written := range map[string]bool{"a write": true, "a read": false} {
+		t.Run(name, func(t *testing.T) {
+			sc := twoSites(10, 1000)
+			sc.Links = nil
+			base := addBase(sc, eastVan)
+			hq := addBase(sc, base)
+			sc.Links[0].BitsPerS, sc.Links[0].RoundTrip, sc.Links[1].BitsPerS = 1_000_000, 40*time.Millisecond, 100_000_000
+			sc.Specials = append(sc.Specials, scenario.Special{Device: eastVan, CopyBudgetBytes: 4_000_000})
+			sc.Items[0].Owner, sc.Items[0].Exists = base, false
+			photos := addItems(sc, base, "photos/", 100, 100_000)
+			s := onDemand(t, sc)
+			write := func() *sim.Call {
+				call, err := s.WriteLarge(base, base, largeItem, noise.Bytes(500_000), time.Minute, time.Minute)
+				if err != nil {
+					t.Fatal(err)
+				}
+				return call
+			}
+			if !written {
+				s.Play(eastVan, scenario.Unlink) // so that it keeps no backup
+				s.RunFor(20 * time.Second)
+				s.Expect(write(), record.Saved)
+				s.Play(eastVan, scenario.Relink)
+			} else {
+				s.Play(hq, scenario.Unlink)
+			}
+			s.RunFor(20 * time.Second)
+			fullAt := s.Now() + 3*time.Second
+			s.keepLinkFull(eastVan, photos[0], time.Minute, "the link is full", func() bool { return s.Now() >= fullAt })
+			var call *sim.Call
+			if written {
+				call = write()
+			} else {
+				call = s.readLarge(eastVan, time.Minute)
+			}
+			s.keepLinkFull(eastVan, photos[10], 30*time.Second, "it has crossed", func() bool { return call.Served() || call.Outcome == record.Saved })
+			s.Close()
+		})
+	}
+}
