@@ -362,7 +362,8 @@ func (n *Node) awaitChunks(w *waiter) {
 	if w.WhileMoving {
 		w.deadline = max(w.deadline, movedAt+w.Wait)
 	}
-	hopeful := now < w.deadline && (now < n.radio.heardAt+aloneAfter || n.uplinks.Working())
+	staysFull := n.store.Free() == 0 && now >= f.fedAt+stalledAfter && !n.store.Reclaiming()
+	hopeful := now < w.deadline && !staysFull && (now < n.radio.heardAt+aloneAfter || n.uplinks.Working())
 	switch {
 	case lacking == 0 && now < w.deadline+diskWait: // they are being read back
 		w.due = now + time.Millisecond

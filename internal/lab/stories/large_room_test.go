@@ -200,3 +200,14 @@ func TestAQueuedWriteIsTriedOnceItMayPassASignedOne(t *testing.T) { // bug 1334
 		s.End()
 	})
 }
+
+func TestALargeReadOnAFullCardSaysSoWithoutItsWholeWait(t *testing.T) { // bug 1374
+	s := largeBeyondLink(t, 1_000_000, noise.Bytes(700_000))
+	s.Play(eastVan, scenario.DiskFull)
+	s.RunFor(5 * time.Second)
+	began := s.Now()
+	if s.Expect(s.readLarge(eastVan, time.Minute), record.NoRoom); s.Now() > began+10*time.Second {
+		t.Errorf("it waited %v", s.Now()-began)
+	}
+	s.Close()
+}
