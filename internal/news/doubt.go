@@ -47,6 +47,8 @@ type evidence struct {
 	firstHeard time.Duration
 	raisedAt   time.Duration // when it last raised the alarm
 	agreed     *agreement
+
+	unaskedUntil time.Duration // see weighOneWay
 }
 
 // excuse notes a moment at which the link was too poor to join an island.
@@ -129,20 +131,31 @@ func (n *News) bearsOnPromise(now time.Duration, g *gap) bool {
 	l := n.Links.Link(g.peer)
 	n.weighLink(now, g, l)
 	// A link that works one way raises no alarm, or one broken radio would stop an island.
-	if l != nil && l.OneWay() {
-		switch {
-		case !n.Links.Steady(l) || now <= g.since+doubtAfter:
-		case l.HearsAnybody():
-			n.unasked |= ^g.agreed.since(now - doubtAfter)
-		case g.richer:
-			n.deafAhead = append(n.deafAhead, g.peer)
-		}
+	if n.weighOneWay(now, g, l); l != nil && l.OneWay() {
 		return false
 	}
 	if g.attended = g.attended || g.credible && n.attended(now, g, l); g.attended && (l == nil || !l.Good()) {
 		g.from = max(g.from, now-takeOverAt)
 	}
 	return g.credible && !g.attended && (l == nil || now <= g.since+behindAfter || n.stuck(now, g) || !n.bypassed(now, l))
+}
+
+// weighOneWay notes the doubt that a neighbour casts which cannot be asked. Its filter can list this device by chance, and
+// a few lost frames can make its link unsteady. So once begun, that doubt lasts until the news has come or the link has faded.
+func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
+	if l == nil || now <= max(g.since, n.gaps.included[g.peer].at)+doubtAfter {
+		return
+	}
+	if n.Links.Steady(l) && (l.OneWay() || now < g.unaskedUntil) {
+		g.unaskedUntil = now + credibleFor
+	}
+	switch {
+	case now >= g.unaskedUntil:
+	case l.HearsAnybody():
+		n.unasked |= ^g.agreed.since(now - doubtAfter)
+	case g.richer:
+		n.deafAhead = append(n.deafAhead, g.peer)
+	}
 }
 
 // heard reports whether a gap's neighbour is still there, and the gap still open.

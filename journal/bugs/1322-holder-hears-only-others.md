@@ -1,6 +1,6 @@
 # 1322. An old copy was served for good beside a holder that hears only others
 
-**Fixed**, in two steps. **Found** by a model reading the journal (R2.6), and shown in the simulator.
+**Fixed**, in three steps. **Found** by a model reading the journal (R2.6), and shown in the simulator.
 
 **Cause.** A neighbour that cannot be asked cast doubt only on its own items. For the rest we relied on [its recital](50-deaf-holder.md), which only a device that hears nobody makes.
 
@@ -15,5 +15,7 @@ We did not have every holder recite. That costs air everywhere, and no rate woul
 
 **Second fix.** A model testing this from outside found that "ahead" went by the whole catalog. A crew that had written more than the holder's was never in doubt, and still served the old copy.
 Now any gap of 40 s counts, for the lots that [the holder's tallies](1342-louder-radio-stops-reads.md) do not clear. `TestAHolderThatHearsOnlyOthersLeavesNoOldCopyWithABusierReader` failed before.
+
+The checker then showed that doubt lapsing for a beacon now and then, when the holder's filter listed the reader by chance. Once begun, it now lasts until the news has come or the link has faded. That story now watches for five minutes.
 
 **Left.** Only those who hear the holder doubt. An alarm would let one loud radio stop reads at all sites for as long as it stays.

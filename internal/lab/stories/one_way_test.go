@@ -25,6 +25,7 @@ func partedWithTheNote(t *testing.T) (s story, owned map[int][]int) {
 
 // hearOneWay has the colleague hear the backup, which hears only the newcomer. The checker cannot see such a link.
 func (s story) hearOneWay(meanwhile func()) {
+	s.MayBreak("converged/still-serving", "no frame of the colleague's reaches them", backup, newcomer)
 	s.RunFor(time.Minute)
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		from, at := frame.From == colleague || frame.From == colleaguesMate, to == colleague || to == colleaguesMate
@@ -56,8 +57,11 @@ func TestAHolderThatHearsOnlyOthersLeavesNoOldCopyWithABusierReader(t *testing.T
 		s.Save(colleague, own)
 	}
 	s.hearOneWay(func() {
-		if s.RunFor(30 * time.Second); s.servesOlderThan(edit, colleague) {
-			t.Errorf("the old version is still served")
+		s.RunFor(4 * time.Second)
+		for range 300 { // in which a filter is likely to list it by chance
+			if s.RunFor(time.Second); s.servesOlderThan(edit, colleague) {
+				t.Fatalf("at %v the old version is served", s.Now())
+			}
 		}
 	})
 }
