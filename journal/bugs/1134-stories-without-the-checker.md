@@ -4,7 +4,7 @@ This is one part of that bug; [the planted acknowledgement](1134-planted-early-a
 
 **Cause.** A story was checked only if it called `End`.
 
-**Partly fixed.** `Close` now ends a script in the checker, and 164 more places call it. No line of the checker or the node changed.
+**Partly fixed.** `Close` now ends a script in the checker, and `simtest.Start` has every test call it. No line of the checker or the node changed.
 `TestAClosedScriptIsHeldToEveryRuleThatItHasNotNamed` fails without it.
 
 About thirty stories then failed. One shows a new bug, [1327](1327-late-repair-over-twenty-hops.md). In the story of open bug 1321 the checker finds that bug too, so its ending is marked.
@@ -36,7 +36,6 @@ About thirty stories then failed. One shows a new bug, [1327](1327-late-repair-o
 
 ## What is left
 
-- The ending is not automatic, so a story can still leave it out, and some do. To make it so, have `simtest.Start` register the script's `Close`. That was tried on seeds 1 to 6, but held back because the run with `CAIRN_LONG=1` did not finish in time.
 - `jam.play` is unchecked: only a few of the 1,000 long rounds of `TestNoOutdatedCopyOutlastsAMinuteBesideHiddenSenders` were played with the checker.
 - Revocations, discards, imports and the mark of a guessed age are within the promises, but not in the records. Those stories therefore name a rule where the checker should know better.
 - `MayBreak` does not fail when its rule holds, since some depend on the seed.

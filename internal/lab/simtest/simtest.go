@@ -44,15 +44,16 @@ type Script struct {
 	breaches *[]breach
 }
 
-// Start starts the devices. A script is checked only if it calls End, EndTogether or Close.
+// Start starts the devices. The checker judges the script when its test ends, unless End or EndTogether has had it do so.
 func Start(t testing.TB, sc *scenario.Scenario, options sim.Options) Script {
 	t.Helper()
 	s, err := sim.New(sc, options)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(s.Close)
-	return Script{s, t, new([]breach)}
+	script := Script{s, t, new([]breach)}
+	t.Cleanup(script.Close)
+	return script
 }
 
 // Begin starts the devices, and gives them ten seconds to meet.
