@@ -36,7 +36,10 @@ func (n *Node) latestAt(i store.Index) time.Duration {
 	if n.store.Guess(i).AtLeast() { // it may be older than all that its owner vouches for
 		return wire.LongAgo
 	}
-	vouchedAt, _ := n.vouchedAt(i)
+	vouchedAt, byItsRun := n.vouchedAt(i)
+	if !byItsRun && n.news.HadForgotten(e.OwnerID, vouchedAt) {
+		vouchedAt = wire.LongAgo
+	}
 	if at, signed := n.signedAt[i]; signed && n.doubted != nil && e.OwnerID == n.self {
 		vouchedAt = min(vouchedAt, at) // a neighbour may have had it since, and so saved it
 	}

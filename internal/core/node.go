@@ -189,7 +189,8 @@ func (n *Node) assemble() error {
 	n.cache.Loan = max(min(scratch/2, scratch-int64(transfer.MaxWholeBytes)), 0)
 	n.startChunks()
 	n.news = news.New(news.Config{
-		Store: n.store, Identity: c.Identity, Links: n.links, Air: n.air, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
+		Dissents: func() []presence.Dissent { return n.presence.Dissents(n.now) },
+		Store:    n.store, Identity: c.Identity, Links: n.links, Air: n.air, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
 		BitsPerSecond: c.BitsPerSecond, NoRadio: c.NoRadio, Proven: n.presence.Proven, Telling: n.telling, Items: lookedUp{n},
 		Connecting: func(now, since time.Duration) bool { return n.uplinks.Connecting(now, since) },
 	}, n.now)

@@ -182,6 +182,7 @@ func (n *News) speakFor(now time.Duration, peer item.DeviceID) {
 }
 
 func (n *News) noteQuote(now time.Duration, from item.DeviceID, q quote, carried bool) {
+	n.noteLacked(q.witness)
 	if _, linked := n.metAfar(now, q.peer); linked {
 		return // a far end speaks for itself
 	}

@@ -12,6 +12,7 @@ import (
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/link"
+	"example.com/cairn/internal/presence"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -49,6 +50,8 @@ type Config struct {
 	Connecting func(now, since time.Duration) bool
 	// Proven reports whether a neighbour is known not to be a recording.
 	Proven func(item.DeviceID) bool
+	// Dissents, unless nil, returns the owners whose word keeps differing from this catalog.
+	Dissents func() []presence.Dissent
 	// Learned is called after the catalog's version of an item has risen, to one that has been in the island since a time.
 	Learned func(now, since time.Duration, i store.Index)
 	// Telling is called for each notice that this device is about to send first, or in answer, unless it is part of a backlog.
@@ -86,6 +89,7 @@ type News struct {
 	lifelines map[item.DeviceID]*lifeline
 	alarm     alarm
 	lateness  lateness
+	forgotten forgotten
 	calls     calls
 	tallies   tallies
 	probes    probes
@@ -131,7 +135,7 @@ func New(c Config, now time.Duration) *News {
 	n.ages.awaited = map[store.Guess]time.Duration{}
 	n.lifelines, n.tellings = map[item.DeviceID]*lifeline{}, 1
 	n.filling = filling{askedAt: wire.LongAgo, mergingAt: wire.LongAgo}
-	n.feedingAt = wire.LongAgo
+	n.feedingAt, n.forgotten.lacked = wire.LongAgo, map[item.DeviceID]lateVersion{}
 	n.noteGuesses()
 	return n
 }

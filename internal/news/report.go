@@ -216,6 +216,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if g := n.gaps.byPeer[from]; g != nil && n.Proven(from) {
 		if g.alarm, g.doubting = raised.quoted(), head&hasDoubt != 0; late.waited > 0 {
 			g.witness = lateVersion{late, max(now-late.waited, n.metAt(now, from))}
+			n.noteLacked(g.witness)
 		}
 	}
 	n.answerQuotes(now, quotes)

@@ -143,9 +143,8 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 			t.repeatFarWord(now)
 		}
 	}
-	if sender.noteDisk(now, sender.session, disk); level {
-		t.noteCheck(sender, check{vouching, now})
-	}
+	sender.noteDisk(now, sender.session, disk)
+	t.hearWord(now, sender, check{vouching, now}, level)
 	t.noteRun(now, from, sender, sender.session, now)
 	if sender.name == "" && len(name) > 0 && item.IDOf(string(name)) == from && item.CheckOwner(string(name)) == nil {
 		sender.name = string(name)
@@ -185,8 +184,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		if told && session == d.session {
 			d.restartAirings = 0
 		}
-		if t.noteRun(now, from, d, session, heardAt); level {
-			t.noteCheck(d, checked)
-		}
+		t.noteRun(now, from, d, session, heardAt)
+		t.hearWord(now, d, checked, level)
 	}
 }

@@ -50,8 +50,10 @@ var noCheck = check{at: wire.LongAgo}
 
 // ledger is what this device's catalog has had of one owner's items, and what that owner has said of it. Both are oldest first.
 type ledger struct {
-	states []state
-	checks []matched
+	states       []state
+	checks       []matched
+	word         check         // its latest, whether or not it counts
+	differsSince time.Duration // since when none has agreed
 	// A straggler has come after a version with a higher number, as a repeat does that stands where it was first sent.
 	highest    item.Version
 	stragglers []item.Version // the latest
@@ -100,7 +102,7 @@ type matched struct {
 func (t *Table) Listed(owner item.DeviceID, version item.Version, sum uint32) {
 	l := t.ledgers[owner]
 	if l == nil {
-		l = new(ledger)
+		l = &ledger{word: noCheck, differsSince: wire.Never}
 		t.ledgers[owner] = l
 	} else if l.states[len(l.states)-1].sum == sum {
 		l.highest = max(l.highest, version) // a start lists them all with one sum
@@ -125,6 +127,44 @@ func appendLatest[T any](list []T, latest T, limit int) []T {
 	return append(slices.Delete(list, 0, max(len(list)+1-limit, 0)), latest)
 }
 
+// Dissent is an owner whose word has kept differing from the catalog for longer than news takes.
+type Dissent struct {
+	Owner item.DeviceID
+	From  item.Version // what it may have forgotten is not below this
+	Since time.Duration
+}
+
+// hearWord takes an owner's word, which is a check if this device has all of its teller's news.
+func (t *Table) hearWord(now time.Duration, d *device, c check, level bool) {
+	if level {
+		t.noteCheck(d, c)
+	}
+	l := t.ledgers[d.id]
+	if l == nil || c.at <= l.word.at {
+		return
+	}
+	if at := l.stateOf(c.Sum); at == len(l.states)-1 || at >= 0 && c.Sum != l.word.Sum {
+		l.differsSince = wire.Never
+	} else {
+		l.differsSince = min(l.differsSince, now)
+	}
+	l.word = c
+}
+
+// Dissents returns those that have lately been heard of.
+func (t *Table) Dissents(now time.Duration) (dissents []Dissent) {
+	for _, d := range t.list {
+		if l := t.ledgers[d.id]; l != nil && l.word.at-worthAiring > l.differsSince && now < l.word.at+time.Minute {
+			dissents = append(dissents, Dissent{d.id, l.word.Run, l.differsSince})
+		}
+	}
+	return dissents
+}
+
+func (l *ledger) stateOf(sum uint32) int {
+	return slices.IndexFunc(l.states, func(s state) bool { return s.sum == sum })
+}
+
 func (t *Table) noteCheck(d *device, c check) {
 	if c.at > d.check.at {
 		d.check = c
@@ -139,7 +179,7 @@ func (t *Table) match(d *device) {
 	if l == nil {
 		return
 	}
-	at := slices.IndexFunc(l.states, func(s state) bool { return s.sum == d.check.Sum })
+	at := l.stateOf(d.check.Sum)
 	if at < 0 {
 		return
 	}
