@@ -46,9 +46,9 @@ type request struct {
 
 // requests are those on one link.
 type requests struct {
-	of   map[item.Key]*request
-	list []*request // oldest first
-	sent []sending  // of what was Written
+	of    map[item.Key]*request
+	list  []*request // oldest first
+	sent  []sending  // of what was Written
 	turns turns
 }
 
