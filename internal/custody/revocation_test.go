@@ -7,7 +7,6 @@ import (
 
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 )
 
@@ -62,12 +61,8 @@ func TestAFalseReceiptDoesNotOutlastARevocation(t *testing.T) { // bug 1282
 				c.restartAll()
 			}
 			c.run(55 * time.Second)
-			var judge testing.TB = t
-			if after.leaves {
-				judge = knownbug.Always(t, 1282, `^it is on devices \[0\]$`)
-			}
 			if holders := c.holders(store.Pinned, "2 trapped"); len(holders) < 2 {
-				judge.Errorf("it is on devices %v", holders)
+				t.Errorf("it is on devices %v", holders)
 			}
 			named.island = 0
 			c.run(20 * time.Second)

@@ -110,6 +110,7 @@ func (h *Holder) review() {
 		h.recheck()
 	}
 	h.Shelf.review()
+	h.Shelf.reviewReceipts()
 	h.reviewTies()
 	h.Partners.review()
 	h.Auditor.review()

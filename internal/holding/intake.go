@@ -101,6 +101,9 @@ func (in *intake) hearAsk(m *Heard) {
 		in.reservations = append(in.reservations, v)
 	}
 	v.lapses = max(v.lapses, in.Now+askLapse)
+	if motive != forThird {
+		in.shelf.receipts.meet(v.from)
+	}
 	w := Message(opAccept, v.from, v.token)
 	w.Fixed(v.ticket, 8)
 	WriteVersion(&w, in.Highest(v.key))
@@ -475,6 +478,8 @@ func (in *intake) confirm(v *reservation) {
 	in.Incarnation().Write(&w)
 	WriteFlag(&w, in.calledSafe() || in.Host.Twin())
 	w.Fixed(uint64(v.key), 8)
-	WriteFlag(&w, v.isCountedOn())
+	if WriteFlag(&w, v.isCountedOn()); v.motive != forThird {
+		w.Raw(in.shelf.receipts.tag(v.from, v.from, v.token, VersionID{v.key, v.version}))
+	}
 	in.say(w, v.motive == ForWrite)
 }

@@ -20,7 +20,7 @@ const (
 	opRefuse                    // refusal
 	OpOffer                     // ticket, version, timing, and a third's fellows or a parcel's key and commit: come and get it
 	opWorking                   // the body is being collected
-	OpStored                    // version, session, disk, whether it is to be switched off, key, whether it is counted on: it is synced here
+	OpStored                    // version, session, disk, whether it is to be switched off, key, whether it is counted on, perhaps a tag: it is synced here
 	OpClaim                     // whether to claim back, then the key, version and line of each body held
 	OpVerdict                   // session, disk, then a verdict for each, a signature if any lets a body go, and the fellows of each own one
 	opMove                      // key, whether it has no room to read: this device holds too many backups, so move this one
@@ -44,6 +44,7 @@ const (
 	opFellow                    // key, version, and a device that has confirmed its pin of that
 	opRecital                   // the key, version and line of some pinned bodies whose numbers were drawn
 	opSettling                  // key and version of a settled one, and its owner's signature
+	opIntroduce                 // whether to answer, and what gives two devices a secret for their receipts
 )
 
 // Anyone addresses a message to all who hear it.
@@ -102,6 +103,8 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		}
 	case opSettling:
 		h.Notices.hearSettling(&m)
+	case opIntroduce:
+		h.Shelf.receipts.hearIntroduction(&m)
 	case opFellow:
 		h.Shelf.hearFellow(&m)
 	case opFarWord:

@@ -371,7 +371,9 @@ func (pl *Placer) hear(m *Heard) {
 	case m.Op == opAccept && p.Ticket == 0:
 		if ticket, highest, clock := m.Fixed(8), ReadVersion(&m.Reader), m.Uint(item.LatestClockSecond); m.OK() {
 			p.turn = turn{peer: m.From, engaged: true, Ticket: ticket, Highest: highest, Clock: int64(clock), retries: offerRetries}
-			pl.startClock(p)
+			if pl.startClock(p); p.Motive != forThird {
+				pl.shelf.receipts.meet(m.From)
+			}
 		}
 	case m.Op == opRefuse && fromPeer:
 		pl.hearRefusal(p, refusal(m.Byte()))
@@ -379,7 +381,9 @@ func (pl *Placer) hear(m *Heard) {
 		pl.hearWorking(p)
 	case m.Op == OpStored && p.Staged != nil:
 		if version, in, leaves := ReadVersion(&m.Reader), readIncarnation(&m.Reader), ReadFlag(&m.Reader); m.OK() && version == p.body.Version {
-			_, p.countedOn = m.Fixed(8), ReadFlag(&m.Reader)
+			if _, p.countedOn = m.Fixed(8), ReadFlag(&m.Reader); p.Motive != forThird {
+				pl.shelf.receipts.check(m, VersionID{p.Key, version})
+			}
 			pl.partners.met(m.From, in, leaves)
 			p.Stored(m.From, in.Disk)
 		}

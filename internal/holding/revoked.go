@@ -8,7 +8,7 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// Receipts and notices are unsigned, so a finder may have given them in any name. A device that learns of a revocation hears
+// Notices and answers to audits are unsigned, so a finder may have given them in any name. A device that learns of a revocation hears
 // only sound ones from then on. So it drops what it had from others, and lets those who know say it again.
 
 const heededNote, unprovenNotes, beneathNotes = "heeded revocations", "unproven ", "beneath/"
@@ -18,6 +18,7 @@ func (h *Holder) heedRevocation() {
 	if keys := uint64(h.Host.RevokedKeys()); keys != h.Notices.revokedKeys {
 		h.Notices.revokedKeys = keys
 		h.Notices.dropHearsay()
+		h.Partners.dropUntagged()
 		for _, p := range h.Partners.list {
 			if slices.ContainsFunc(h.Shelf.Bodies(), func(b store.Body) bool { return b.Partner == p.id && h.Shelf.restsOnReceipt(b) }) {
 				h.Partners.demandProof(p)

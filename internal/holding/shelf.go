@@ -29,6 +29,7 @@ type Shelf struct {
 	mates           marks    // for each device, a time up to which it may have been of the group or the crew
 	fellows         *fellows // the holders beside the partners
 	burdens         *burdens // know what each disk's loss would cost
+	receipts        *receipts
 	tally           tally
 	undone          uint64 // the store's count, when the records were made
 
@@ -59,6 +60,7 @@ type record struct {
 func newShelf(d *Device, notices *notices) *Shelf {
 	s := &Shelf{Device: d, Notices: notices, witnesses: loadWitnesses(d.Store, d.Host.Flags, d.Rows(maxWitnesses)), Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
 	s.inquiries, s.fellows, s.burdens = map[item.Key]inquiry{}, loadFellows(d), newBurdens(s)
+	s.receipts = loadReceipts(d)
 	s.loadHandedOver()
 	for _, b := range slices.Concat(s.Bodies(), s.replaced) {
 		// The store knows more of a version's age while it is the highest.

@@ -1,17 +1,23 @@
 # 1282. A false receipt still counted as a backup after the revocation
 
-**Fixed** once the named holder is heard of after the revocation; 1343 took out the giving up after 30 s. **Found** by a model reading the code (R1.20).
+**Fixed.** **Found** by a model reading the code (R1.20).
 
 **Showed** in custody's tests. A forger answered an offer in a sound device's name, and the write was called saved on one disk. A minute after the revocation it was still there only. The next audit is up to 5 minutes away, and a partner that has left is given up after 30.
 
 **Cause.** Receipts and answers to audits carry only the sender's ID. A revocation voided only those in the lost device's own name.
 
-**Fix.** A device that gets a new list audits each partner that it counts on by a receipt, and gives up one that is silent for 30 s (`holding/revoked.go`). A note carries that over a restart.
+**Fix.** Two devices introduce themselves at their first placement, which gives them a secret, and each receipt has a tag of 6 bytes under that (`holding/receipts.go`). A receipt with no good tag still counts, but is noted. A revocation gives up those partners at once, and a survey finds any that is in reach and has the version.
+It also audits each other partner when that is next heard of (`holding/revoked.go`), since answers to audits have no tag.
 
-**Not chosen, on paper.** Signed receipts add about 170 bytes to each write and each audit, and a finder can still sign for a body that it has thrown away.
+| Option | Against |
+| --- | --- |
+| Give up every partner that is silent for 30 s after a revocation | Built. It made a loss of each split: bug 1343 |
+| Only the audit | Built. A false receipt in an absent device's name counted for 30 minutes |
+| Sign each receipt | On paper. About 170 bytes each would slow the repair of notes |
+| Refuse a receipt with no tag | On paper. Each lost introduction would delay a write |
 
-**Left.** Until the revocation a receipt can be false, which the manual now says. A false third is not checked, but no saved version rests on one.
+**Left.** Until the revocation a receipt can be false, which the manual says. A false third is not checked, but no saved version rests on one. Receipts from before the upgrade only get the audit. By reading, so does a partner that a finder has named by offering a version in its name.
 
-**Cost.** One audit for each such partner, and nothing without a revocation. In the simulator, with 16 devices, 800 items of 30 KB and 0, 4 or 8 devices away, the revocation sent no body, with the fix or without. The thirds that are made for a silent partner had them already.
+**Cost.** About 230 bytes each way for a pair of devices, after either starts, and 6 for each receipt. One audit for each partner at a revocation. A true receipt whose introduction was lost, or which an earlier build gave, then costs a new backup if its holder is away.
 
-**Tests.** `TestAFalseReceiptDoesNotOutlastARevocation` failed before, in all three cases. `TestARevocationMovesNoBackupWhoseHolderAnswers` and the story `TestCheckingReceiptsAfterARevocationSendsNoBodyAgain` bound the cost.
+**Tests.** `TestAFalseReceiptDoesNotOutlastARevocation` failed before, in all three cases. `TestARevocationMovesNoBackupWhoseHolderAnswers`, and the stories `TestCheckingReceiptsAfterARevocationSendsNoBodyAgain` and `TestARevocationMakesNoLossOfASplit`, bound the cost.

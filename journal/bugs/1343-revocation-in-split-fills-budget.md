@@ -8,6 +8,6 @@
 
 **Fix.** The audit stays owed, over restarts too, until the partner is next heard of. Silence starts no repair.
 
-**Cost.** Part of 1282 is open again. A false receipt in the name of a device that stays away counts until that is heard of, or for the usual 30 minutes. The two "away" cases of `TestAFalseReceiptDoesNotOutlastARevocation` keep their check, marked as a known bug, and also demand the repair within 20 s of the return.
+**Cost.** It opened part of 1282 again, until receipts got their tags.
 
 **Test.** The story `TestARevocationMakesNoLossOfASplit` fails without the fix.
