@@ -57,23 +57,21 @@ func (c *Client) noteStatus(id ItemID) error {
 
 // lacksSeenStatus raises the floors of the follow-ups that give a record's status. It reports whether the device lacks one that was seen before.
 func (c *Client) lacksSeenStatus(incident string, r Record) (lacks bool, _ error) {
-	for _, h := range heardOf(r) {
+	heard := heardOf(r)
+	for _, h := range heard {
 		floor, err := c.raiseFloor(ItemID{incident, h.Owner, h.Name}, h.Version)
 		if err != nil {
 			return false, err
 		}
 		lacks = lacks || floor > h.Version
 	}
-	if r.Heard == nil { // such a device does not tell a deleted follow-up from one that it lacks
-		return lacks, nil
-	}
 	hashes, err := c.statusNotes(ItemID{incident, r.Owner, r.Name})
 	return lacks || slices.ContainsFunc(hashes, func(hash uint64) bool {
-		return !slices.ContainsFunc(r.Heard, func(h schema.Heard) bool { return hashOfName(h.Owner, h.Name) == hash })
+		return !slices.ContainsFunc(heard, func(h schema.Heard) bool { return hashOfName(h.Owner, h.Name) == hash })
 	}), err
 }
 
-// heardOf makes do with a record's thread where the device gives no list of what it has heard.
+// heardOf makes do with a record's thread where the device gives no list of what it has heard. A deleted follow-up then counts as one that it lacks.
 func heardOf(r Record) (heard []Heard) {
 	if r.Heard != nil {
 		return r.Heard

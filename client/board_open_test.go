@@ -21,10 +21,10 @@ func TestAFollowUpThatWasLastSeenBeforeTheUpgradeIsMissed(t *testing.T) {
 }
 
 func TestAFollowUpIsMissedAtADeviceThatListsNothingAsHeard(t *testing.T) {
-	status, judge := boardOf(t, new(client.MemoryFloors)), knownbug.Always(t, 1258, "^it is evacuated without")
+	status := boardOf(t, new(client.MemoryFloors))
 	status(5, true)
 	if got := status(0, false); got != "unknown" {
-		judge.Errorf("it is %s without the follow-up", got)
+		t.Errorf("it is %s without the follow-up", got)
 	}
 }
 

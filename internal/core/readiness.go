@@ -122,6 +122,27 @@ func (n *Node) canServe(i store.Index) bool {
 	return n.plans.read.has(i) && n.holdsCurrent(i) && !n.withholds(i) && n.chunks.Verify(held, chunks.ThisRun, store.Awaited) == chunks.Verified
 }
 
+// Unchecked returns the selected bodies that Readiness would have to read. A driver can Check them one at a time first, and serve others between.
+func (n *Node) Unchecked(s Selection) []store.Index {
+	return slices.DeleteFunc(n.selected(s.Canonical()), func(i store.Index) bool { return n.plans.read.has(i) || !n.holdsCurrent(i) })
+}
+
+// UncheckedOfPlans is Unchecked for Plans.
+func (n *Node) UncheckedOfPlans() (items []store.Index) {
+	for b := range n.store.Bodies() {
+		if i := b.Index; (n.plans.kept.has(i) || n.plans.expected.has(i)) && !n.plans.read.has(i) && n.holdsCurrent(i) {
+			items = append(items, i)
+		}
+	}
+	return items
+}
+
+// Check reads one of those.
+func (n *Node) Check(clock Clock, i store.Index) bool {
+	n.at(clock)
+	return n.canServe(i)
+}
+
 // checkLater has a planned copy from before the start read, so that a torn one is fetched again though nobody asks for it.
 func (n *Node) checkLater(i store.Index) {
 	if held, holds := n.store.Held(i); holds && held.Role == store.Copy && held.Since <= n.startedAt && !n.plans.read.has(i) {

@@ -52,6 +52,8 @@ type Config struct {
 
 // Device is a core with its disk. It is safe for concurrent use.
 type Device struct {
+	places namedPlaces
+
 	identity *identity.Identity
 	dir      *disk.Dir
 	folder   disk.FS    // the view of dir that the core has

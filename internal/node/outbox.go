@@ -16,14 +16,14 @@ func (d *Device) Note(request core.WriteRequest) {
 
 // Accept gives a write that is to be queued its ticket, or else its answer.
 func (d *Device) Accept(request core.WriteRequest) (ticket order.Ticket, result core.WriteResult) {
-	request = withPlaceOver(request)
+	request = d.withPlaceOver(request)
 	d.do(func(clock core.Clock) { ticket, result = d.core.Accept(clock, request) })
 	return ticket, result
 }
 
 // Queue has an accepted write tried until it has a result, which Settled gives.
 func (d *Device) Queue(id uint64, request core.WriteRequest) {
-	request = withPlaceOver(request)
+	request = d.withPlaceOver(request)
 	d.do(func(clock core.Clock) { d.core.Queue(clock, id, request) })
 }
 

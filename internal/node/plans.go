@@ -6,6 +6,7 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/plan"
+	"example.com/cairn/internal/store"
 )
 
 // rollEvery is how often a request looks whether the crew has answered.
@@ -13,6 +14,7 @@ const rollEvery = 2 * tick
 
 // Give starts a keep, or a forecast that lasts so long.
 func (d *Device) Give(kind plan.Kind, s core.Selection, lasts time.Duration) (given core.Plan, err error) {
+	d.check(func() []store.Index { return d.core.Unchecked(s) })
 	err = d.durably(func(clock core.Clock) (err error) {
 		given, err = d.core.Give(clock, kind, s, lasts)
 		return err
@@ -26,10 +28,21 @@ func (d *Device) Withdraw(id plan.ID) error {
 }
 
 // Plans returns every keep and forecast that the device follows.
-func (d *Device) Plans() []core.Plan { return look(d, d.core.Plans) }
+func (d *Device) Plans() []core.Plan {
+	d.check(d.core.UncheckedOfPlans)
+	return look(d, d.core.Plans)
+}
+
+// check lets go of the lock after each body, since a slow card takes minutes for them all.
+func (d *Device) check(unchecked func() []store.Index) {
+	for _, i := range look(d, func(core.Clock) []store.Index { return unchecked() }) {
+		look(d, func(clock core.Clock) bool { return d.core.Check(clock, i) })
+	}
+}
 
 // Readiness sums up the selected items.
 func (d *Device) Readiness(s core.Selection) core.Readiness {
+	d.check(func() []store.Index { return d.core.Unchecked(s) })
 	return look(d, func(clock core.Clock) core.Readiness { return d.core.Readiness(clock, s) })
 }
 

@@ -8,7 +8,6 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/whereabouts"
 )
 
 // Read waits for the core's answer. It fails only if ctx ends first.
@@ -22,26 +21,8 @@ func (d *Device) Read(ctx context.Context, request core.ReadRequest) (core.ReadR
 
 // Write waits for the core's answer. It fails only if ctx ends first. A write that is not yet signed then never will be.
 func (d *Device) Write(ctx context.Context, request core.WriteRequest) (core.WriteResult, error) {
-	request = withPlaceOver(request)
+	request = d.withPlaceOver(request)
 	return await(ctx, d, d.writes, func(clock core.Clock, id uint64) { d.core.Write(clock, id, request) }, func(id uint64) { d.core.CancelWrite(id) })
-}
-
-func withPlaceOver(request core.WriteRequest) core.WriteRequest {
-	if request.KeepPlace {
-		request.PlaceOver = placeOver(whereabouts.Given{Place: request.GivenPlace, NoExtent: request.NoExtent}, request.Body)
-	}
-	return request
-}
-
-// placeOver returns how a write takes its place from an earlier version, or nil if it takes that as it is.
-func placeOver(given whereabouts.Given, body []byte) func(item.Place, []byte) item.Place {
-	named := whereabouts.Of(body).Place
-	if !named.Known && given == (whereabouts.Given{}) {
-		return nil
-	}
-	return func(earlier item.Place, body []byte) item.Place {
-		return whereabouts.Choose(given, named, whereabouts.Earlier{Place: earlier, Body: body})
-	}
 }
 
 func await[R any](ctx context.Context, d *Device, waiting map[uint64]chan R, start func(core.Clock, uint64), cancel func(uint64)) (none R, _ error) {

@@ -25,12 +25,17 @@ type Earlier struct {
 // What the write says comes first, then the body, then the earlier version. But where that version differs from what
 // its own body named, a person has corrected the file, and the correction stands.
 func Choose(given Given, named item.Place, earlier Earlier) item.Place {
+	return ChooseBy(func(body []byte) item.Place { return Of(body).Place }, given, named, earlier)
+}
+
+// ChooseBy is Choose for one who may know already which place the earlier body names.
+func ChooseBy(placeIn func(body []byte) item.Place, given Given, named item.Place, earlier Earlier) item.Place {
 	if given.NoPlace {
 		return item.Place{}
 	}
 	point, extent := earlier.Place, earlier.Place.Extent
 	if named.Known {
-		pointByHand, extentByHand := earlier.corrections()
+		pointByHand, extentByHand := earlier.corrections(placeIn(earlier.Body))
 		if !pointByHand {
 			point = named
 		}
@@ -54,8 +59,7 @@ func Choose(given Given, named item.Place, earlier Earlier) item.Place {
 	return point
 }
 
-func (e Earlier) corrections() (point, extent bool) {
-	named := Of(e.Body).Place
+func (e Earlier) corrections(named item.Place) (point, extent bool) {
 	if !named.Known {
 		return false, false
 	}

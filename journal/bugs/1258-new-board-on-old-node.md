@@ -4,6 +4,6 @@ A model testing the fix of [1064](1064-board-goes-back.md) from outside found th
 
 The client now checks its floors against the record's thread there. `TestADeviceThatListsNothingAsHeardIsJudgedByItsThreads` shows it.
 
-**Cost.** That node lists no deleted follow-up, so one that it lacks altogether goes unnoticed until it is upgraded, as with its own command.
+At first a follow-up that such a node lacked altogether went unnoticed, so the board could go back to "evacuated". The node answers the same for one that was deleted, so the record is now outdated in both cases. `TestAFollowUpIsMissedAtADeviceThatListsNothingAsHeard` has lost its mark.
 
-**Open.** `TestAFollowUpIsMissedAtADeviceThatListsNothingAsHeard` in `client` is marked for that. Such a node answers the same for a follow-up that was deleted as for one that it lacks. Calling both unknown, judged on paper, would leave a record unknown there for good once a mark was taken back.
+**Cost.** Until that node is upgraded, a record is needlessly outdated there for a user who has seen a status that was then deleted.
