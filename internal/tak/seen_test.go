@@ -11,6 +11,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/cot"
 	"example.com/cairn/internal/knownbug"
 )
 
@@ -213,4 +214,21 @@ func TestClientsWithoutReportsAreToldApartByTheirCertificates(t *testing.T) {
 	say("drone", s[0], "gate", "SHUT")
 	say("drone", s[1], "gate", "OPEN")
 	s[0].draws("gate", "OPEN")
+}
+
+// Bug 1298. Ada's clock and the phone's are an hour ahead as that cancels, so its word is stored here as ada's server would.
+func TestTwoWrongClocksEndNoLaterEmergencyOnTheMapOrOnPhones(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[1].MoveTo(1)
+	ahead := time.Now().Add(time.Hour)
+	e := must(cot.Parse([]byte(cancellation("sos", ahead))))
+	word := cot.WordOf(e, "ada", "phone-Crew").MadeAt(ahead, ahead).AsLatest()
+	must(s[0].api.Put(t.Context(), word.Name, e.Bytes(), client.WriteOptions{Type: word.Type(), Queue: true, Wait: client.NoWait, NoPlace: true}))
+	time.Sleep(4 * ageError)
+	s[1].connectAs("Crew").say(s, emergency("sos", "TRAPPED", time.Now()))
+	s[0].restart()
+	for _, station := range s {
+		station.draws("sos", "TRAPPED")
+		station.connect().hear("TRAPPED", "cancelled")
+	}
 }
