@@ -99,3 +99,45 @@ func TestARepeatThatOnlyAWallClockDatesEarlierEndsBelowANewWrite(t *testing.T) {
 	c.run(time.Minute)
 	c.expectOnTop("2 trapped")
 }
+
+func TestNoGuessBringsASettledVersionBack(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	owner.save("note", "empty")
+	backup.island = 1
+	c.join("stranger")
+	stranger := c.devices[2]
+	owner.wipe()
+	c.run(time.Minute)
+	owner.save("note", "2 trapped")
+	backup.island = 0
+	c.run(time.Minute)
+	owner.kill()
+	for _, d := range []*member{backup, stranger} {
+		c.must(d.Store.Sync())
+	}
+	backup.kill()
+	stranger.restartWithClock(6 * time.Hour) // which ages the later version, and not the earlier
+	owner.wipe()
+	c.run(time.Minute)
+	backup.start()
+	c.run(time.Minute)
+	c.expectOnTop("2 trapped")
+}
+
+func TestAWipedOwnerSettlesARepeatOfItsTipThoughALaterWriteIsQueued(t *testing.T) {
+	for _, dated := range []bool{false, true} {
+		c := newCrew(t, 1, 2)
+		owner, repeat, sent := c.devices[0], keyed("empty", "a"), c.now
+		version := owner.expect(writing.Saved, firstTry("empty", "a")).Version
+		owner.wipe()
+		c.run(time.Minute)
+		owner.writer().Accept(firstTry("2 trapped", "b"))
+		if dated {
+			repeat = c.repeatOf(repeat, sent)
+		}
+		if got := owner.expect(writing.Saved, repeat); got.Version != version {
+			t.Errorf("it gets %+v", got)
+		}
+	}
+}

@@ -17,6 +17,7 @@ type Saved struct {
 	Ticket   *Ticket       // of its write, or of the one that it only restores, if this disk has signed that
 	Revoked  bool          // written with a key that the owner's has replaced
 	Replaced bool          // some saved commit passes its write
+	Settled  bool          // an owner has ruled that a later write exists
 	// Inherited says that it was first sent before its signer took a lost device's place, so that one may have written after it.
 	Inherited bool
 }
@@ -46,7 +47,7 @@ func Resolve(run Run, saved []Saved) Resolution {
 	}
 	rivals := slices.DeleteFunc(saved[1:], func(s Saved) bool { return r.Fates[s.Version] != history.Displaced })
 	for _, s := range rivals {
-		if p := prove(run, s, r.Top); p == later || p == unproven && outranks(run, s, r.Top) {
+		if p := prove(run, s, r.Top); p == later || p == unproven && !s.Settled && outranks(run, s, r.Top) {
 			r = Resolution{Top: s, Again: true}
 		}
 	}

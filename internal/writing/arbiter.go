@@ -275,6 +275,7 @@ func (a *arbiter) describe(s order.Saved) order.Saved {
 	s.Revoked, s.Inherited = s.Unvouched || !a.Identity.Signed(s.Commit), !s.Supplants && s.At < tookOver
 	by := a.shelf.ReplacedBy(s.Key(), history.MarkOf(s.Commit))
 	s.Replaced = by != nil && !a.Host.Flags(by) || a.writer.receipts.wasWrittenOver(s.Commit)
+	s.Settled = a.shelf.Notices.States[holding.VersionID{Key: s.Key(), Version: s.Version}] == holding.Settled
 	r := a.writer.receipts.byMark[s.Mark]
 	if s.IsRestored() && !s.Restore.Overwrites {
 		r = a.writer.receipts.byVersion[holding.VersionID{Key: s.Key(), Version: item.SameAsOf(s.Type).Version}]

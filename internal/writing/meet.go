@@ -28,6 +28,9 @@ func (wr *Writer) Write(id uint64, r Request) {
 	case w == nil:
 	case !w.escaped && wr.lastQueued(w.key) != nil:
 		result.Outcome = Behind
+		if t := wr.tip(w.key); !entered && t.Commit != nil && t.Commit.Mark == w.mark() && !wr.isUnsynced(w.key) { // a lost disk has saved it
+			result = wr.foundAsTip(w, t)
+		}
 	case !w.escaped && wr.subjectOf(r) != nil:
 		result.Outcome = SubjectWaits
 	case entered && len(w.waiters) >= wr.Rows(maxWaiters), !entered && !wr.hasRoomFor(w):

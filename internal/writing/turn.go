@@ -242,8 +242,7 @@ func (wr *Writer) conclude(t turn) bool {
 	failsAsNew := wr.failsAsNew(t)
 	switch {
 	case t.verdict == order.IsTip:
-		w.ending, result = found, Result{Outcome: Saved, Version: t.tip.Version, Created: w.created}
-		wr.receipts.put(w.receipt)
+		result = wr.foundAsTip(w, t.tip)
 	case t.verdict == order.Superseded && !failsAsNew, w.escaped && !t.holds:
 		result = Result{Outcome: Unconfirmed, Reason: Superseded}
 	case (t.verdict == order.Unordered || t.verdict == order.AwaitTip) && !failsAsNew:
@@ -259,6 +258,12 @@ func (wr *Writer) conclude(t turn) bool {
 	}
 	wr.finish(w, result)
 	return true
+}
+
+func (wr *Writer) foundAsTip(w *write, t tip) Result {
+	w.ending = found
+	wr.receipts.put(w.receipt)
+	return Result{Outcome: Saved, Version: t.Version, Created: w.created}
 }
 
 // undoesCreation reports whether a deletion could only ever remove an item that the writes ahead of it would make.

@@ -6,6 +6,8 @@
 
 **Open.** It fetches only about a thousand. With more, or with those names out of reach, a deletion with its own key, `Cairn-Repeat-After-Ms: 0` and no base is saved as a conflict. The last body then stays, readers are told, and `cairn displaced` discards it.
 
-**Why it stays.** Such a request may be a resent one from before the last edit, and then [erasing would lose that edit](1215-overflow-of-names-passes-for-new.md). Nothing in it tells the two apart. Fetching every name would mend the first case at about 25 bytes a write for good, and was not tried. It cannot mend the second.
+The same holds if the lost disk had refused eight writes of the item, which is what the searches mostly find: `--chain` seeds 54202008, 54203465, 54300242 and 54303174, and `--order` seed 64014223.
+
+**Why it stays.** Such a request may be a resent one from before the last edit, and then [erasing would lose that edit](1215-overflow-of-names-passes-for-new.md). Nothing in it tells the two apart. Fetching every name would mend the first case at about 25 bytes a write for good, and was not tried. It cannot mend the others. Refusing the deletion would leave the bytes too.
 
 **Test.** `TestADeletionThatMayHaveBeenResentMustEraseToo` fails with the excuse. `TestAWipedOwnersDeletionWithNoBaseErasesANoteOfOverAThousandEdits` is marked.

@@ -96,9 +96,11 @@ func (g *game) checkReceipts(device int) {
 		}
 		key := f.WriteRequest.IdempotencyKey
 		ticket, version := writing.Noted(s, key)
-		waits := f.Queue && !f.dequeued && !g.QueuesHeld && slices.ContainsFunc(box.List(), func(e outbox.Entry) bool { return e.Write.IdempotencyKey == key && !e.Refused() })
+		entries := box.List()
+		at := slices.IndexFunc(entries, func(e outbox.Entry) bool { return e.Write.IdempotencyKey == key && !e.Refused() })
+		waits := f.Queue && !f.dequeued && !g.QueuesHeld && at >= 0
 		waits = waits && g.Node(device).Waiting(key).Timing.Trust != 0 // a file outlasts its write by a sync
-		if waits && ticket.Seq != 0 {
+		if waits && ticket.Seq >= entries[at].Write.Ticket.Seq {       // a slow card can still show one that went before the write was queued
 			f.notedIn = g.Node(device)
 		} else if waits && f.notedIn == g.Node(device) {
 			f.notedIn = nil
