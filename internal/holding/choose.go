@@ -137,10 +137,11 @@ func (pl *Placer) noteShort(id item.DeviceID) { SetBounded(pl.short, id, pl.Now+
 
 func (pl *Placer) isShort(id item.DeviceID) bool { return pl.Now < pl.short[id] || pl.isCrowded(id) }
 
-// leavePoorLinks turns a pressing transfer to another peer, if its first has walked off while it waited for the air.
+// leavePoorLinks turns a pressing transfer to another peer, if its first has walked off while it waited for the air, or its link turns out to be slow.
 func (s *spread) leavePoorLinks(peers []Peer) {
 	for _, p := range s.underWay {
-		if p.need.Pace < aim.Soon || !p.working || len(p.tried) > 1 || findPeer(peers, p.peer).Quality >= poorLink || s.Host.Channel() == Jammed {
+		peer := findPeer(peers, p.peer)
+		if p.need.Pace < aim.Soon || !p.working || len(p.tried) > 1 || peer.Quality >= poorLink && !p.isOutpaced(peer, peers) || s.Host.Channel() == Jammed {
 			continue
 		}
 		if id, found := s.placer.choose(p, peers); found && findPeer(peers, id).Quality >= GoodLink {

@@ -1,0 +1,67 @@
+package stories
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/noise"
+)
+
+// baseWithFarEnds has the owner run with no radio. Its backup is behind a fast link, and each further device behind one of a rate.
+func baseWithFarEnds(rates ...int) *scenario.Scenario {
+	sc := unwritten(crew(1, 1000))
+	sc.Specials = []scenario.Special{{Device: owner, CopyBudgetBytes: core.DefaultBudgetBytes, NoRadio: true}}
+	for n, rate := range append([]int{10_000_000}, rates...) {
+		addSite(sc, n+1, 1, 0)
+		sc.Links = append(sc.Links, scenario.Link{A: n + 1, B: owner, BitsPerS: rate, RoundTrip: 40 * time.Millisecond})
+	}
+	return sc
+}
+
+// saveLargeOnTheBackup keeps the other far ends off meanwhile.
+func (s story) saveLargeOnTheBackup(bytes int) {
+	for device := backup + 1; device < s.Devices(); device++ {
+		s.Play(device, scenario.Kill)
+	}
+	s.RunFor(20 * time.Second)
+	s.saveLarge(noise.Bytes(bytes))
+}
+
+// loseFarBackup has the backup tell of its loss once the other far ends are back, and take nothing.
+func (s story) loseFarBackup() {
+	s.Play(backup, scenario.Kill, scenario.Wipe)
+	for device := backup + 1; device < s.Devices(); device++ {
+		s.Play(device, scenario.Start)
+		s.RunFor(time.Second)
+	}
+	s.Play(backup, scenario.Start)
+	s.Disk(backup).SetFull(true)
+}
+
+// Bug 1372. No rate is set, so the base finds out which link is slow only by using it.
+func TestABaseRepairsOverItsFasterLink(t *testing.T) {
+	t.Parallel()
+	const bytes = 2_000_000
+	for _, rates := range [][]int{{64_000, 10_000_000}, {10_000_000, 64_000}} {
+		t.Run(fmt.Sprint(rates), func(t *testing.T) {
+			s := onDemand(t, baseWithFarEnds(rates...))
+			s.saveLargeOnTheBackup(bytes)
+			s.loseFarBackup()
+			s.Within(time.Minute, "two have the photo", func() bool { return len(s.pinners(bytes)) >= 2 })
+		})
+	}
+}
+
+func TestABaseRepairsOverItsSlowLinkIfTheFasterLeadsToNoRoom(t *testing.T) {
+	t.Parallel()
+	const bytes = 270_000 // 34 s of the slow link
+	sc := baseWithFarEnds(64_000, 10_000_000)
+	sc.Specials = append(sc.Specials, scenario.Special{Device: sc.Devices() - 1, CopyBudgetBytes: bytes / 2})
+	s := onDemand(t, sc)
+	s.saveLargeOnTheBackup(bytes)
+	s.loseFarBackup()
+	s.Within(time.Minute, "two have the photo", func() bool { return len(s.pinners(bytes)) >= 2 })
+}
