@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/longtest"
@@ -12,14 +13,13 @@ import (
 
 // fillAndLoseOne has a crew save photos until none is taken, and then lose a device for good.
 // It returns the share of the budgets that was filled, and how many photos have one holder a minute later.
-func fillAndLoseOne(t *testing.T, devices int) (filled float64, single int) {
-	const budget, bytes = 4_000_000, 100_000
+func fillAndLoseOne(t *testing.T, devices, budget, bytes int) (filled float64, single int) {
 	sc := crew(devices)
 	for n := range devices * budget / bytes {
 		addItems(sc, n%devices, "photos/", 1, bytes)
 	}
 	note := addItems(sc, owner, "hazards/", 1, 200)[0]
-	sc.CopyBudgetBytes = budget
+	sc.CopyBudgetBytes = int64(budget)
 	s := beginUnder(t, "lru", unwritten(sc))
 	t.Cleanup(s.Close)
 	versions := map[int]uint64{}
@@ -49,7 +49,7 @@ func fillAndLoseOne(t *testing.T, devices int) (filled float64, single int) {
 func TestWritesLeaveACrewTheRoomToRepairALostMember(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
-	if filled, single := fillAndLoseOne(t, 12); filled <= 0.75 || single > 0 {
+	if filled, single := fillAndLoseOne(t, 12, 4_000_000, 100_000); filled <= 0.75 || single > 0 {
 		t.Errorf("writes filled %.2f of the budgets, and %d photos have one holder", filled, single)
 	}
 }
@@ -57,8 +57,17 @@ func TestWritesLeaveACrewTheRoomToRepairALostMember(t *testing.T) {
 func TestWritesLeaveASmallCrewThatRoomToo(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
-	if filled, single := fillAndLoseOne(t, 5); filled <= 0.5 || single > 0 {
+	if filled, single := fillAndLoseOne(t, 5, 4_000_000, 100_000); filled <= 0.5 || single > 0 {
 		t.Errorf("writes filled %.2f of the budgets, and %d photos have one holder", filled, single)
+	}
+}
+
+func TestNotesLeaveACrewThatRoomToo(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	judge := knownbug.Always(t, 1277, `^[1-3]?\d\d notes have one holder$`)
+	if _, single := fillAndLoseOne(t, 5, 2_000_000, 9000); single > 0 {
+		judge.Errorf("%d notes have one holder", single)
 	}
 }
 
