@@ -18,10 +18,15 @@ A repair prefers a device that is within its share, and asks for the last room a
 | with the rule for writes | 80% | 4 |
 | and the rule for repairs | 80% | 0 |
 
-**Cost.** A crew refuses writes of over 10 KB sooner: one of twelve at 80%, and one of up to seven at 75%. A pair is not held back, since it has nobody to repair to.
+## Small crews
 
-**Still open.** A crew of under seven, or one in which a single device owns most, lacks that room below 75% too. Notes may also still fill it.
-The rule was not extended to the 75%, because a device sees only who is in reach now. Three who walk away from a large crew would have every photo refused at about 40%, although their crew has the room, and a refused photo is on one disk at best.
-That needs the room of the whole crew to be remembered across a split.
+A crew of under seven, or one in which a single device owns most, lacks that room below 75% too. So the rule now holds there as well. A device sees only who is in reach, and three who walk away from a large crew should not be refused.
+So below 75% it also counts the room of all that it has heard in the last 30 minutes. Beacons tell that room each time once half of the share is gone.
 
-**Tests.** `TestWritesLeaveACrewTheRoomToRepairALostMember` fails without either rule. `TestWritesLeaveASmallCrewThatRoomToo` is marked.
+That still left 3 or 4 photos on one device, on four seeds of ten. The room that was left lay on the last survivor, which cannot take its own. So a crew of over three also keeps one survivor's part to spare.
+
+**Cost.** A crew refuses writes of over 10 KB sooner: twelve at about 79%, five at 58% and three at half. A pair is not held back, since it has nobody to repair to. A restart forgets the room of those who are away.
+
+**Still open.** Writes of up to 10 KB may fill that room. Holding them to the same bound would stop every status and hazard note once photos have reached it, and no lower bound keeps them from it for good.
+
+**Tests.** `TestWritesLeaveACrewTheRoomToRepairALostMember` and `TestWritesLeaveASmallCrewThatRoomToo` fail without the rules, and `TestAFewWhoWalkAwayCountOnTheirCrewsRoom` without the room of those away. `TestNotesLeaveACrewThatRoomToo` is marked.

@@ -120,7 +120,7 @@ It does rule it out on plan 42, whose 9.5 MB would need 87% of the channel, and 
 Nor can a repair take its share from a sender that it senses but cannot reach. Carrier sense gives each the same turns, so a lone survivor then moves about 6.5 MB in its minute.
 Only lighter disks help. To bring all 64 down to 4 MB, a greedy choice with full knowledge sends 13 to 23 MB. That is 60 to 105 s of one channel, and the first disk goes after 22 s.
 
-**Test.** `TestAHeavyDiskIsRepairedInTimeBesideAWriterOutOfEarshot` is marked, and fails on 20 seeds of 20 in under a second each.
+**Test.** `TestAHeavyDiskIsRepairedInTimeBesideAWriterOutOfEarshot` failed on 20 seeds of 20, until [a steady writer gave way](#a-steady-writer-out-of-earshot).
 
 ## Paying the debt beforehand
 
@@ -154,7 +154,7 @@ One plan moves by up to 20 s between draws: b5f928ba's second draw had a mean of
 Even the last row took only a tenth off the disks that were then lost. Plan 1's heaviest crew owns 37 MB, so its average disk is over the bound, and it shares one channel with three others for its first minute.
 In the late repairs that we listed piece by piece, repairs had most of the air that their senders sensed, and writes 10 to 20%.
 
-**Still open:** a disk that is lost before its thirds are made, and the marked story, whose crew has no third device.
+**Still open:** a disk that is lost before its thirds are made.
 
 ## Refusing writes, and other precautions
 
@@ -175,3 +175,38 @@ Only the last row clearly helps, and it still left a repair of 65 s. On two plan
 It would also refuse a crew's photos for minutes after an upgrade, and a lone pair's beyond 4 MB for good. So it would trade this bug for [bug 224](224-large-writes-starve.md).
 
 **Not built: two thirds in one transfer, by XOR.** Each taker must already have the other's body, so it cannot help a repair, whose survivor has the only copy. It could at most double the pace of early thirds, which took only a tenth off the disks that were then lost.
+
+## A steady writer out of earshot
+
+**Fixed.** A writer cannot tell whether the sender that it senses has a repair, and it took that for good news. Now a device's writes may take a fifth of the channel, and save that up for 10 s, which is about 550 KB at a stretch.
+Beyond that they keep four periods in ten, for as long as their frames wait for senders out of earshot (`air/share.go`). Notes are exempt.
+
+**Cost.** A long upload beside busy strangers goes at about 40% of its former pace, so more of a steady writer's photos are refused or unconfirmed there. Alone it is not slowed. This does nothing for the black box's plans, whose writes come from many devices.
+
+**Test.** `TestAHeavyDiskIsRepairedInTimeBesideAWriterOutOfEarshot` is no longer marked.
+
+## Many small savings together
+
+**None of these was kept.** We logged every frame as it went on the air in plans 1, 2, 3, 8 and 19, and summed those that the slowest survivor sensed in its time. Over 20 runs:
+
+| Needed pieces of repairs | Surplus ones | Talk | Writes | Copies, thirds, precautions | Backoff and idle | Sent at once by senders hidden from each other |
+| --- | --- | --- | --- | --- | --- | --- |
+| 55% | 5 | 22 | 9 | 10 | 10 | -11 |
+
+Notices are 3.5 points of the talk. No other of its some twenty kinds is over 1.5.
+
+| Change, beside endangered repairs | Runs | Mean of the slowest repairs, s | 60 s or more |
+| --- | --- | --- | --- |
+| none | 20 | 60.8 | 11 |
+| A: a repair sits out for a later one that it only senses | 10 | 58.6 | 4 |
+| B: news that is behind gets no period of its own | 10 | 59.0 | 5 |
+| C: needs are passed on a quarter as often; with it, 2% of spare pieces | 10 | 61.7 | 6 |
+| precautions ignore needs from over two hops | 10 | 60.5 | 5 |
+| repairs in earshot never go at once | 10 | 60.5 | 5 |
+| A, C's needs, and a jam's shares for relays, reminders and wants | 10 | 58.8 | 4 |
+| those, B, a quarter of the inventories' pages, and beacons every 8 s | 20 | 56.6 | 7 |
+| only what is safe: A with time to spare, B until news has waited 16 s, C's needs, the pages | 20 | 59.5 | 12 |
+
+So all together gain 4 s, and a third of the runs stay late. That row also takes away the period on which drowned news depends, and slows the audits that find old disks. The safe form gains nothing that we can measure.
+
+We also looked for waste. Of the repairs' pieces in four plans, at most 4% were of a version that had been on the air whole before the loss, so keeping more of what is overheard cannot help.

@@ -51,7 +51,7 @@ The last five columns are seconds of frames that devices within its sensing rang
 So no survivor had idle air, but **talk alone offered more than the whole channel**: about three eighths of it news, a third beacons and a fifth custody's. Repairs would have fitted without it. Refusing every write would free too little.
 
 We followed the first two survivors second by second. Each knew of the loss in time, and had takers waiting for most of its minute, but sent almost nothing.
-**Tried:** four repairs may speak at once in a jam too, whatever their deadlines. That lost 243 versions, 99 of them without excuse, and was not kept. **Left to try:** fewer beacons and less news beside an endangered repair.
+**Tried:** four repairs may speak at once in a jam too, whatever their deadlines. That lost 243 versions, 99 of them without excuse, and was not kept. Nor was [less talk](#less-talk-beside-endangered-repairs).
 
 The run also broke *converged* 52 times: 44 deletions' bytes were erased late, and 8 outdated versions were on offer. All 8 were pinned backups, which a device lists [even in doubt](49-doubt-sends-backup.md). We did not check whether those devices were in doubt.
 
@@ -91,3 +91,17 @@ The whole plan in the simulator, one draw each, 80 s after its load:
 
 **Test.** `TestInVirtualTime/overload` and `TestLargePlans/overload` are marked, and too long for CI. `TestAJamEndsWithItsLoad` plays 256 devices, and is marked for what is left after a minute.
 `TestAWantEndsInTimeThoughEachHopDelaysIt` and `TestALastCopyIsRepairedThoughItsHolderCannotGetLevel` each failed without their part of the fix.
+
+## Less talk beside endangered repairs
+
+**Tried, and not kept.** The quarter plan to 300 s, one draw each. [Bug 160](160-black-box-plans-fail.md#many-small-savings-together) describes the changes.
+
+| Change | Versions on one device for 60 s or more | Lost without excuse | Other late repairs without excuse |
+| --- | --- | --- | --- |
+| none | 91 | 28 | 0 |
+| fewer needs, relays, reminders and wants; repairs sit out for later ones | 102 | 19 | 10 |
+| those, slower beacons, fewer pages, and no period for news | 88 | 20 | 11 |
+| only what is safe | 94 | 21 | 1 |
+
+The 28 losses are all device 105's. It and four survivors that it sensed had about 10 MB to send, of losses before 200 s. That is 46 s of the 66 s that it had, so **the air does not excuse them**.
+It sensed 32 s of needed pieces, some for later losses, 27 s of talk and 10 s of writes, of which 20 s overlapped. Notices were 6.5 s of that talk, the states of catalogs 2.7 and needs 2.7.
