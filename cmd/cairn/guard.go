@@ -54,7 +54,7 @@ func (w *writeFlags) fallsWith(s *session, q *client.QueuedWrite) bool {
 // condition returns nil for a write that has its own, or whose user has had nothing to do with the item.
 func (w *writeFlags) condition(id client.ItemID) *client.Seen {
 	keys := ownKeys{id}.list()
-	if w.overwrite || w.IfVersion != 0 || w.IfAbsent || w.isRepeat() && !slices.Contains(keys, w.IdempotencyKey) {
+	if w.overwrite || w.IfVersion != 0 || w.IfAbsent {
 		return nil
 	}
 	version := shownVersions{}.of(id)

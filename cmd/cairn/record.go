@@ -139,7 +139,7 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	reply.Wrote = func(label string) bool {
 		id := under
 		id.Name += label
-		return len(ownKeys{id}.files()) > 0 || o.isRepeat() // whose first try may have been made elsewhere
+		return len(ownKeys{id}.files()) > 0
 	}
 	o.startsAfresh = true // another user may be taking the same label just now
 	return o.run(s, []string{client.Me + "/" + under.Name + o.labelOf(reply, under)})
@@ -147,11 +147,10 @@ func (o *recordOptions) mark(s *session, args []string) error {
 
 // labelOf gives a repeat the label of its first try, whatever has become of the record since.
 func (o *recordOptions) labelOf(reply board.Reply, under client.ItemID) string {
-	for _, f := range reply.Thread {
-		id := under
-		id.Name += f.Label
-		if o.isRepeat() && schema.StatusWord(f.Label) == reply.Status && slices.Contains(ownKeys{id}.list(), o.IdempotencyKey) {
-			return f.Label
+	for n := range len(reply.Thread) + 1 { // which lacks it unless it has been saved or queued
+		id, label := under, reply.NthLabel(n+1)
+		if id.Name += label; o.isRepeat() && slices.Contains(ownKeys{id}.list(), o.IdempotencyKey) {
+			return label
 		}
 	}
 	return reply.Label()

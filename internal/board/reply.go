@@ -41,7 +41,8 @@ func Before(r schema.Record) schema.Record {
 // that may be about an earlier record of this name, take back more than this one does, or have another user's note.
 func (r Reply) Label() string {
 	over := slices.Index(r.Kind.Statuses, r.Over)
-	for n, label := 2, r.Status; ; n, label = n+1, fmt.Sprintf("%s (%d)", r.Status, n) {
+	for n := 1; ; n++ {
+		label := r.NthLabel(n)
 		if !slices.ContainsFunc(r.Thread, func(f schema.FollowUp) bool {
 			w, stands := wordOf(r.Kind, f)
 			return stands && w.By == r.Device && item.Look(f.Label) == item.Look(label) &&
@@ -50,6 +51,14 @@ func (r Reply) Label() string {
 			return label
 		}
 	}
+}
+
+// NthLabel returns one of the labels that give its status, counting from 1.
+func (r Reply) NthLabel(n int) string {
+	if n == 1 {
+		return r.Status
+	}
+	return fmt.Sprintf("%s (%d)", r.Status, n)
 }
 
 func hasNote(f schema.FollowUp) bool {
