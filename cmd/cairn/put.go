@@ -88,6 +88,9 @@ func (o *putOptions) run(s *session, args []string) error {
 		return err
 	}
 	fmt.Fprint(s.log, o.describePlace(&d))
+	if !d.isEdit() && d.found.Place.Known && o.place == "" && s.listsOwn(name) {
+		fmt.Fprintln(s.log, "The earlier version is out of reach. If its place was corrected, that stands instead.")
+	}
 	o.warn(s, &d)
 	o.unplaced.report(s)
 	stop := s.transferring("Saving "+name, client.Me, name, true)

@@ -64,6 +64,7 @@ func (s *Server) choosePlace(header http.Header, write *core.WriteRequest) error
 		earlier.Body = placeIn(before)
 	}
 	write.Place = whereabouts.Choose(given, named, earlier)
+	write.ByHand = whereabouts.Corrections(write.Place, named)
 	// After a lost disk, or behind a write that may yet fail, the earlier version is known only when this one is signed.
 	// By then only the list of a large body is at hand, so a place that such a body names stands.
 	write.KeepPlace, write.GivenPlace, write.NoExtent = given.LeavesOpen() && (write.LargeBytes == 0 || !named.Known), given.Place, given.NoExtent
@@ -100,6 +101,10 @@ func (s *Server) earlier(write *core.WriteRequest) (whereabouts.Earlier, *io.Sec
 	}
 	if saved, _, held := s.device.Export(s.device.Identity().Device, write.Name); held {
 		return whereabouts.Earlier{Place: saved.Place}, s.bodyOf(saved)
+	}
+	listed := s.device.Entry(s.device.Identity().Device, write.Name)
+	if byHand := item.ByHandOf(listed.Type); byHand != (item.ByHand{}) {
+		return whereabouts.Earlier{Place: listed.Place, ByHand: byHand}, section(nil)
 	}
 	return whereabouts.Earlier{}, section(nil)
 }

@@ -16,7 +16,9 @@ func TestAQueuedWriteThatTheCardHoldsBackBlocksNoOtherItem(t *testing.T) {
 	c.run(15 * time.Second)
 	owner.restart()
 	owner.failReads(disk.ErrStalled, false)
-	other.Name, edit.KeepPlace, edit.PlaceOver = "hazard", true, func(earlier item.Place, _ []byte) item.Place { return earlier }
+	other.Name, edit.KeepPlace, edit.PlaceOver = "hazard", true, func(earlier item.Place, byHand item.ByHand, _ []byte) (item.Place, item.ByHand) {
+		return earlier, byHand
+	}
 	for n, r := range []writing.Request{edit, other} {
 		r.Ticket, _ = owner.writer().Accept(r)
 		owner.writer().Queue(uint64(1000+n), r)

@@ -28,11 +28,15 @@ func WithBounds(storedType string, bounds Bounds) string {
 		numbers = append(numbers, strconv.FormatUint(uint64(version), 36))
 	}
 	for from := 0; from < len(numbers); from += 2 {
-		if with := storedType + boundsStart + strings.Join(numbers[from:], "."); len(MarkSame(with, SameAs{}))+sameMarkBytes <= MaxTypeBytes {
+		if with := storedType + boundsStart + strings.Join(numbers[from:], "."); fitsWithMarks(with) {
 			return with
 		}
 	}
 	return storedType
+}
+
+func fitsWithMarks(storedType string) bool {
+	return len(MarkSame(storedType, SameAs{}))+sameMarkBytes <= MaxTypeBytes
 }
 
 // Cover reports whether they are needed to tell whose a version is.

@@ -23,6 +23,7 @@ func MediaType(storedType string) string {
 	_, rest := cutSameMark(strings.TrimPrefix(storedType, urgentMark))
 	_, given := cutRecordMark(rest)
 	given, _ = cutBounds(given)
+	given, _ = cutByHand(given)
 	return given
 }
 

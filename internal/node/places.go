@@ -50,8 +50,9 @@ func (d *Device) withPlaceOver(request core.WriteRequest) core.WriteRequest {
 			d.places.in(saved.Body())
 		}
 	}
-	request.PlaceOver = func(earlier item.Place, body []byte) item.Place {
-		return whereabouts.ChooseBy(d.places.in, given, named, whereabouts.Earlier{Place: earlier, Body: body})
+	request.PlaceOver = func(earlier item.Place, byHand item.ByHand, body []byte) (item.Place, item.ByHand) {
+		place := whereabouts.ChooseBy(d.places.in, given, named, whereabouts.Earlier{Place: earlier, Body: body, ByHand: byHand})
+		return place, whereabouts.Corrections(place, named)
 	}
 	return request
 }

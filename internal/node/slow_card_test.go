@@ -76,7 +76,7 @@ func TestAnEditOfALayerParsesNothingAsItIsSigned(t *testing.T) {
 	d, earlier := deviceWith(t, &slowCard{}, layer(9)), []byte(layer(9))
 	request := d.withPlaceOver(core.WriteRequest{Name: "item0", Body: []byte(layer(8)), KeepPlace: true})
 	parsed := len(d.places.of)
-	if allocations := testing.AllocsPerRun(100, func() { request.PlaceOver(item.Place{}, earlier) }); allocations > 5 || len(d.places.of) != parsed {
+	if allocations := testing.AllocsPerRun(100, func() { request.PlaceOver(item.Place{}, item.ByHand{}, earlier) }); allocations > 5 || len(d.places.of) != parsed {
 		t.Errorf("it makes %v allocations, and has parsed %d bodies", allocations, len(d.places.of)-parsed)
 	}
 }

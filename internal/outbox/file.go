@@ -54,14 +54,15 @@ type fileHead struct {
 	SentOver item.Version  `json:"base,omitempty"`
 	Keyless  bool          `json:"keyless,omitempty"`
 
-	Name       string     `json:"name"`
-	Delete     bool       `json:"delete"`
-	LargeBytes int        `json:"large_bytes,omitempty"` // its body is then a list, whose chunks are in the store
-	Type       string     `json:"type"`
-	Place      item.Place `json:"place"`
-	KeepPlace  bool       `json:"keep_place"`
-	GivenPlace item.Place `json:"given_place,omitzero"`
-	NoExtent   bool       `json:"no_extent,omitempty"`
+	Name       string      `json:"name"`
+	Delete     bool        `json:"delete"`
+	LargeBytes int         `json:"large_bytes,omitempty"` // its body is then a list, whose chunks are in the store
+	Type       string      `json:"type"`
+	Place      item.Place  `json:"place"`
+	KeepPlace  bool        `json:"keep_place"`
+	GivenPlace item.Place  `json:"given_place,omitzero"`
+	NoExtent   bool        `json:"no_extent,omitempty"`
+	ByHand     item.ByHand `json:"by_hand,omitzero"`
 
 	IfMatch       item.Version   `json:"if_match"`
 	OrMatch       []item.Version `json:"or_match"`
@@ -84,7 +85,7 @@ type fileHead struct {
 func headOf(w writing.Request, h handover) fileHead {
 	return fileHead{
 		Key: w.IdempotencyKey, Ticket: &w.Ticket, SentOver: w.SentOver, Keyless: w.Keyless,
-		Name: w.Name, Delete: w.Delete, LargeBytes: w.LargeBytes, Type: w.Type, Place: w.Place, KeepPlace: w.KeepPlace, GivenPlace: w.GivenPlace, NoExtent: w.NoExtent,
+		Name: w.Name, Delete: w.Delete, LargeBytes: w.LargeBytes, Type: w.Type, Place: w.Place, KeepPlace: w.KeepPlace, GivenPlace: w.GivenPlace, NoExtent: w.NoExtent, ByHand: w.ByHand,
 		IfMatch: w.IfMatch, OrMatch: w.OrMatch, IfAbsent: w.IfAbsent, IfPresent: w.IfPresent, EvenIfUnknown: w.EvenIfUnknown, After: w.After, Seen: w.Seen, Subject: w.Subject,
 		QueuedMs: h.came.wall.UnixMilli(), QueuedAt: h.came.time, Guessed: h.came.guessed, AgeGuessed: h.guessed, LostTime: h.lostTime,
 	}
@@ -93,7 +94,7 @@ func headOf(w writing.Request, h handover) fileHead {
 func (h fileHead) queued(id uint64, state string, body []byte) *queued {
 	write := writing.Request{
 		IdempotencyKey: h.Key, SentOver: h.SentOver, Keyless: h.Keyless, Body: body, LargeBytes: h.LargeBytes,
-		Name: h.Name, Delete: h.Delete, Type: h.Type, Place: h.Place, KeepPlace: h.KeepPlace, GivenPlace: h.GivenPlace, NoExtent: h.NoExtent,
+		Name: h.Name, Delete: h.Delete, Type: h.Type, Place: h.Place, KeepPlace: h.KeepPlace, GivenPlace: h.GivenPlace, NoExtent: h.NoExtent, ByHand: h.ByHand,
 		IfMatch: h.IfMatch, OrMatch: h.OrMatch, IfAbsent: h.IfAbsent, IfPresent: h.IfPresent, EvenIfUnknown: h.EvenIfUnknown, After: h.After, Seen: h.Seen, Subject: h.Subject,
 	}
 	came := moment{time.UnixMilli(h.QueuedMs), h.QueuedAt, h.Guessed}

@@ -16,8 +16,9 @@ func (g Given) LeavesOpen() bool { return !g.NoPlace && !(g.Known && (g.Extent.K
 
 // Earlier is the version that a write replaces. It is zero if there is none.
 type Earlier struct {
-	Place item.Place
-	Body  []byte
+	Place  item.Place
+	Body   []byte
+	ByHand item.ByHand // as its type says, for which earlier releases have only the body
 }
 
 // Choose returns a new version's place, given the one that its body names.
@@ -35,11 +36,14 @@ func ChooseBy(placeIn func(body []byte) item.Place, given Given, named item.Plac
 	}
 	point, extent := earlier.Place, earlier.Place.Extent
 	if named.Known {
-		pointByHand, extentByHand := earlier.corrections(placeIn(earlier.Body))
-		if !pointByHand {
+		byHand := earlier.ByHand
+		if byHand == (item.ByHand{}) {
+			byHand = Corrections(earlier.Place, placeIn(earlier.Body))
+		}
+		if !byHand.Point {
 			point = named
 		}
-		if !extentByHand {
+		if !byHand.Extent {
 			extent = named.Extent
 		}
 	}
@@ -59,12 +63,12 @@ func ChooseBy(placeIn func(body []byte) item.Place, given Given, named item.Plac
 	return point
 }
 
-func (e Earlier) corrections(named item.Place) (point, extent bool) {
+// Corrections returns where a version's place differs from the one that its body names.
+func Corrections(place, named item.Place) item.ByHand {
 	if !named.Known {
-		return false, false
+		return item.ByHand{}
 	}
-	point = !samePoint(e.Place, named)
-	return point, e.Place.Known && e.Place.Extent != named.Extent
+	return item.ByHand{Point: !samePoint(place, named), Extent: place.Known && place.Extent != named.Extent}
 }
 
 func samePoint(a, b item.Place) bool {

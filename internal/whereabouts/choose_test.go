@@ -40,7 +40,7 @@ func TestWhatAPersonSetOutlivesLaterWrites(t *testing.T) {
 			if !samePoint(got, w.want) || got.Extent != w.want.Extent {
 				t.Errorf("%s: write %d has %+v, not %+v", name, i+1, got, w.want)
 			}
-			if earlier = (Earlier{got, []byte(w.body)}); Choose(w.given, named, earlier) != got {
+			if earlier = (Earlier{Place: got, Body: []byte(w.body)}); Choose(w.given, named, earlier) != got {
 				t.Errorf("%s: a repeat of write %d has another place", name, i+1)
 			}
 		}

@@ -19,7 +19,8 @@ type Request struct {
 	KeepPlace      bool       // its place is chosen when it is signed, from that of the item's version then
 	GivenPlace     item.Place // with NoExtent, the part of its place that such a write does give
 	NoExtent       bool
-	PlaceOver      func(earlier item.Place, body []byte) item.Place // if set, KeepPlace goes by this; body is nil if the device lacks it
+	PlaceOver      PlaceOver   // if set, KeepPlace goes by this
+	ByHand         item.ByHand // of Place
 	Delete         bool
 	EvenIfUnknown  bool // a deletion is signed though the item has no version here, since a lost disk may have saved one
 	IdempotencyKey string
@@ -49,6 +50,9 @@ type Request struct {
 	Ticket         order.Ticket  // from Accept, for Queue
 	Inherited      bool          // an earlier release has queued it
 }
+
+// PlaceOver returns a write's place, given the earlier version's. Its body is nil if the device lacks it.
+type PlaceOver func(earlier item.Place, byHand item.ByHand, body []byte) (item.Place, item.ByHand)
 
 // Outcome is how a write ended.
 type Outcome byte

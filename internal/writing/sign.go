@@ -129,7 +129,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		}
 	}
 	if w.KeepPlace {
-		w.Place = wr.keptPlace(t, i)
+		w.Place, w.ByHand = wr.keptPlace(t, i)
 	}
 	if wr.InMemory() && !c.Extra.Has(item.TagFromMemory) {
 		c.Extra = c.Extra.With(item.TagFromMemory, "")
@@ -145,6 +145,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 	c.Name, c.Type, c.Place, c.Deleted, c.Size = w.Name, wr.typeToSign(w), w.Place, w.Delete, w.LargeBytes
 	if w.again == nil && !w.Delete {
 		wr.markRecord(&c, i, w.Restores, t.tip.Commit)
+		c.Type = item.WithByHand(c.Type, w.ByHand)
 	}
 	for _, p := range slices.Backward(t.passed[max(len(t.passed)+1-item.MaxPassed, 0):]) { // the saved parent's links the chain of witnesses
 		c.Pass(p.mark())
@@ -192,7 +193,7 @@ func (wr *Writer) markRestored(w *write, c *item.Commit, highest item.Version) (
 }
 
 // keptPlace returns the place that a write takes over from the item's highest version, or from the signed one that it passes.
-func (wr *Writer) keptPlace(t turn, i store.Index) (place item.Place) {
+func (wr *Writer) keptPlace(t turn, i store.Index) (place item.Place, byHand item.ByHand) {
 	var earlier *item.Sealed
 	if len(t.passed) > 0 {
 		earlier = t.passed[len(t.passed)-1].sealed
@@ -200,14 +201,14 @@ func (wr *Writer) keptPlace(t turn, i store.Index) (place item.Place) {
 	if earlier != nil {
 		place = earlier.Place
 	} else if wr.Store.Entry(i).Version != 0 {
-		place = wr.Store.Place(i)
+		place, byHand = wr.Store.Place(i), item.ByHandOf(wr.Store.Type(i))
 	}
 	if t.PlaceOver == nil {
-		return place
+		return place, item.ByHand{}
 	}
 	var body []byte
 	if earlier = cmp.Or(earlier, wr.shelf.BodyOf(holding.VersionID{Key: t.key, Version: wr.Highest(t.key)})); earlier != nil {
 		body = earlier.Body()
 	}
-	return t.PlaceOver(place, body)
+	return t.PlaceOver(place, byHand, body)
 }
