@@ -8,6 +8,6 @@
 
 **Fix.** That exception is gone. A write that has been signed is settled by its receipt, whatever its condition.
 
-**Cost.** The repeat is told that its order is unknown, not what the first try was told. A repeat that another user has begun, and that the device has never signed, is refused if this user has not seen the item's last edit.
+**Cost.** The repeat ends as unconfirmed, with the failed condition as its cause, until the user has read the edit. A repeat that another user has begun, and that the device has never signed, is refused if this user has not seen the item's last edit.
 
 **Test.** `unseen_key.txtar` in `cmd/cairn`.
