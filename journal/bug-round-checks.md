@@ -29,8 +29,8 @@ A model that had not written the change read each of these against b5f928ba.
 | `not-saved-appeared`, which allows for versions signed again above false news | As strict wherever `announced-early` holds. Stories that waive that rule get one more version for each that was retired |
 | Marks taken off bugs 1207 and 1324; clients may import `internal/silence` | Stricter; and that package imports nothing of the node |
 | `still-serving` waived in the one-way stories | Sound: it names only the two devices that no frame of the other crew reaches. It also covers them once the link works both ways |
-| `mayHaveLainAside`, in the check of the latest write | **Looser**: one more case counts as misdated. It takes a lost disk between the two writes, and then a clock that jumps past their distance while that device is off |
-| `wasOnImage`, in the search | **Looser** than its reason. It drops `displaced-lost` for any body on the owner's last image, pending or not, whenever that was erased, and does not count it as excused. Not yet narrowed |
+| `mayHaveLainAside`, in the check of the latest write | **Looser**: one more case counts as misdated. It takes a lost disk between the two writes, and then a clock that jumps past their distance while that device is off. It has been taken out |
+| `wasOnImage`, in the search | **Looser** than its reason. It drops `displaced-lost` for any body on the owner's last image, pending or not, whenever that was erased, and does not count it as excused. It has since been narrowed to a body that was pending on the disk that replaced it, and is counted |
 
 ## Promises that say less than at b5f928ba
 
@@ -63,8 +63,5 @@ Nobody has traced these.
 
 - A hub with a small budget receives large bodies about three times over. Once it took 23 MB and passed on one item of seven.
 - Repairs over a link of 9,600 bit/s ran at about half of b5f928ba's rate, in one run each.
-- An edit with a stale base got `alone` beside a neighbour, and one with `If-Match` behind a write without room got `no-room`.
-- A wiped owner's repeat of a saved write got 409 while a later one was queued.
-- The Go client's limit of 2 s on resending stays on a pooled connection, and may cut an upload to a stalled card.
 - Bug 1299's rule may bring back cancelled emergencies during an upgrade.
 - The device that stopped answering status under load did not do so again in 16 runs.

@@ -11,6 +11,6 @@
 | `unreadable-at-end` | 54200236, 54201020, 54201683, 54201841, 54201876, 54201920, 54202176, 54204270, 54204283, 54204666, 54205282 | Not traced. Probably bugs [1316](1316-read-asks-a-dead-end.md) and [1317](1317-link-crawls-after-path-slows.md) |
 
 **Seed 54200246 lost nothing.** The owner's image had the write signed and pending. Once that was put back, its client deleted the item, and the deletion replaced that write knowingly.
-No report shows a pending body, so the checker took it for forgotten. The search now reads the owner's disk when it is put back, and drops this one rule's finding for a version that lay there.
+No report shows a pending body, so the checker took it for forgotten. The search now reads the owner's disk when it is put back, and excuses this one rule for a version that was pending on the disk that replaced it.
 
 **Test.** `TestSeedsThatOnceFailed`. `TestChainedSeedsOfOpenBugs` is marked for bug 1133.

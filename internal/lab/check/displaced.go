@@ -23,7 +23,7 @@ func (j *judge) checkDisplaced() {
 			continue
 		}
 		at, forgotten := j.forgottenAt(v.Number)
-		if !forgotten || !j.allWrittenAfter(j.it.Above(v.Number), at) || j.wasRepeatedUnread(v.Number, at) || j.wasRepeatedAndDeleted(v.Number, at) {
+		if !forgotten || !j.allWrittenAfter(j.it.Above(v.Number), at) || j.wasRepeatedUnread(v.Number, at) {
 			continue
 		}
 		var holders []int32
@@ -77,16 +77,6 @@ func (j *judge) wasRepeatedUnread(version uint64, forgottenAt record.Ms) bool {
 			}
 		}
 		return len(unsettled) == 1 && unsettled[j.bodyOf[version]]
-	})
-}
-
-// wasRepeatedAndDeleted reports whether one later disk of the owner has left a repeat of a forgotten version's write without a verdict,
-// and has then made the next version, a deletion. That names the waiting writes ahead of it, and so replaces them knowingly.
-func (j *judge) wasRepeatedAndDeleted(version uint64, forgottenAt record.Ms) bool {
-	next := j.it.Above(version)[0]
-	return j.mayBeDeletion(next.Number) && slices.ContainsFunc(j.it.Ops, func(op record.Op) bool {
-		return op.Kind.Writes() && op.Outcome == record.Unconfirmed && bodyOf(&op) == j.bodyOf[version] &&
-			forgottenAt < op.Sent && op.Sent <= next.Seen && !j.t.Device[op.Device].LostDisk(op.Sent, next.Seen)
 	})
 }
 

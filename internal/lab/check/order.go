@@ -75,7 +75,6 @@ func (j *judge) checkTop(top timeline.Version) {
 	misdated := !j.metBefore(winner, op, j.t.End) && !j.heldBefore(winner, op) && slices.ContainsFunc(j.bends, func(b bend) bool {
 		return b.device == op.Device && b.touches(later.firstSent, j.it.Version(op.Version).Seen) && j.lostTrack(later.firstSent)
 	})
-	misdated = misdated || j.mayHaveLainAside(winner, op)
 	switch {
 	case later.maySeemBefore(winner):
 		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; both waited out one pause, which hid their order", op.Version, top.Number)
@@ -86,18 +85,6 @@ func (j *judge) checkTop(top timeline.Version) {
 	default:
 		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; each holder of one of them has lost its disk, or had its clock changed", op.Version, top.Number)
 	}
-}
-
-// mayHaveLainAside reports whether the disk that saved a write, and had never had an earlier one, was then off while its clock
-// jumped past that one's time. It looks just like a card that lay aside while another made that write.
-func (j *judge) mayHaveLainAside(earlier *attempts, saved *record.Op) bool {
-	sent := j.writeOf(saved).firstSent
-	return j.t.Device[saved.Device].LostDisk(earlier.firstSent, sent) && slices.ContainsFunc(j.bends, func(b bend) bool {
-		hadIt := slices.ContainsFunc(j.it.SpansOf(saved.Device), func(s timeline.Span) bool {
-			return j.madeBy(s.Version) == earlier && s.From <= b.off && j.t.Device[s.Device].Intact(j.it.Number, s.From, j.t.End)
-		})
-		return b.device == saved.Device && saved.End <= b.off && b.ahead > int64(sent-earlier.firstSent) && b.ahead < unsetMs && !hadIt
-	})
 }
 
 // hasWitness reports whether a device that was bound to keep a write can still tell that it came no later than another:

@@ -7,19 +7,24 @@ import (
 
 	"example.com/cairn/internal/lab/check"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/store"
 )
 
-// watchImages notes what an owner's disk has of its own items when it is wiped or put back.
+// image is a disk that a device has been given.
+type image struct {
+	at      record.Ms
+	device  int
+	twin    bool
+	pending []store.BodyFile
+}
+
 func (g *game) watchImages() {
-	g.onImage = map[int][]uint64{}
 	next := g.OnFault
 	g.OnFault = func(device int, kind string) {
-		for n, it := range g.Items {
-			if it.Owner == device && (kind == record.Rollback || kind == record.Wipe || kind == record.Become) {
-				g.onImage[n] = g.Holds(device, n)
-			} else if kind == record.Become { // that disk may sign for it
-				delete(g.onImage, n)
-			}
+		if kind == record.Rollback || kind == record.Wipe || kind == record.Become {
+			files, _ := store.BodyFiles(g.Disk(device)) // a fake disk always lists
+			pending := slices.DeleteFunc(files, func(f store.BodyFile) bool { return f.Role != store.Pending })
+			g.images = append(g.images, image{record.MsOf(g.Now()), device, kind == record.Become, pending})
 		}
 		if next != nil {
 			next(device, kind)
@@ -27,8 +32,19 @@ func (g *game) watchImages() {
 	}
 }
 
-// wasOnImage is for a version that the checker takes for forgotten, though its owner's image had it. No report shows a pending body.
+// wasOnImage is for a version that the checker takes for forgotten, though it was pending on the very disk that replaced it.
+// No report shows a pending body.
 func (g *game) wasOnImage(f check.Finding) bool {
-	names := func(version uint64) bool { return strings.Contains(f.Detail, fmt.Sprintf("version %d,", version)) }
-	return f.Rule == "displaced-lost" && slices.ContainsFunc(g.onImage[int(f.Item)], names)
+	if f.Rule != "displaced-lost" {
+		return false
+	}
+	for _, last := range slices.Backward(g.images) {
+		if last.at <= f.At && (last.twin || last.device == g.Items[f.Item].Owner) {
+			return slices.ContainsFunc(last.pending, func(file store.BodyFile) bool {
+				n, known := g.ItemOf(file.Key)
+				return known && n == int(f.Item) && strings.Contains(f.Detail, fmt.Sprintf("version %d,", file.Version))
+			})
+		}
+	}
+	return false
 }

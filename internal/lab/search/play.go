@@ -42,7 +42,10 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 	}
 	r, err := s.Finish(true)
 	if err == nil {
-		r.Details = slices.DeleteFunc(r.Details, func(f check.Finding) bool { return g.isKeptUnnamed(f) || g.wasOnImage(f) })
+		found := len(r.Details)
+		r.Details = slices.DeleteFunc(r.Details, g.wasOnImage)
+		r.Excused += found - len(r.Details)
+		r.Details = slices.DeleteFunc(r.Details, g.isKeptUnnamed)
 		r.Add(g.findings...)
 	}
 	return r, err
@@ -55,12 +58,12 @@ type game struct {
 	awaited         []awaited
 	large           map[record.Digest][]byte // the bodies, by their lists
 	lastLarge       []byte
-	settled         map[int]bool     // by item in conflict: its owner has saved a new write
-	followed        []*followed      // in the order of their first requests
-	toldOfDisplaced map[int]bool     // by item: its last final read was
-	watch           *watch           // nil unless the plan is for that
-	rotten          []int            // devices on which a chunk was damaged
-	onImage         map[int][]uint64 // by item: the versions on its owner's disk when that was last changed
+	settled         map[int]bool // by item in conflict: its owner has saved a new write
+	followed        []*followed  // in the order of their first requests
+	toldOfDisplaced map[int]bool // by item: its last final read was
+	watch           *watch       // nil unless the plan is for that
+	rotten          []int        // devices on which a chunk was damaged
+	images          []image      // oldest first
 	levels          *levels
 	findings        []check.Finding
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -114,5 +115,6 @@ func TestAWriteWhoseOnlyClockIsSetWhileItIsOffStaysAsAConflict(t *testing.T) {
 	if got := s.Get(backup, note); got.Digest != later.Digest && (!got.ReadResult.Conflict || len(s.keepers(later.Version)) < 2) {
 		t.Errorf("the later write is kept on %v, and the read gives %+v", s.keepers(later.Version), got.ReadResult)
 	}
+	s.T = knownbug.Expect(t, 1394, `^violations: 1, survives/latest-not-on-top 1\n`)
 	s.EndTogether()
 }
