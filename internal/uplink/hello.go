@@ -23,6 +23,8 @@ type greeting struct {
 	disk        presence.Disk
 	resume, new uint64 // the dialler's tokens: of the backlog that it has, and for a fresh one
 	revokedKeys int    // that the far end is known to know of
+
+	unsent, arrived []byte // of a long list, see long_list.go
 }
 
 // admits closes a link that is not to be trusted, or no longer, and tells any other of a new revocation.
@@ -35,10 +37,13 @@ func (u *Uplinks) admits(l *link) bool {
 		u.refuse(l, l.Peer.Device+" has been revoked")
 	case l.Peer.Device == u.Identity.Device:
 		u.refuse(l, "the far end has this device's own name")
-	case l.backlog != nil && list.Keys() > l.greeting.revokedKeys:
+	case l.backlog != nil && list.Keys() > l.greeting.revokedKeys && len(l.greeting.unsent) == 0:
 		var w wire.Writer
-		u.writeRevocation(l, &w)
-		l.post(kindRevocation, w)
+		if u.writeRevocation(l, &w); isLong(list) {
+			l.greeting.unsent = w
+		} else {
+			l.post(kindRevocation, w)
+		}
 		return true
 	default:
 		return true
@@ -56,8 +61,10 @@ func (u *Uplinks) writeRevocation(l *link, w *wire.Writer) {
 
 // hearRevocation takes the rest of a message, and reports whether the link stays open.
 func (u *Uplinks) hearRevocation(l *link, r *wire.Reader) bool {
-	if r.More() {
-		key := r.Raw(32)
+	if r.More() && r.Len() < radioKeyBytes {
+		u.hearSum(l, r)
+	} else if r.More() {
+		key := r.Raw(radioKeyBytes)
 		revocation, err := u.Identity.ParseRevocation(r.Rest(), key)
 		if err == nil {
 			if err = u.Guard.Take(u.now, revocation); !errors.Is(err, revoke.ErrRival) {
@@ -70,7 +77,7 @@ func (u *Uplinks) hearRevocation(l *link, r *wire.Reader) bool {
 		}
 		l.greeting.revokedKeys = max(l.greeting.revokedKeys, revocation.Keys())
 	}
-	if u.Guard.Forgot() {
+	if u.Guard.Forgot() && l.greeting.revokedKeys <= u.Guard.List().Keys() {
 		u.refuse(l, "this device has lost its list of revoked devices, and the far end does not have it")
 		return false
 	}
@@ -94,7 +101,11 @@ func (u *Uplinks) sayHello(l *link) {
 	if w.Fixed(g.new, 8); g.resume != 0 {
 		w.Uint(b.compare.received)
 	}
-	u.writeRevocation(l, &w)
+	if list := u.Guard.List(); isLong(list) {
+		sumUp(&w, list)
+	} else {
+		u.writeRevocation(l, &w)
+	}
 	l.post(kindHello, w)
 }
 
@@ -154,7 +165,7 @@ func (u *Uplinks) takeBacklog(l *link, token uint64) *backlog {
 
 // begin sets a link to work once it can be, and reports whether it works.
 func (u *Uplinks) begin(l *link) bool {
-	if l.far == nil && l.backlog != nil && l.timed() {
+	if l.far == nil && l.backlog != nil && l.timed() && !u.Guard.Forgot() {
 		l.far, l.standing = u.News.Meet(l.id, l.inReachSince(), l.openedAt), standing{toldAt: wire.LongAgo}
 		if b := l.backlog; !b.compared && b.compare.rows == nil {
 			u.beginComparison(l)

@@ -29,6 +29,7 @@ const (
 	kindPiece    // serve.go
 	kindOverlaps // twins.go
 	kindAgain    // filling.go
+	kindListPart // long_list.go
 )
 
 const (
@@ -74,13 +75,16 @@ func (u *Uplinks) fill(l *link, d *draft) {
 	for ; len(l.errands) > 0 && d.room() > 0; l.errands = l.errands[1:] {
 		d.add(l.errands[0].kind, l.errands[0].payload)
 	}
-	u.tellLetters(l, d, false)
+	listing := l.tellList(d)
+	if !listing {
+		u.tellLetters(l, d, false)
+	}
 	if u.now >= l.standing.dueAt(l) {
 		if u.tellStanding(l, d); l.far != nil {
 			u.tellOverlaps(d)
 		}
 	}
-	if l.far == nil || len(l.errands) > 0 {
+	if l.far == nil || len(l.errands) > 0 || listing {
 		return
 	}
 	if u.tellWants(l, d, Written); l.full() { // a few bytes, for a body that comes the other way
@@ -152,6 +156,9 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
 		return
 	case k == kindRevocation:
 		u.hearRevocation(l, r)
+		return
+	case k == kindListPart:
+		u.hearListPart(l, r)
 		return
 	case l.far == nil && k == kindStanding:
 		return // it serves only to time the round trip

@@ -18,6 +18,6 @@ Seconds until 15 devices have the key, in the simulator, over 20 seeds:
 | --- | --- | --- | --- |
 | Seconds | 0.4 to 1.8 | 0.8 to 3.2 | 2.4 to 4.6 |
 
-**Cost.** Earlier builds take no list of over 80 names by radio, and cannot read an identity file that has one of about 700. A link's hello has the whole list, and the longest was tried only at 256 kbit/s. A finder who keeps sending false parts can hold up a long list within earshot, as by jamming.
+**Cost.** Earlier builds take no list of over 80 names by radio, and cannot read an identity file that has one of about 700. It stalled slow links, which became [1389](1389-long-list-stalls-link.md). A finder who keeps sending false parts can hold up a long list within earshot, as by jamming.
 
 **Tests.** `TestAListOfManyFramesReachesTheCrewAndOutlastsARestart` and `TestTheLongestListCrossesALink`. `TestAFullListIsRefusedAndKept` has the new bound.

@@ -47,7 +47,49 @@ func TestTheLongestListCrossesALink(t *testing.T) {
 	b.revokeStrangers(3700)
 	b.revoke(colleague, owner)
 	b.awaitRevocation(time.Minute, eastReader, eastVan)
-	b.Play(eastVan, scenario.Kill, scenario.Start) // each hello now has it
+	b.Play(eastVan, scenario.Kill, scenario.Start)
 	b.awaitLinks()
 	b.awaitNews(time.Minute, eastReader, b.Save(owner, 0))
+}
+
+// Bug 1389.
+func TestALongListCrossesTheSlowestLinkOnce(t *testing.T) {
+	t.Parallel()
+	for name, messenger := range map[string]int{"from the dialler": owner, "to the dialler": eastReader} {
+		t.Run(name, func(t *testing.T) {
+			sc := twoSites(simtest.Together, 1000)
+			sc.Links[0].BitsPerS = 9600
+			b := onDemand(t, sc).withBase()
+			b.revokeStrangers(3700)
+			b.revoke(colleague, messenger)
+			b.awaitRevocation(2*time.Minute, owner, eastReader)
+			for _, van := range []int{westVan, eastVan} {
+				b.RunFor(10 * time.Second)
+				b.Play(van, scenario.Kill, scenario.Start)
+				b.awaitLinks()
+				b.awaitNews(20*time.Second, eastReader, b.Save(owner, 0))
+			}
+		})
+	}
+}
+
+func TestABaseThatHasLostALongListGetsItBackOverALink(t *testing.T) {
+	t.Parallel()
+	sc := twoSites(simtest.Together, 1000)
+	base := addBase(sc, westVan)
+	sc.Links[1].BitsPerS = 9600
+	b := onDemand(t, sc).withBase()
+	b.revokeStrangers(3700)
+	b.Disk(base).SetFull(true)
+	b.revoke(colleague, owner)
+	b.awaitRevocation(2*time.Minute, base)
+	b.RunFor(5 * time.Second)
+	b.Play(base, scenario.Kill)
+	b.Disk(base).SetFull(false)
+	b.Play(base, scenario.Start)
+	if risks := b.Node(base).RevocationRisks(b.Clock(base)); len(risks) == 0 || len(b.Status(base).Revoked) > 0 {
+		t.Fatal("the story needs a base that knows that it has lost its list")
+	}
+	b.awaitRevocation(2*time.Minute, base)
+	b.awaitNews(time.Minute, base, b.Save(owner, 0))
 }
