@@ -13,7 +13,7 @@ const adoptAfter = 3
 
 // ownerless finds the copies of a revoked owner's versions. Their backups may be gone too, and nobody else would notice.
 // One that no neighbour has pinned is pinned here, and gets a second holder like any backup, until a replacement releases it.
-// The same goes for a member that has dropped out and stayed silent. But that may yet be alive, so its copies become only extras, which take no air.
+// The same goes for a member that has dropped out and stayed silent. That may yet be alive, so its versions get less room.
 type ownerless struct {
 	*Device
 	shelf    *Shelf
@@ -60,6 +60,14 @@ func (o *ownerless) isRevoked(b store.Body) bool {
 	return o.Host.RevokedAt(owner) > wire.LongAgo && !o.partners.HeardOfLately(owner) && o.Host.Revoked(b.Index)
 }
 
+// roomFor leaves half of it, unless the owner is revoked, to be the second holder of what the neighbours adopt.
+func (o *ownerless) roomFor(b store.Body) int64 {
+	if o.isRevoked(b) {
+		return o.shelf.roomForCopies()
+	}
+	return o.shelf.roomForCopies() - int64(copyShare*float64(o.budget))/2
+}
+
 // adopt pins a copy once enough surveys have found no pin. It leaves new writes their room, as a handover does.
 func (o *ownerless) adopt(b store.Body) {
 	id := o.idOf(b)
@@ -72,11 +80,10 @@ func (o *ownerless) adopt(b store.Body) {
 		return
 	}
 	o.found = Without(o.found, b)
-	if b = o.shelf.Find(id); f.isPinned() || b.Role != store.Copy || !o.isOwnerless(b) || int64(b.Bytes) > o.shelf.roomForCopies() {
+	if b = o.shelf.Find(id); f.isPinned() || b.Role != store.Copy || !o.isOwnerless(b) || int64(b.Bytes) > o.roomFor(b) {
 		return
 	}
 	if s := o.shelf.Read(b); s != nil && o.shelf.Install(store.Body{Index: b.Index, Since: o.Now}, life.Place, s) == nil {
-		o.shelf.extra.set(id, !o.isRevoked(b))
 		o.Counters["copies_adopted"]++
 	}
 }

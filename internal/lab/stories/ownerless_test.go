@@ -169,7 +169,7 @@ func TestLastCopiesOfHoldersThatDieOutOfSightAreKept(t *testing.T) {
 	check(knownbug.Always(t, 1349, "^a last copy is gone$"))
 }
 
-func TestAMemberThatComesBackHasCostNoTransferAndFreesItsPins(t *testing.T) {
+func TestAMemberThatComesBackFreesItsPins(t *testing.T) {
 	t.Parallel()
 	s := beginUnder(t, "lru", crew(6, 30_000))
 	t.Cleanup(s.Close)
@@ -180,7 +180,7 @@ func TestAMemberThatComesBackHasCostNoTransferAndFreesItsPins(t *testing.T) {
 	}
 	s.walk(hill, append(slices.DeleteFunc(slices.Clone(stay), func(device int) bool { return s.backupsOn(device) == 0 }), owner, backup)...)
 	before := s.backupsOn(stay...)
-	if sent := s.airOver(40 * time.Minute)["data"]; sent > 0 || s.backupsOn(stay...) != before+1 {
+	if sent := s.airOver(40 * time.Minute)["data"]; sent > 0 || s.backupsOn(stay...) != before+2 {
 		t.Fatalf("%d bytes were sent, and %d pins have become %d", sent, before, s.backupsOn(stay...))
 	}
 	s.walk(camp, upTo(0, 6)...)
