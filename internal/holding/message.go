@@ -45,6 +45,7 @@ const (
 	opRecital                   // the key, version and line of some pinned bodies whose numbers were drawn
 	opSettling                  // key and version of a settled one, and its owner's signature
 	opIntroduce                 // whether to answer, and what gives two devices a secret for their receipts
+	opDoubted                   // the key and version of some bodies that it sends or has sent, though they may be outdated
 )
 
 // Anyone addresses a message to all who hear it.
@@ -105,6 +106,8 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		h.Notices.hearSettling(&m)
 	case opIntroduce:
 		h.Shelf.receipts.hearIntroduction(&m)
+	case opDoubted:
+		h.spread.hearDoubts(&m)
 	case opFellow:
 		h.Shelf.hearFellow(&m)
 	case opFarWord:

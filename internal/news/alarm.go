@@ -52,6 +52,11 @@ func (a *alarm) standing(now time.Duration) (doubted owners) {
 	return doubted
 }
 
+// AlarmStands reports whether an alarm stands for an owner's items, so that the neighbours doubt them too.
+func (n *News) AlarmStands(now time.Duration, owner item.DeviceID) bool {
+	return n.alarm.standing(now).has(owner)
+}
+
 // renewals is an alarm or an all-clear as it travels.
 type renewals struct {
 	owners owners

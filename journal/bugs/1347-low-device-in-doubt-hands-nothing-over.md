@@ -12,6 +12,6 @@
 | --- | --- |
 | The same for a partner that has only fallen silent | It sent an outdated version to a reader, in `TestABackupInDoubtIsNotSentToAReaderThatAsksForIt`. So a version with a partner is now on offer only while it is being placed |
 
-**Cost.** A low or stopping device in doubt may send an outdated version to a new holder, as a last copy already could. Neither serves it. `cairn handover` still waits for the news.
+**Cost.** A low or stopping device in doubt may send an outdated version to a new holder, as a last copy already could. Neither serves it, since [1388](1388-taker-serves-doubted-version.md). `cairn handover` still waits for the news.
 
 **Test.** `TestALowDeviceInDoubtHandsOverWhatMayBeTheLastCopy` failed before, in both cases.

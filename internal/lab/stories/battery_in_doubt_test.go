@@ -42,3 +42,35 @@ func TestALowDeviceInDoubtHandsOverWhatMayBeTheLastCopy(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1388. A radio that is heard one way raises no alarm, so only the backup has cause for doubt.
+func TestWhoeverIsSentAVersionInDoubtSharesTheDoubtWhileItLasts(t *testing.T) {
+	t.Parallel()
+	const vansMate = 4
+	s := beginUnder(t, "lru", crew(5, 3000))
+	t.Cleanup(s.Close)
+	s.MayBreak("converged/still-serving", lastCopyInDoubt, backup, newcomer)
+	old := s.Get(backup, note).Version
+	s.walk(mobility.Point{X: -90}, owner)
+	s.walk(hill, backup, newcomer)
+	s.expectToRead(s.Save(owner, note), colleague)
+	s.RunFor(time.Minute)
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		inVan := func(device int) bool { return device == colleague || device == vansMate }
+		return inVan(frame.From) != inVan(to) && (frame.From != colleague || to != backup)
+	}
+	s.walk(hill, colleague, vansMate)
+	s.RunFor(time.Minute)
+	s.Expect(s.Read(backup, backup, note), record.CatchingUp)
+	s.warn(10*time.Minute, backup)
+	for range 900 {
+		if s.RunFor(100 * time.Millisecond); s.peek(newcomer, note).Served() {
+			t.Fatalf("at %v the taker serves it", s.Now())
+		}
+	}
+	if !slices.Contains(s.Holders(note, old), newcomer) {
+		t.Fatal("it was not handed over")
+	}
+	s.walk(harbour, colleague)
+	s.Within(time.Minute, "the doubt has ended", func() bool { return s.peek(newcomer, note).Served() && s.peek(backup, note).Served() })
+}

@@ -1,0 +1,17 @@
+# 1388. The taker of a version in doubt served it
+
+**Fixed.** **Found** by a model testing the fixes from outside. The fix of 1347 opened this way to it. By the code, a repair in doubt had it too.
+
+**Showed** on real nodes. A backup heard a van one way, and doubted its version. Its battery ran low, and it handed that to a neighbour, which served the old text 78 s after the van had come.
+
+**Cause.** Only an alarm spreads doubt, and a radio that is heard one way raises none.
+
+**Fix.** A device whose doubt has no alarm names the versions that it is about to send, 2 s ahead and then every second while it has cause (`holding/told_doubt.go`). Its neighbours doubt those versions until 10 s after the last telling, and pass that on to nobody.
+
+**Not chosen, on paper.** An alarm for that owner: one broken radio beside a low battery would stop a whole island's reads of it.
+
+**Left.** The doubt ends with the sender, as it would if the van left. Nothing then joins the taker to the van.
+
+**Cost.** Such a repair or handover begins 2 s later, and takes a frame a second.
+
+**Test.** `TestWhoeverIsSentAVersionInDoubtSharesTheDoubtWhileItLasts` fails without the fix.
