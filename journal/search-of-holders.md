@@ -47,7 +47,7 @@ It does not check that a release rests on holders heard in this run.
 
 | Row | State |
 | --- | --- |
-| R1.6 | **An attempt failed.** A partner unheard for 30 s counted as missing, so its versions got a third at once. Four tests then failed, among them `TestOutOfReachIsNotLostUntilHalfAnHour`: a dead partner looks like one that has walked off, so every split copies. It was not priced |
+| R1.6 | **An attempt failed.** A partner unheard for 30 s counted as missing, so its versions got a third at once. Four tests then failed, among them `TestOutOfReachIsNotLostUntilHalfAnHour`: a dead partner looks like one that has walked off, so every split copies. It was not priced. The survivor has the same frames whether its partner has died out of reach or works on there, so only a third made beforehand serves both |
 | R1.8 | [Bug 1349](bugs/1349-last-copies-evicted.md) fixes what a device can know |
 | R1.9 | [Bug 1288](bugs/1288-edit-drops-pin-abroad.md) fixes one part |
 | R3.8 | Fixed as [bug 1236](bugs/1236-nearly-full-budget-refuses-deletions.md) |
