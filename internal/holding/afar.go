@@ -35,10 +35,10 @@ func (b Broadcast) Subject() (subject string, bulletin bool) {
 		m.Byte() // the share, and its page
 		m.Uint(math.MaxUint32)
 		return string(b[:len(b)-m.Len()]), true
-	case opSummary, opSettling, opFarWord:
+	case opSummary, opAskSettlings, opFarWord:
 		return string(b[:len(b)-m.Len()]), m.Op != opFarWord
 	}
-	return string(b), false
+	return string(b), m.Op == opSettling
 }
 
 // HeldUp returns a message as it would have been written so much later, give or take the blur: the age of a write in it counts from its hearing.

@@ -15,37 +15,38 @@ import (
 type Op byte
 
 const (
-	OpAsk         Op = iota + 1 // key, version (0 if not yet signed), size, motive, terms, perhaps fresh bytes: is there room?
-	opAccept                    // ticket, highest version known, wall clock: room is reserved
-	opRefuse                    // refusal
-	OpOffer                     // ticket, version, timing, and a third's fellows or a parcel's key and commit: come and get it
-	opWorking                   // the body is being collected
-	OpStored                    // version, session, disk, whether it is to be switched off, key, whether it is counted on, perhaps a tag: it is synced here
-	OpClaim                     // whether to claim back, then the key, version and line of each body held
-	OpVerdict                   // session, disk, then a verdict for each, a signature if any lets a body go, and the fellows of each own one
-	opMove                      // key, whether it has no room to read: this device holds too many backups, so move this one
-	opSurvey                    // key and version of each body: who has a copy?
-	opCopies                    // a bit for each that is here, and for each that is pinned
-	OpRelay                     // a route, and a message for a device out of direct reach
-	OpShow                      // timing and commit of a claimed body, for one more verdict
-	OpWanted                    // key, version: its owner needs this displaced body
-	opAskWitness                // key, version, line and mark of each old write: who has a commit that follows it?
-	opWitness                   // such a commit, or nothing
-	opSummary                   // a checksum of each share of the notices. One that is addressed gets one back
-	opNotices                   // a page of one share: the numbers of both, then each key, version and state. Its token counts the revoked keys
-	opRelayed                   // an opRelay has come this far
-	opStock                     // key and version of each body: which have you pinned, and do you stay?
-	opInStock                   // whether it stays, its room for copies, a bit for each that is pinned and for each that is a copy
-	opAskDiscards               // key and version of each hidden body: has its owner discarded it?
-	opDiscards                  // those that it has, and its signature
-	opAskListed                 // key, and a mark as the token: whose list from an earlier release has this write?
-	opListed                    // key, and the version that it made
-	opFarWord                   // its battery's time and whether it is leaving, as in a beacon
-	opFellow                    // key, version, and a device that has confirmed its pin of that
-	opRecital                   // the key, version and line of some pinned bodies whose numbers were drawn
-	opSettling                  // key and version of a settled one, and its owner's signature
-	opIntroduce                 // whether to answer, and what gives two devices a secret for their receipts
-	opDoubted                   // the key and version of some bodies that it sends or has sent, though they may be outdated
+	OpAsk          Op = iota + 1 // key, version (0 if not yet signed), size, motive, terms, perhaps fresh bytes: is there room?
+	opAccept                     // ticket, highest version known, wall clock: room is reserved
+	opRefuse                     // refusal
+	OpOffer                      // ticket, version, timing, and a third's fellows or a parcel's key and commit: come and get it
+	opWorking                    // the body is being collected
+	OpStored                     // version, session, disk, whether it is to be switched off, key, whether it is counted on, perhaps a tag: it is synced here
+	OpClaim                      // whether to claim back, then the key, version and line of each body held
+	OpVerdict                    // session, disk, then a verdict for each, a signature if any lets a body go, and the fellows of each own one
+	opMove                       // key, whether it has no room to read: this device holds too many backups, so move this one
+	opSurvey                     // key and version of each body: who has a copy?
+	opCopies                     // a bit for each that is here, and for each that is pinned
+	OpRelay                      // a route, and a message for a device out of direct reach
+	OpShow                       // timing and commit of a claimed body, for one more verdict
+	OpWanted                     // key, version: its owner needs this displaced body
+	opAskWitness                 // key, version, line and mark of each old write: who has a commit that follows it?
+	opWitness                    // such a commit, or nothing
+	opSummary                    // a checksum of each share of the notices. One that is addressed gets one back
+	opNotices                    // a page of one share: the numbers of both, then each key, version and state. Its token counts the revoked keys
+	opRelayed                    // an opRelay has come this far
+	opStock                      // key and version of each body: which have you pinned, and do you stay?
+	opInStock                    // whether it stays, its room for copies, a bit for each that is pinned and for each that is a copy
+	opAskDiscards                // key and version of each hidden body: has its owner discarded it?
+	opDiscards                   // those that it has, and its signature
+	opAskListed                  // key, and a mark as the token: whose list from an earlier release has this write?
+	opListed                     // key, and the version that it made
+	opFarWord                    // its battery's time and whether it is leaving, as in a beacon
+	opFellow                     // key, version, and a device that has confirmed its pin of that
+	opRecital                    // the key, version and line of some pinned bodies whose numbers were drawn
+	opSettling                   // key and version of a settled one, and its owner's signature
+	opIntroduce                  // whether to answer, and what gives two devices a secret for their receipts
+	opDoubted                    // the key and version of some bodies that it sends or has sent, though they may be outdated
+	opAskSettlings               // key and version of some that are said to be settled: who has the signature?
 )
 
 // Anyone addresses a message to all who hear it.
@@ -108,6 +109,8 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		h.Shelf.receipts.hearIntroduction(&m)
 	case opDoubted:
 		h.spread.hearDoubts(&m)
+	case opAskSettlings:
+		h.Notices.hearAskSettlings(&m)
 	case opFellow:
 		h.Shelf.hearFellow(&m)
 	case opFarWord:

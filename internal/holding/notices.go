@@ -56,7 +56,8 @@ type notices struct {
 	start   levelling
 
 	hearsay     map[VersionID]bool // its state is above Kept only on another device's word
-	revokedKeys uint64             // see heedRevocation
+	settlings   settlings
+	revokedKeys uint64 // see heedRevocation
 
 	summaryAt, summaryEvery time.Duration
 	agreeing                int           // neighbours' summaries since the last was due
@@ -68,13 +69,12 @@ type share struct {
 	ids    []VersionID // highest version first
 	sum    uint32
 	sendAt time.Duration
-
-	settlingsSent int
 }
 
 func newNotices(d *Device) *notices {
 	n := &notices{Device: d, States: map[VersionID]notice{}, KeptOf: map[item.Key][]item.Version{}, highest: map[item.Key]item.Version{}, summaryAt: wire.Never, askAt: wire.Never}
 	n.keptAt, n.hearsay, n.revokedKeys = map[VersionID]time.Duration{}, map[VersionID]bool{}, d.heededKeys()
+	n.settlings = settlings{sendAt: wire.Never, askAt: wire.Never}
 	n.start = levelling{askAt: wire.Never, early: map[item.Key][]earlyNotice{}}
 	for note, value := range d.Store.Notes(NoticeNotes) {
 		if id, ok := parseNoteName(NoticeNotes, note); ok {
@@ -89,7 +89,7 @@ func newNotices(d *Device) *notices {
 	for at := range n.shares {
 		n.shares[at].sendAt = wire.Never
 	}
-	n.toSign, n.changed = nil, nil
+	n.toSign, n.changed, n.settlings.owed = nil, nil, nil
 	return n
 }
 
@@ -204,6 +204,9 @@ func (n *notices) Set(id VersionID, state notice) {
 	} else if n.hearsay[id] && state > Kept {
 		n.writeNote(beneathNotes, id, state, false)
 	}
+	if state == Settled && n.Store.Note(NoteName(settlingNotes, id)) == nil {
+		n.oweSettling(id)
+	}
 }
 
 // take does so on another's word.
@@ -231,6 +234,8 @@ func (n *notices) raise(id VersionID, state notice) {
 	}
 	if n.record(id, state); state == hidden {
 		n.askSoon()
+	} else if state == Settled {
+		n.askForSettlingsSoon()
 	} else if state == Discarded {
 		n.toSign = append(n.toSign, id)
 	}
@@ -324,11 +329,11 @@ func (n *notices) step() {
 				w.Uint(uint64(page))
 				n.broadcast(append(w, n.encode(s.page(page))...))
 			}
-			n.sendSettlings(at)
 		}
 		n.WakeBy(s.sendAt)
 	}
 	n.stepStart()
+	n.stepSettlings()
 	n.signDiscards(n.toSign, Anyone, n.broadcast)
 	if n.toSign = nil; n.Now >= n.askAt {
 		n.askOwners()

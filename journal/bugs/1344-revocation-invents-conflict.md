@@ -12,8 +12,8 @@
 | --- | --- |
 | Let the word stand for a device's own readers until the owner is heard of, and pass it on only as `Kept` | A forged `Settled` hid a conflict while the owner stayed away, and a device that came later flagged a true one |
 
-**Left.** A signature is not asked for. If no device of an island has caught it, or an earlier build did the settling, a revocation flags the conflict there until word comes from the owner.
+**Left.** If an island parts in the seconds before it has the signature, or an earlier build did the settling, a revocation flags the conflict there until word comes from the owner. See also [1395](1395-settling-lacks-its-signature.md).
 
-**Cost.** About 200 bytes on the air for each settled version in a share that is sent, four at most, and a note of that size.
+**Cost.** About 200 bytes for each settled version, in a note and each time that it is passed on.
 
 **Tests.** The story `TestARevocationMakesNoConflictOfWhatAnAbsentOwnerSettled` fails without the fix. `TestAnOwnerThatWasAwayAtARevocationUndoesAFindersSettling` has the other side, and was marked.

@@ -68,3 +68,39 @@ func TestARevocationMakesNoConflictOfWhatAnAbsentOwnerSettled(t *testing.T) { //
 	b.Place(owner, beside(harbour, owner))
 	staysSettled("when the owner is back")
 }
+
+func TestManySettledVersionsStaySoAtALinkedSiteAndOnALatecomer(t *testing.T) { // bug 1395
+	t.Parallel()
+	const items = 40
+	sc := twoSites(simtest.Together, notes(items, 300)...)
+	for n := range sc.Items {
+		sc.Items[n].Exists = false
+	}
+	b := onDemand(t, sc).withBase()
+	saveAll := func() {
+		for n := range items {
+			b.Save(owner, n)
+		}
+	}
+	b.walk(harbour, colleague)
+	saveAll()
+	b.wakeAtTheHarbour(forgetting{disk: scenario.Wipe})
+	saveAll()
+	b.walk(camp, owner, colleague, westVan)
+	b.RunFor(2 * time.Minute)
+	b.Play(eastReader, scenario.Kill, scenario.Wipe, scenario.Start)
+	b.RunFor(30 * time.Second)
+	for _, device := range []int{owner, backup, colleague, westVan} {
+		b.Play(device, scenario.Kill)
+	}
+	b.walk(hill, eastReader)
+	for n, device := range []int{eastReader, eastMate} {
+		b.revoke(backup+n, device)
+		b.RunFor(10 * time.Second)
+		for n := range items {
+			if l := b.listing(device, n); l.Displaced == 0 || l.Conflict {
+				t.Fatalf("device %d tells of item %d's version %d, as a conflict: %v", device, n, l.Displaced, l.Conflict)
+			}
+		}
+	}
+}
