@@ -231,4 +231,16 @@ func TestTwoWrongClocksEndNoLaterEmergencyOnTheMapOrOnPhones(t *testing.T) {
 		station.draws("sos", "TRAPPED")
 		station.connect().hear("TRAPPED", "cancelled")
 	}
+
+	// A server that has started on a wrong guess follows its device's better age.
+	server := s[0].server
+	server.sharing.Lock()
+	guessed := server.shared.item(itemID{"bo", word.Name})
+	guessed.word = guessed.word.Aged(time.Hour)
+	server.shared.put(guessed)
+	isEnded := server.shared.stands("sos").IsCancellation()
+	if server.sharing.Unlock(); !isEnded {
+		t.Fatal("the ages do not decide it")
+	}
+	eventually(t, "the emergency is back", func() bool { return !server.shared.stands("sos").IsCancellation() })
 }
