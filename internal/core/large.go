@@ -341,9 +341,19 @@ func (n *Node) wantChunks(w *waiter) {
 func (n *Node) evictFor(f *fetch) {
 	// A chunk more allows for the blocks that their files leave unfilled.
 	lacks := n.store.Shortfall() + int64(n.chunks.Count(f.parts).Lacking+item.MaxBodyBytes) - n.store.Free()
-	if lacks > 0 && !n.store.Reclaiming() && n.evictCopies(lacks) {
+	if lacks > 0 && !n.store.Reclaiming() && lacks <= n.evictableBytes() && n.evictCopies(lacks) {
 		n.store.Reclaim()
 	}
+}
+
+func (n *Node) evictableBytes() (bytes int64) {
+	n.settleChunks()
+	for b := range n.store.BodiesAndChunks() {
+		if b.Role == store.Copy && !n.cache.Kept(b.Index) {
+			bytes += int64(b.Bytes)
+		}
+	}
+	return bytes
 }
 
 // movedAt returns when a read's chunks were last on their way, as far as this device can tell.
@@ -362,7 +372,8 @@ func (n *Node) awaitChunks(w *waiter) {
 	if w.WhileMoving {
 		w.deadline = max(w.deadline, movedAt+w.Wait)
 	}
-	staysFull := n.store.Free() == 0 && now >= f.fedAt+stalledAfter && !n.store.Reclaiming()
+	tooFull := n.store.Free() <= int64(n.chunks.Count(f.parts).ToCome())
+	staysFull := tooFull && now >= f.fedAt+stalledAfter && !n.store.Reclaiming()
 	hopeful := now < w.deadline && !staysFull && (now < n.radio.heardAt+aloneAfter || n.uplinks.Working())
 	switch {
 	case lacking == 0 && now < w.deadline+diskWait: // they are being read back
@@ -373,7 +384,7 @@ func (n *Node) awaitChunks(w *waiter) {
 		n.refuseForRoom(w, "The copy budget has no room for this body beside the backups and what is kept. Read it in ranges, or raise --copy-budget.")
 	case hopeful:
 		w.due = min(now+outlookPoll, w.deadline)
-	case n.store.Free() <= int64(n.chunks.Count(f.parts).ToCome()):
+	case tooFull:
 		n.refuseForRoom(w, "This device's disk is too full for a large body. Read it on another, or free some space.")
 	case now < movedAt+stalledAfter:
 		n.refuse(w, ChannelBusy)

@@ -56,11 +56,12 @@ func TestALargeReadThatLacksRoomIsToldSo(t *testing.T) { // bug 1369
 	}
 }
 
-func TestCopiesOnAFullCardGiveWayToALargeRead(t *testing.T) { // bug 1369
+// fullOfCopies gives a reader whose card is full, with 2 MB of copies.
+func fullOfCopies(t *testing.T, body []byte) (s story, reader int) {
 	t.Parallel()
-	sc, body := crew(4, append([]int{1000}, notes(20, 100_000)...)...), noise.Bytes(400_000)
-	reader := addCrew(sc, 1, hill)[0]
-	s := beginUnder(t, "lru", sc)
+	sc := crew(4, append([]int{1000}, notes(20, 100_000)...)...)
+	reader = addCrew(sc, 1, hill)[0]
+	s = beginUnder(t, "lru", sc)
 	s.saveLarge(body)
 	s.RunFor(2 * time.Minute) // after which the notes need no third holder
 	s.walk(camp, reader)
@@ -70,5 +71,23 @@ func TestCopiesOnAFullCardGiveWayToALargeRead(t *testing.T) { // bug 1369
 	s.RunFor(20 * time.Second)
 	s.FillCard(reader)
 	s.RunFor(20 * time.Second)
+	return s, reader
+}
+
+func TestCopiesOnAFullCardGiveWayToALargeRead(t *testing.T) { // bug 1369
+	body := noise.Bytes(400_000)
+	s, reader := fullOfCopies(t, body)
 	s.expectLarge(body, reader)
+}
+
+func TestNoCopyGivesWayToAReadThatCannotFit(t *testing.T) { // bug 1396
+	s, reader := fullOfCopies(t, noise.Bytes(3_000_000))
+	if read := s.Expect(s.readLarge(reader, time.Minute), record.NoRoom); read.End-read.Start > 10_000 {
+		t.Errorf("it was refused after %d ms", read.End-read.Start)
+	}
+	for n := range 20 {
+		if len(s.Holds(reader, 1+n)) == 0 {
+			t.Fatalf("note %d has been evicted in vain", n)
+		}
+	}
 }
