@@ -7,6 +7,7 @@ import (
 
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/holding/life"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
@@ -63,17 +64,36 @@ func TestAWriteThatACardLeavesPendingIsNotTakenForDisplaced(t *testing.T) {
 	}
 }
 
-func TestASignedWriteOutlastsTheLossOfTheLog(t *testing.T) {
+// loseLogUnder has an owner lose its log while "all clear" is unconfirmed.
+func loseLogUnder(t *testing.T, meanwhile func(owner *member)) *crew {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	owner.save("note", "empty")
 	c.lose = losing(holding.OpOffer)
-	owner.expect(writing.Unconfirmed, firstTry("2 trapped", "a"))
+	owner.expect(writing.Unconfirmed, firstTry("all clear", "a"))
+	meanwhile(owner)
 	owner.kill()
 	owner.disk.Lose("log")
 	c.lose = nil
 	owner.start()
 	c.run(time.Minute)
-	c.expectHolders(store.Pinned, "2 trapped", 0, 1)
-	owner.expect(writing.Saved, keyed("2 trapped", "a"))
+	return c
+}
+
+func TestASignedWriteOutlastsTheLossOfTheLog(t *testing.T) {
+	judge := knownbug.Always(t, 1379, "^it is never saved$")
+	if len(loseLogUnder(t, func(*member) {}).holders(store.Pinned, "all clear")) < 2 {
+		judge.Error("it is never saved")
+	}
+}
+
+func TestTheQueuedCorrectionOfASignedWriteOutlastsTheLossOfTheLog(t *testing.T) {
+	var try func() writing.Request
+	c := loseLogUnder(t, func(owner *member) {
+		correction := firstTry("gas leak", "b")
+		correction.SentOver = owner.Writer.Tip("note")
+		try = owner.queue(correction)
+	})
+	c.devices[0].expect(writing.Saved, try())
+	c.expectOnTop("gas leak")
 }

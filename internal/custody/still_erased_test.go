@@ -23,7 +23,7 @@ func TestAHeldUpFirstTryThatLandsRightBehindItsCorrectionKeepsIt(t *testing.T) {
 }
 
 func TestATryThatSaysWhenItLookedErasesNoCorrection(t *testing.T) { // bug 1214
-	for _, how := range []string{"plain", "with no base", "in a stall", "as a repeat", "beside a waiting correction", "after a lost disk", "only racing"} {
+	for _, how := range []string{"plain", "with no base", "in a stall", "as a repeat", "as a repeat after a restart", "beside a waiting correction", "after a lost disk", "only racing"} {
 		t.Run(how, func(t *testing.T) {
 			c := newCrew(t, 1, 2)
 			owner, held := c.devices[0], firstTry("empty", "held up")
@@ -38,6 +38,10 @@ func TestATryThatSaysWhenItLookedErasesNoCorrection(t *testing.T) { // bug 1214
 				c.await(correction)
 			}
 			switch c.step(); how {
+			case "as a repeat after a restart":
+				owner.restart()
+				c.run(5 * time.Second)
+				fallthrough
 			case "as a repeat":
 				held.RepeatAfter = time.Millisecond
 			case "after a lost disk":
@@ -51,6 +55,37 @@ func TestATryThatSaysWhenItLookedErasesNoCorrection(t *testing.T) { // bug 1214
 				c.expectConflict("2 trapped", true)
 			}
 		})
+	}
+}
+
+func TestAHeldUpCreationUndoesNoLaterDeletionUnflagged(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, held := c.devices[0], firstTry("empty", "held up")
+	c.run(time.Minute)
+	held.IfAbsent, held.LookedAt = true, owner.clock()
+	c.run(5 * time.Second)
+	owner.save("note", "2 trapped")
+	owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true})
+	owner.expect(writing.Saved, held)
+	if c.run(time.Minute); !owner.Notices.Conflict(owner.KeyOf(0)) {
+		t.Error("readers are told of no conflict")
+	}
+}
+
+func TestAClockThatJumpsMakesNoConflictOfATimelyRepeat(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, repeat := c.devices[0], keyed("empty", "timely")
+	c.run(time.Minute)
+	repeat.SentOver = owner.save("note", "not searched")
+	c.run(5 * time.Second)
+	repeat.LookedAt = owner.clock()
+	sent := c.now
+	owner.restartWithClock(time.Hour)
+	c.run(3 * time.Second)
+	owner.begin(writing.Request{Name: "note", IfAbsent: true}) // which waits ahead of it, and then fails
+	owner.expect(writing.Saved, c.repeatOf(repeat, sent))
+	if c.run(time.Minute); owner.Displaced(owner.KeyOf(0)) != 0 {
+		t.Error("readers are told of a displaced version")
 	}
 }
 

@@ -11,10 +11,10 @@ import (
 // tip just before it was sent. Either that look is older than a request may take, or the base lacks a write that Tip had been giving
 // for so long. Writers that only race each other show neither, and one with a condition says what it may go over.
 func (wr *Writer) isLate(key item.Key, r Request, t order.Ticket) bool {
-	if t.Restore || r.IfMatch != 0 || r.IfAbsent || r.After != "" || r.Seen != nil {
+	heldUp := wasHeldUp(r, t)
+	if t.Restore || r.IfMatch != 0 || r.IfAbsent && !heldUp || r.After != "" || r.Seen != nil {
 		return false
 	}
-	heldUp := wr.wasHeldUp(r, t)
 	if !heldUp && (t.Kind != order.First || r.SentOver == 0 || r.Stalled) { // in a stall, the look at the tip may have failed
 		return false
 	}
@@ -30,12 +30,6 @@ func (wr *Writer) isLate(key item.Key, r Request, t order.Ticket) bool {
 }
 
 // wasHeldUp reports whether a try seems to have been sent long after its client's look at the tip, or in another disk's time.
-func (wr *Writer) wasHeldUp(r Request, t order.Ticket) bool {
-	switch {
-	case r.LookedAt == 0:
-		return false
-	case t.Kind == order.First:
-		return r.LookedAt+ageError < t.Earliest || r.LookedAt > t.Latest+ageError
-	}
-	return t.Kind == order.Dated && r.LookedAt >= wr.run.Began && r.LookedAt+ageError < t.Earliest
+func wasHeldUp(r Request, t order.Ticket) bool {
+	return r.LookedAt != 0 && (t.Kind == order.First || t.Kind == order.Dated) && (r.LookedAt+ageError < t.Earliest || r.LookedAt > t.Latest+ageError)
 }

@@ -92,12 +92,8 @@ func New(h *holding.Holder) *Writer {
 	for _, b := range h.Shelf.Bodies() {
 		switch {
 		case !wr.Owns(b.Index) || b.Role != store.Pending:
-		case b.Partner != wr.Self && !h.Store.LogWasHarmed(): // it was never synced, and its client may have been told so
+		case b.Partner != wr.Self: // it was never synced, and its client may have been told so
 			h.Shelf.Drop(b, life.Unsign)
-		case b.Partner != wr.Self:
-			b.Partner = wr.Self
-			_ = h.Shelf.Update(b) // only another role can fail
-			fallthrough
 		default:
 			wr.unread = append(wr.unread, b)
 		}

@@ -13,7 +13,9 @@
 **Second fix.** That try, one with no base, or one that lands within those 2 s, looked exactly like a second writer's. So a request can now say more. The listing that gives the tip gives its time too, and the Go client sends that back as `Cairn-Tip-Ms`.
 A try or dated repeat that seems to have been sent over 2 s after that look keeps every write that its base lacks. Writers who only race each other have looked just now. `put`, `rm` and the page send conditions, which cover both.
 
-**Left.** A client that sends neither that time nor a condition, and a try that is overtaken within 2 s of its look. The next paragraph shows that no owner can mend those.
+A new tester found two gaps in its first form, which are closed: a repeat whose look was from before a restart, and `If-None-Match: *` over a later deletion.
+
+**Left.** An owner whose clock loses time while it is off sees a shorter hold. Also a client that sends neither that time nor a condition, and a try that is overtaken within 2 s of its look. The next paragraph shows that no owner can mend those.
 
 **A third attempt** took out those 2 s. The marked test then passes, but its requests are also, byte for byte and at the same times, those of a second writer that looked at the tip just before the correction. A whole disk would then conflict with itself, with no fault. An owner has only bytes and times to go by, so no fix keeps both promises. 100 seeds of the search did not show that cost, since a simulated look takes no time.
 
