@@ -6,7 +6,7 @@
 
 **Cause.** A new name needs no proof, and none is ever forgotten.
 
-No fix was built. These were weighed on paper:
+One trial lifted the bound on owners, and the marked test then passed. It is not in, since it only moves the bar: by the code, 10,000 frames of invented names reach the bound on items instead. A story of that had not ended after 280 s. These were weighed on paper:
 
 | Option | Against |
 | --- | --- |

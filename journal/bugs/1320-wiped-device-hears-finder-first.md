@@ -1,6 +1,6 @@
 # 1320. A wiped device takes a finder's deletion beside a neighbour that knows better
 
-**Fixed** by radio. **Found** by a model reading the journal (R1.21).
+**Fixed** by radio, and **open** over links. **Found** by a model reading the journal (R1.21).
 
 **Showed** in the simulator, with unchanged devices, on 41 of 60 seeds. A wiped device started between a lost one and a sound one. It had the list within a second, but the finder's deletion sooner, and brought that to everybody. It is flagged and erases nothing.
 
@@ -17,7 +17,9 @@ The shift also made case 24 of `FuzzMutatedFrames` break `not-saved-appeared`. T
 
 **Cost.** Such a device takes no backup in its first half second.
 
-**Left,** by reading. A link is not held back, so a finder that dials an empty base before any sound van is trusted. So is one beside a whole card's image, which looks like a restart, and one that drowns every offer.
+**Left.** A finder that dials a wiped base before any sound van is still trusted, on all of 20 seeds: `TestAWipedBaseTakesNothingFromAFinderThatDialsItFirst`, marked.
+As a trial, an empty listener hung up on every caller without a list for its first 15 s. That ended the bug, but every new base waits too, and four stories of links then had writes or reads refused. It is not in.
+By reading, a finder is also trusted beside a whole card's image, which looks like a restart, or if it drowns every offer.
 
 **The rest of R1.21.** A deletion from before the revocation is the owner's own to every device, as [53](53-finder-blocks-name.md) shows. A list from an older folder cannot name a spare that it does not know, and `import` exits 2 with that name. Both have their tests in `finder_test.go`.
 

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
@@ -98,5 +100,22 @@ func TestAWipedDeviceTakesNothingFromAFinderBesideANeighbourThatKnows(t *testing
 	b.RunFor(5 * time.Second)
 	if read := b.peek(newcomer, note); read.Outcome == record.Deleted {
 		t.Errorf("a read ends %v", read.Outcome)
+	}
+}
+
+func TestAWipedBaseTakesNothingFromAFinderThatDialsItFirst(t *testing.T) {
+	t.Parallel()
+	sc := twoSites(simtest.Together, 1000)
+	sc.Links = nil
+	base := addBase(sc, eastVan, owner)
+	sc.Links[0].RoundTrip, sc.Links[1].RoundTrip = 2*time.Second, 20*time.Millisecond
+	b := onDemand(t, sc).withBase()
+	b.revoke(owner, base)
+	b.awaitRevocation(time.Minute, eastVan)
+	b.Expect(b.Delete(owner, owner, note), record.Saved)
+	b.Play(base, scenario.Kill, scenario.Wipe, scenario.Start)
+	b.awaitRevocation(time.Minute, base)
+	if listed := b.Node(base).List(b.Clock(base), core.Query{WithDeleted: true}).Items; len(listed) > 0 && listed[0].Deleted {
+		knownbug.Expect(t, 1320, "^the base has taken the deletion$").Error("the base has taken the deletion")
 	}
 }
