@@ -280,7 +280,8 @@ func (s *Shelf) Announce(sealed *item.Sealed, t history.Timing) {
 		s.Store.NoteBlur(s.Now, sealed.Key(), sealed.Version, t.At, t.Blur)
 	}
 	if i, ok := s.Store.Find(sealed.Key()); ok {
-		if e := s.Store.Entry(i); e.Version > sealed.Version || e.Version == sealed.Version && e.Deleted == sealed.Deleted {
+		knowsBetter := s.Owns(i) && t.Trust == history.Measured && t.Blur == 0 && s.Store.Guess(i) != store.Measured // than the backup that has told of its write
+		if e := s.Store.Entry(i); e.Version > sealed.Version || e.Version == sealed.Version && e.Deleted == sealed.Deleted && !knowsBetter {
 			return
 		}
 	}

@@ -155,6 +155,9 @@ func (n *News) AnnounceGuessed(now time.Duration, l store.Listing, guess store.G
 		q := n.flood.add(i, now, false)
 		q.forced, q.tellings = true, max(firstTellings, n.tellings)
 		n.recital.noteSaved(now, i)
+	} else if err == nil && guess == store.Measured && n.isGuessed(i) && n.order.version(i) == l.Version {
+		n.Store.SetMeasured(i, l.SavedAt)
+		n.ages.note(i, false)
 	}
 	return err
 }

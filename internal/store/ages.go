@@ -65,6 +65,12 @@ func (s *Store) SetGuess(i Index, g Guess) {
 	}
 }
 
+// SetMeasured gives an item's version the time that running clocks have kept for it. Its bodies keep their own.
+func (s *Store) SetMeasured(i Index, savedAt time.Duration) {
+	s.edit(i).SavedAt = savedAt
+	s.SetGuess(i, Measured)
+}
+
 // AgeAtLeast reports whether the age of a version that was saved at this time is only a lower bound.
 // Only the catalog's version has a Guess. Any other is in doubt if it was so then, or is from before a start that no clock could date.
 func (s *Store) AgeAtLeast(i Index, v item.Version, savedAt time.Duration) bool {

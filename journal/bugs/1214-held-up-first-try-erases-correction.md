@@ -17,6 +17,9 @@ A new tester found two gaps in its first form, which are closed: a repeat whose 
 
 **Left.** An owner whose clock loses time while it is off sees a shorter hold. Also a client that sends neither that time nor a condition, and a try that is overtaken within 2 s of its look. The next paragraph shows that no owner can mend those.
 
+**Not fixed.** The Go client gives up its look after 1 s, and then sends neither. A new tester showed that such a try still erases a correction if it is held up too, 2 times in 2.
+Calling every such try late is the first attempt again. Waiting longer for the look, or reckoning the time from an earlier one, was not tried.
+
 **A third attempt** took out those 2 s. The marked test then passes, but its requests are also, byte for byte and at the same times, those of a second writer that looked at the tip just before the correction. A whole disk would then conflict with itself, with no fault. An owner has only bytes and times to go by, so no fix keeps both promises. 100 seeds of the search did not show that cost, since a simulated look takes no time.
 
 **Cost.** A program that sends an outdated `Cairn-Sent-Over`, and not the tip, gets a conflict. So does one that waits over 2 s between its look and its write, if another writes meanwhile. The API has one more field and header.
