@@ -29,7 +29,8 @@ func (n *Node) lacksNews(i store.Index) bool {
 	// The answer stands until the next tick, so that a device serves just what it has reported.
 	doubted, asked := n.doubted[i]
 	if !asked {
-		doubted = n.news.Doubts(n.store.Entry(i).OwnerID) && n.now > n.latestAt(i)+vouchedFor && !n.news.Confirmed(n.now, i)
+		e := n.store.Entry(i)
+		doubted = n.news.DoubtsVersion(e.OwnerID, e.Version) && n.now > n.latestAt(i)+vouchedFor && !n.news.Confirmed(n.now, i)
 		n.doubted[i] = doubted
 	}
 	return doubted

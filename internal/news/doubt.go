@@ -86,14 +86,17 @@ func (n *News) late() bool { return n.verdict.behindFor > overdueAfter }
 func (n *News) InDoubt() bool { return n.doubted|n.unasked != 0 || len(n.deafAhead) > 0 }
 
 // Doubts reports that the device may have lacked news of an owner's items for so long that its copies may not be served.
-func (n *News) Doubts(owner item.DeviceID) bool {
-	return n.doubted.has(owner) || n.mayBeBeyondAsking(owner)
+func (n *News) Doubts(owner item.DeviceID) bool { return n.DoubtsVersion(owner, 0) }
+
+// DoubtsVersion is Doubts for one of them.
+func (n *News) DoubtsVersion(owner item.DeviceID, v item.Version) bool {
+	return n.doubted.has(owner) || n.mayBeBeyondAsking(owner, v)
 }
 
 // mayBeBeyondAsking reports whether an owner's news may have long been on a neighbour that hears no question. One that
 // hears nobody recites what it holds. One that hears others sees no need to, so it may hold that of any lot which its tallies do not clear.
-func (n *News) mayBeBeyondAsking(owner item.DeviceID) bool {
-	return n.unasked.has(owner) || slices.Contains(n.deafAhead, owner)
+func (n *News) mayBeBeyondAsking(owner item.DeviceID, v item.Version) bool {
+	return n.unasked.has(owner) && v < n.unaskedUpTo || slices.Contains(n.deafAhead, owner)
 }
 
 // doubtedNow adds the neighbours' latest word to the last verdict, so that an alarm and its end do not wait for a tick at every hop.
@@ -111,7 +114,7 @@ func (n *News) judge(now time.Duration) {
 	v := &n.verdict
 	*v = verdict{behindFor: n.lateness.age(now)}
 	v.add(now, now-n.start.lateBy(now), nil)
-	n.deafAhead, n.unasked = n.deafAhead[:0], 0
+	n.deafAhead, n.unasked, n.unaskedUpTo = n.deafAhead[:0], 0, 0
 	for _, g := range n.gaps.list {
 		if g.counts = n.bearsOnPromise(now, g); g.counts {
 			n.weighGap(now, g, v)
@@ -153,6 +156,7 @@ func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
 	case now >= g.unaskedUntil:
 	case l.HearsAnybody():
 		n.unasked |= ^g.agreed.since(now - doubtAfter)
+		n.unaskedUpTo = max(n.unaskedUpTo, g.agreed.highestSince(now-doubtAfter))
 	case g.richer:
 		n.deafAhead = append(n.deafAhead, g.peer)
 	}

@@ -101,7 +101,7 @@ func (n *News) LevelIn(now time.Duration, key item.Key) bool {
 func (n *News) Confirmed(now time.Duration, i store.Index) bool {
 	e := n.Store.Entry(i)
 	l := n.lookups.find(e.Key)
-	return l != nil && l.level && now < l.confirmedAt+confirmedFor && e.Version >= l.highest && !n.mayBeBeyondAsking(e.OwnerID)
+	return l != nil && l.level && now < l.confirmedAt+confirmedFor && e.Version >= l.highest && !n.mayBeBeyondAsking(e.OwnerID, 0)
 }
 
 func (ls *lookups) find(key item.Key) *lookup {

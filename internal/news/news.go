@@ -121,6 +121,7 @@ type News struct {
 	wantsProof  bool            // of the sender of the last state
 	deafAhead   []item.DeviceID // neighbours that have more, and have long heard nobody
 	unasked     owners          // whose news may be on a neighbour that has long heard only others
+	unaskedUpTo item.Version    // the highest that such news can be
 }
 
 // New starts with the catalog in the store.

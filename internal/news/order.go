@@ -54,6 +54,7 @@ type order struct {
 	state
 	sketches [maxParts]sketch
 	lots     lotSums
+	highest  item.Version
 	catalog  *store.Store
 	sorted   []store.Index // as of when the order was last needed
 	tags     []tag         // by index
@@ -121,6 +122,7 @@ func (o *order) raise(i store.Index, old item.Version) {
 	} else {
 		o.listed++
 	}
+	o.highest = max(o.highest, e.Version)
 	o.digest.toggle(e.Key, e.Version)
 	o.sketches[partOf(e.Key)].count(e.Key, e.Version, plus)
 	o.mass += uint64(e.Version >> item.VersionRandomBits)

@@ -45,8 +45,9 @@ type lotSums [lots]uint64
 
 // tally is a catalog's lotSums as they travel.
 type tally struct {
-	salt   uint16
-	checks [lots]uint32
+	salt    uint16
+	checks  [lots]uint32
+	highest item.Version // in the whole catalog, which so has no successor of this or any above
 }
 
 func (s *lotSums) tally(salt uint16) tally {
@@ -99,13 +100,14 @@ func (n *News) writeTally(w *wire.Writer) {
 	n.tallies.count, n.tallies.beacons = n.tallies.count+1, 0
 	t := n.order.lots.tally(n.tallies.count)
 	w.Fixed(uint64(t.salt), 2)
+	w.Uint(uint64(n.order.highest))
 	for _, check := range t.checks {
 		w.Fixed(uint64(check), lotCheckBytes)
 	}
 }
 
 func readTally(r *wire.Reader) *tally {
-	t := &tally{salt: uint16(r.Fixed(2))}
+	t := &tally{salt: uint16(r.Fixed(2)), highest: item.Version(r.Uint(uint64(item.MaxVersion)))}
 	for lot := range t.checks {
 		t.checks[lot] = uint32(r.Fixed(lotCheckBytes))
 	}
@@ -130,6 +132,14 @@ func (a *agreement) since(at time.Duration) (same owners) {
 		same |= owners(b2i(a.at[lot] >= at)) << lot
 	}
 	return same
+}
+
+// highestSince returns the highest version that the neighbour can have had at a time.
+func (a *agreement) highestSince(at time.Duration) item.Version {
+	if a == nil || a.heardAt < at {
+		return item.MaxVersion
+	}
+	return a.last.highest
 }
 
 // hearTally follows the state that it came with.

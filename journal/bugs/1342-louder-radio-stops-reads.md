@@ -8,7 +8,10 @@
 
 **Fix.** Every third beacon has a tally unasked, and only the lots that it does not clear are doubted. A lot is cleared if it is as it has once been here, so edits that only the van lacks cast no doubt (`news/owners.go`).
 
-**Cost.** 130 bytes in every third beacon, which is under 0.1% of the air by the beacons' pace. Frames are of format 11. As with any stuck news, doubt takes in a 32nd of the owners for each that differs.
-After a restart, a device can no longer show that a lot in which it has more includes the van's.
+**Cost.** 138 bytes in every third beacon, which is under 0.1% of the air by the beacons' pace. Frames are of format 11. As with any stuck news, doubt takes in a 32nd of the owners for each that differs.
+
+**A regression.** A model testing this from outside found that a restarted device refused a note of which the van only lacked the edit. It no longer knew how that lot had been.
+A tally now also has its catalog's highest version, and nothing from that up is doubted. `TestALouderRadioThatIsOnlyBehindStopsNoReadOfALaterEditAfterARestart` failed before.
+Such a device still refuses that lot's lower versions: its tally looks just like that of a van with an edit of one of them.
 
 **Tests.** `TestALouderRadioWithOtherNewsStopsNoCurrentRead` failed before. `TestALouderRadioThatLacksAnEditDoesNotStopItsReads` has the crew ahead.

@@ -6,6 +6,8 @@
 
 **Fix.** A far end ranks lower if its link would take over a second more than twice as long as another's, by its rate or by what its path has carried. A write that is under way leaves it too (`holding/choose.go`). A note passes the larger writes (`uplink/serve.go`).
 
+A second tester found that a repair still stayed on a path that turned out slow. It now leaves that as it does a poor radio link. `TestABasesRepairLeavesAPathThatTurnsOutSlow` failed before.
+
 **Cost.** More of a base's backups gather behind its quick links. The first write over a slow path with no `--link-rate` takes some seconds to find that out.
 
 **Tests.** `TestABaseSavesOverItsQuickLink` and `TestABasesNotePassesItsBodiesOnASlowLink` failed before. `TestABaseSavesOverItsSlowLinkIfTheQuickOneLeadsToNoRoom` guards the other side.

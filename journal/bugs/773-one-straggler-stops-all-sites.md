@@ -1,6 +1,6 @@
 # 773. With many writes, one straggler puts all linked sites in doubt
 
-**Fixed** for single edits, and **open** for a stuck backlog. [The third step](#tallies-in-a-busy-flood) has what is left. Found by [3,200 real processes](../region.md), which refused 41% of reads as `catching-up`, at all five sites at once. The simulator does the same from its second minute.
+**Open**, but fixed for single edits whose tallies cross. [The third step](#tallies-in-a-busy-flood) has what is left. Found by [3,200 real processes](../region.md), which refused 41% of reads as `catching-up`, at all five sites at once. The simulator does the same from its second minute.
 
 **First guess.** A digest reaches 960 changes, which is 32 s of `region`'s writes and 11 s at its peak. A crew that has been away from a van for longer, and has written anything, cannot be shown to have nothing more until it has caught up.
 If that takes 40 s, its richer neighbours raise the alarm, and so does everybody who hears its state quoted. Tallies would narrow it, but are off in a busy flood. The alarm crosses every link. Among 200 crews there seems to be such a straggler nearly always.
@@ -167,9 +167,11 @@ With more lots cleared, more rests on withdrawing that when the neighbour gets l
 | --- | --- | --- |
 | 0f21b032 | 3.86 | 36.5 |
 | Tallies, and [earlier states](861-one-unexplained-state-stops-a-district.md#the-earlier-state) | 0.73 | 32.3 |
+| With tallies that go alone, the rules for witnesses, and the fixes of links | 2.19 | 32.6 |
+| And with dated sketches, at 582849dd | 2.91 | 34.4 |
 
-Neither broke a promise.
+None broke a promise. Each change draws the run anew, and a run has few alarms, so **a gain on whole runs is not shown**. The last run's refusals came from 120 to 240 s, and were not traced.
 
-**Left.** If news of over half of the lots is stuck, all owners are in doubt at all sites. Nothing was played at 3,200 devices.
+**Left.** If news of over half of the lots is stuck, or no tally crosses either, all owners are in doubt at all sites. Nothing was played at 3,200 devices.
 
-**Test.** `TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites` failed before, and passes on 60 seeds.
+**Test.** `TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites` failed before, and passes on 60 seeds. Its case without tallies is marked.

@@ -195,3 +195,35 @@ func TestChunksGetAShareOfALinkThatReadsKeepFull(t *testing.T) { // bug 1373
 		})
 	}
 }
+
+func TestABasesRepairLeavesAPathThatTurnsOutSlow(t *testing.T) { // bug 1370
+	t.Parallel()
+	for slow := range 2 {
+		t.Run(fmt.Sprint(slow), func(t *testing.T) {
+			sc := twoSites(10, 1000)
+			sc.Links = nil
+			base := addBase(sc, westVan, eastVan)
+			keeper := addBase(sc, base)
+			for n := range sc.Links {
+				sc.Links[n].BitsPerS, sc.Links[n].RoundTrip = 20_000_000, 40*time.Millisecond
+			}
+			sc.Links[slow].BitsPerS = 64_000
+			sc.Items[0].Owner, sc.Items[0].Exists = base, false
+			s := onDemand(t, sc)
+			s.Play(westVan, scenario.Unlink)
+			s.Play(eastVan, scenario.Unlink)
+			s.RunFor(20 * time.Second)
+			write, err := s.WriteLarge(base, base, largeItem, noise.Bytes(2_000_000), time.Minute, time.Minute)
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.Expect(write, record.Saved)
+			s.Play(keeper, scenario.Kill, scenario.Wipe)
+			s.Play(westVan, scenario.Relink)
+			s.Play(eastVan, scenario.Relink)
+			s.RunFor(10 * time.Second)
+			s.Play(keeper, scenario.Start, scenario.DiskFull)
+			s.Within(time.Minute, "a van keeps it", func() bool { return len(s.pinsOn(largeItem, westVan, eastVan)) > 0 })
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -84,6 +85,34 @@ func TestALouderRadioThatLacksAnEditDoesNotStopItsReads(t *testing.T) { // bug 1
 				t.Fatalf("at %v a current note is refused as %v", s.Now(), got.Outcome)
 			}
 			s.RunFor(2 * time.Second)
+		}
+	})
+}
+
+func TestALouderRadioThatIsOnlyBehindStopsNoReadOfALaterEditAfterARestart(t *testing.T) { // bug 1342
+	t.Parallel()
+	s, _ := partedWithTheNote(t)
+	s.walk(hill, owner)
+	s.Save(owner, note)
+	s.Expect(s.ReadPatiently(colleague, note), record.OK)
+	s.Play(owner, scenario.Kill)
+	s.RunFor(time.Minute) // until its copy is on the card
+	s.Play(colleague, scenario.Kill, scenario.Start)
+	s.hearOneWay(func() { s.Expect(s.Read(colleague, colleague, note), record.OK) })
+}
+
+func TestAMateOutOfALouderRadiosEarshotServesNoOldCopy(t *testing.T) {
+	t.Parallel()
+	judge := knownbug.Always(t, 1322, "^the old version is still served$")
+	s, _ := partedWithTheNote(t)
+	s.Expect(s.ReadPatiently(colleaguesMate, note), record.OK)
+	edit := s.Save(owner, note)
+	s.Expect(s.ReadPatiently(backup, note), record.OK)
+	s.MayBreak("converged/still-serving", "that is the open bug", colleaguesMate)
+	s.Inject(scenario.Fault{Kind: scenario.Deaf, Device: colleaguesMate, Arg: backup})
+	s.hearOneWay(func() {
+		if s.RunFor(30 * time.Second); s.servesOlderThan(edit, colleaguesMate) {
+			judge.Errorf("the old version is still served")
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -108,8 +109,9 @@ func TestStragglerAtOneSiteStopsNoReadsAtAnother(t *testing.T) {
 func TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
+	const untallied = "many, and no tally crosses"
 	const edited, westMap, eastNote, straggler = 10, 10, 11, eastReader
-	for name, editsPerSecond := range map[string]int{"few": 1, "many": edited} {
+	for name, editsPerSecond := range map[string]int{"few": 1, "many": edited, untallied: edited} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sc := twoSites(simtest.Together, notes(edited+2, 200)...)
@@ -121,7 +123,7 @@ func TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites(t *testing.T)
 			s.Expect(s.ReadPatiently(colleague, westMap), record.OK)
 			s.Play(owner, scenario.Kill) // or it would vouch for its item
 			s.Drop = func(frame medium.Delivery, to int) bool {
-				return frame.From == eastMate && to != straggler && s.bringsNews(frame)
+				return frame.From == eastMate && to != straggler && (s.bringsNews(frame) || name == untallied && s.mayHaveTally(frame))
 			}
 			s.walk(simtest.Away, straggler, eastMate)
 			s.Save(straggler, eastNote)
@@ -130,9 +132,13 @@ func TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites(t *testing.T)
 			s.RunFor(time.Minute)
 			metAt := s.Now()
 			s.walk(siteAt(1), eastMate)
+			var judge testing.TB = t
+			if name == untallied {
+				judge = knownbug.Expect(t, 773, `ended catching-up after ([45]\d|1m)[\d.]*s$`)
+			}
 			readOwnItem := func() {
 				if read := s.Await(s.Read(colleague, colleague, westMap)); !read.Served() {
-					t.Errorf("the other site's read of its own item ended %v after %v", read.Outcome, s.Now()-metAt)
+					judge.Errorf("the other site's read of its own item ended %v after %v", read.Outcome, s.Now()-metAt)
 				}
 			}
 			for end := s.Now() + time.Minute; s.Now() < end; s.RunFor(time.Second) {
