@@ -91,6 +91,20 @@ func (u *Uplinks) tellLetters(l *link, d *draft, bulletins bool) {
 	})
 }
 
+// serveNotes lets the notes that are being saved use the letters' lead, since a backlog of news can take minutes. It returns their bytes.
+func (u *Uplinks) serveNotes(l *link, d *draft) int {
+	before := len(d.Writer)
+	for l.mail.lead < maxLead/2 && d.room() >= leastPiece {
+		note := first(l.requests.list, func(q *request) bool { return q.isNote() && u.canSend(q) })
+		if note == nil {
+			break
+		}
+		u.sendPiece(l, d, note)
+	}
+	l.mail.lead += len(d.Writer) - before
+	return len(d.Writer) - before
+}
+
 // settleLead follows so many bytes of all else. If those have left room, nothing waits, and the letters have the link.
 func (u *Uplinks) settleLead(l *link, d *draft, bytes int) {
 	if l.mail.lead = max(l.mail.lead-bytes, 0); d.room() >= leastPiece {

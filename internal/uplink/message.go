@@ -92,6 +92,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 	}
 	before := len(d.Writer)
 	u.tellNews(l, d, urgentNews)
+	before += u.serveNotes(l, d)
 	u.tellDue(l, d)
 	u.tellWants(l, d, Awaited)
 	u.serve(l, d, Awaited)

@@ -18,6 +18,6 @@ Now any gap of 40 s counts, for the lots that [the holder's tallies](1342-louder
 
 The checker then showed that doubt lapsing for a beacon now and then, when the holder's filter listed the reader by chance. Once begun, it now lasts until the news has come or the link has faded. That story now watches for five minutes.
 
-**Open.** Only those who hear the holder doubt, so a mate out of its earshot serves the old copy. That includes one to which a doubting device has handed its backup on a low battery.
+**Open.** Only those who hear the holder doubt, so a mate out of its earshot serves the old copy.
 An alarm would let one loud radio stop reads at all sites for as long as it stays, with no way to ask it. A holder that recited its latest versions with each tally would end most cases, at the cost of air everywhere. Neither was built.
 `TestAMateOutOfALouderRadiosEarshotServesNoOldCopy` is marked.

@@ -40,6 +40,20 @@ Seed 5301 is much the worst, at nearly two readers in three. Why is not traced. 
 | No change, but one wait of 20 s | 32 |
 
 Our first guess was that the allowance alone is to blame. But with more wants told, the air only fills with more duplicates.
-**Next:** have the reader name one relay in each direction, so that only those pass its want on, and let its answer end the wants along that way.
+
+**Giving the search a direction** did not end it either. These are on one seed of a later build, and none is kept. 0f21b032 had 46 and 54 on two seeds.
+
+| Change, only in a crowd | Refused four times |
+| --- | --- |
+| None | 58 |
+| D: a relay with no source must be 90 m nearer to the owner than any teller. Mostly the owner's place is not known | 58 |
+| D, and F: waiting reads, and relays with a source, borrow further | 59 |
+| D, F, and L: weak wants that nobody waits for are not passed on; and groups want nothing that is out of reach | 47; 61 |
+| O: an owner in earshot counts as a holder. And no relay tells a want if better placed ones list its owner | 48 |
+| O, and Z: only those over 125 m from the reader pass a want on without a source | 48 |
+| O, Z, F and L | 38 |
+
+In each, the crowd went on sending 1.1 to 1.5 MB of bodies in every 5 s, for some 25 to 55 more readers served. So the air is full of bodies that serve no waiting read, whatever becomes of the wants.
+**Next:** trace who asks for those. Relays that the reader names were not built.
 
 **Test.** `TestEverybodyInACrowdGetsANoteFromTwoHopsAway` is marked, and takes 20 s. `TestLargePlans/harbor` is marked too, but CI does not play it.

@@ -19,3 +19,6 @@ In the one that was traced, all three heard the want three times, and sent nothi
 
 **Tried since.** It has not gone: 3 of about 95 seeds had a read of 2.5 to 2.8 s. Refunding the allowance for a want that idle air met at once left one of them, so that was not kept.
 On seed 65 the first read is refused as `catching-up`, with the refund and without. That was not traced.
+
+Of 100 seeds on a later build, 10 had a slow or refused read. We let a read in a group on its own ask four times as often, and free of its allowance while the air was silent. That mended 3.
+Those of the other 7 that we looked at were reads in the first seconds after the start, two of them refused as `catching-up`. It was not kept, since it does not end the bug and changes the air of every lone crew.

@@ -202,3 +202,23 @@ func TestABaseSavesOverItsSlowLinkIfTheQuickOneLeadsToNoRoom(t *testing.T) { // 
 	}
 	s.Close()
 }
+
+func TestABaseSavesANoteWhileItOwesItsOnlyLinkABacklog(t *testing.T) { // bug 1291
+	t.Parallel()
+	sc := sitesWithLongNames(manyNames + 1)
+	sc.Links = nil
+	base := addBase(sc, westVan, eastVan)
+	for n := range sc.Items {
+		sc.Items[n].Exists = false
+	}
+	sc.Items[manyNames].Owner, sc.Items[manyNames].Name, sc.Links[1].BitsPerS = base, "roster", core.MinLinkBitsPerSecond
+	s := onDemand(t, sc)
+	s.awaitNews(time.Minute, base, s.editMany(0, manyNames))
+	s.Play(westVan, scenario.Unlink)
+	s.RunFor(20 * time.Second)
+	s.Edit(base, manyNames)
+	s.Within(15*time.Second, "it is saved", func() bool { return s.listedAt(base, manyNames) > 0 })
+	if s.linkTo(base, eastVan).NewsToSend == 0 {
+		t.Error("it owes no news, so this shows nothing")
+	}
+}
