@@ -12,8 +12,8 @@ import (
 // trade a tally: a short check of each lot. A lot that is as it has once been here is in no doubt, and its clock begins again.
 const (
 	lots = 32
-	// A lot is followed back through lotReach changes. One that differs then passes in one look of 17 million. The next tally has another salt.
-	lotCheckBytes, lotReach = 4, 255
+	// The lots are followed back through all remembered changes. One that differs then passes in one look of a million. The next tally has another salt.
+	lotCheckBytes = 4
 	// tallyEvery leaves most calls short.
 	tallyEvery = 5 * time.Second
 	// A device cannot know who hears it without being heard, so one beacon in so many has a tally unasked.
@@ -64,7 +64,7 @@ func (t *tally) checkOf(sum uint64) uint32 {
 
 // includedOf returns the lots of which this catalog has all that another has: they are the same, but for the latest changes here.
 func (n *News) includedOf(theirs *tally) (included owners) {
-	sums, undone := n.order.lots, [lots]int{}
+	sums := n.order.lots
 	look := func(lot int) { included |= owners(b2i(theirs.checkOf(sums[lot]) == theirs.checks[lot])) << lot }
 	for lot := range lots {
 		look(lot)
@@ -73,7 +73,7 @@ func (n *News) includedOf(theirs *tally) (included owners) {
 		c := n.changeBack(back)
 		e := n.Store.Entry(c.index)
 		lot := lotOf(e.OwnerID)
-		if undone[lot]++; undone[lot] > lotReach || included.has(e.OwnerID) {
+		if included.has(e.OwnerID) {
 			continue
 		}
 		if sums[lot] ^= item.VersionHash(e.Key, c.to); c.from > 0 {

@@ -157,7 +157,7 @@ Between the spells the target of 0.5% was missed too. Some refusals after the st
 
 Tallies were off above 8 writes a second, since every lot then differs. But a lot that a neighbour merely lags in is as it has once been here.
 
-**Fix.** A tally is held against each lot's last 255 changes, and again when the next comes, by when what was in flight has arrived. Its checks have a byte more, so a false match is no likelier for each look. It is now traded in a busy flood too, short of a jam.
+**Fix.** A tally is held against all remembered changes, and again when the next comes, by when what was in flight has arrived. Its checks have a byte more, so one look in a million clears some lot falsely. A reach of 255 changes a lot was tried first, and let a straggler raise a false alarm. It is now traded in a busy flood too, short of a jam.
 
 The story then still failed on 2 seeds of 20, for two causes. Tallies rode in frames with notices, which are the ones that get lost, so they now go alone. And a gap that a sketch had closed left no date, so a neighbour's call dated the next one back to their meeting.
 
