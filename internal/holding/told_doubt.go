@@ -9,7 +9,7 @@ import (
 )
 
 // Some doubt raises no alarm, so a taker need not share it. A device that sends a version in doubt therefore tells its neighbours
-// so, beforehand and for as long as it has cause. They pass that on to nobody, or two could keep each other in doubt for good.
+// so, beforehand and for as long as it has cause. One of them that sends it on tells only the time that is left, or two could keep each other in doubt for good.
 
 const (
 	// doubtLeads a transfer by enough for a second telling, and for the hearers' next tick.
@@ -31,7 +31,7 @@ type toldDoubts struct {
 // hasToldDoubt reports whether the neighbours know of any doubt about a body, and otherwise sees to that.
 func (s *spread) hasToldDoubt(b store.Body) bool {
 	t, id := &s.doubts, s.idOf(b)
-	if !s.Host.DoubtsAlone(b.Index) {
+	if s.doubtLeft(id, doubtLasts) == 0 {
 		return true
 	}
 	if _, told := t.sent[id]; !told {
@@ -54,8 +54,7 @@ func (s *spread) tellDoubts() {
 		return
 	}
 	t.turn = slices.DeleteFunc(t.turn, func(id VersionID) bool {
-		i, _ := s.Store.Find(id.Key)
-		ended := s.Highest(id.Key) != id.Version || !s.Host.DoubtsAlone(i)
+		ended := s.Highest(id.Key) != id.Version || s.doubtLeft(id, doubtLasts) == 0
 		if ended {
 			delete(t.sent, id)
 		}
@@ -67,20 +66,27 @@ func (s *spread) tellDoubts() {
 	}
 }
 
+// doubtLeft returns how long the neighbours are to doubt a version: so long if this device has cause itself.
+func (s *spread) doubtLeft(id VersionID, own time.Duration) time.Duration {
+	if i, known := s.Store.Find(id.Key); known && s.Host.DoubtsAlone(i) {
+		return own
+	}
+	return max(s.doubts.heard[id]-s.Now, 0).Truncate(time.Second)
+}
+
 func (s *spread) sayDoubted(ids []VersionID) {
-	w := Message(opDoubted, Anyone, uint64(len(s.doubts.turn)/doubtsPerMessage))
+	w, tellings := Message(opDoubted, Anyone, 0), len(s.doubts.turn)/doubtsPerMessage+1 // from one of a version to its next
 	for _, id := range ids {
 		id.Write(&w)
+		w.Age(min(s.doubtLeft(id, doubtLasts*time.Duration(tellings)), auditEvery), time.Second)
 	}
 	s.broadcast(w)
 }
 
-// hearDoubts takes the token for the number of tellings between two of the same version.
 func (s *spread) hearDoubts(m *Heard) {
-	lasts := doubtLasts * time.Duration(min(m.Token, uint64(auditEvery/doubtLasts))+1)
 	for m.More() {
-		if id := readVersionID(&m.Reader); m.OK() {
-			SetBounded(s.doubts.heard, id, s.Now+lasts)
+		if id, left := readVersionID(&m.Reader), m.Age(time.Second); m.OK() {
+			SetBounded(s.doubts.heard, id, max(s.doubts.heard[id], s.Now+min(left, auditEvery)))
 		}
 	}
 }

@@ -12,5 +12,6 @@
 
 With that and [bug 1317](1317-link-crawls-after-path-slows.md), all 13 known seeds that broke `unreadable-at-end` pass. Of 10,000 new ones from 54300000, two broke it, as they do at 0f21b032.
 In 54305399 the reason is `no-room`. In 54305436 the body had just crossed its third link when the read's wait ended. None served an old version.
+On a later build, 54402820 and 54406194 break it too. They pass at 0f21b032 and 582849dd, which may only draw them otherwise, and were not traced.
 
 **Test.** `TestAReadDoesNotAskOnlyTheLinkThatBroughtTheNews` and `TestAReadAsksOtherLinksOnceTheLikelyOneKeepsItWaiting` failed before. `TestChainedSeedsBreakNoPromise` has seeds of both causes.

@@ -6,11 +6,11 @@
 
 **Cause.** Only an alarm spreads doubt, and a radio that is heard one way raises none.
 
-**Fix.** A device whose doubt has no alarm names the versions that it is about to send, 2 s ahead and then every second while it has cause (`holding/told_doubt.go`). Its neighbours doubt those versions until 10 s after the last telling, and pass that on to nobody.
+**Fix.** A device whose doubt has no alarm names the versions that it is about to send, 2 s ahead and then every second while it has cause (`holding/told_doubt.go`). Its neighbours doubt those versions until 10 s after the last telling. A second tester found the same one hop further, so a taker that sends the version on tells the time that is left. `TestATakerThatHandsAVersionOnPassesItsDoubtOn` failed before.
 
 **Not chosen, on paper.** An alarm for that owner: one broken radio beside a low battery would stop a whole island's reads of it.
 
-**Left.** The doubt ends with the sender, as it would if the van left. Nothing then joins the taker to the van.
+**Left.** A taker that is killed and started was seen to send the version to a reader, probably before the next telling. That reader then serves it, as [any mate out of earshot](1322-holder-hears-only-others.md) does. The doubt ends with the sender, as it would if the van left. Nothing then joins the taker to the van.
 
 **Cost.** Such a repair or handover begins 2 s later, and takes a frame a second.
 

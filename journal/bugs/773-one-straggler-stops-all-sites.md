@@ -170,6 +170,7 @@ With more lots cleared, more rests on withdrawing that when the neighbour gets l
 | With tallies that go alone, the rules for witnesses, and the fixes of links | 2.19 | 32.6 |
 | And with dated sketches, at 582849dd | 2.91 | 34.4 |
 
+On seed 7736, 0f21b032 refused 2.85% and missed 28.2. A build with all but the longer reach refused 3.31% and missed 29.5.
 None broke a promise. Each change draws the run anew, and a run has few alarms, so **a gain on whole runs is not shown**. The last run's refusals came from 120 to 240 s, and were not traced.
 
 **Left.** If news of over half of the lots is stuck, or no tally crosses either, all owners are in doubt at all sites. Nothing was played at 3,200 devices.

@@ -24,7 +24,7 @@ We first guessed a hidden sender, but every device in the reader's range could s
 
 On seed 1 each of those came after 900 ms, and the one device that we asked rated its links to the other crew at 0.8 to 0.9.
 
-**Fix.** On busy air the reason is `channel-busy` while a neighbour on a usable link has not told of the item's page, or is its owner. The second covers the recorded case, whatever became of its page. That mends the reason; the read still misses.
+**Fix.** On busy air the reason is `channel-busy` while a neighbour on a usable link has not told of the item's page, or is its owner. The second covers the recorded case, whatever became of its page. That mends the reason; the read still misses. Air that is in use counts as busy even while its price dips, which one seed of 24 showed to be needed.
 
 **Test.** `TestAReadOnBusyAirIsNotToldNoHolderBesideOneWhoseInventoryIsLost` is the last row. **It forces the loss, so it shows the symptom, and perhaps not that run's cause.**
 No mark covers `hasty-miss` in the black box, so `TestLargePlans/harbor` fails when it shows.

@@ -74,3 +74,35 @@ func TestWhoeverIsSentAVersionInDoubtSharesTheDoubtWhileItLasts(t *testing.T) {
 	s.walk(harbour, colleague)
 	s.Within(time.Minute, "the doubt has ended", func() bool { return s.peek(newcomer, note).Served() && s.peek(backup, note).Served() })
 }
+
+func TestATakerThatHandsAVersionOnPassesItsDoubtOn(t *testing.T) { // bug 1388
+	t.Parallel()
+	const vansMate, next = 4, 5
+	s := beginUnder(t, "lru", crew(6, 3000))
+	s.MayBreak("converged/still-serving", lastCopyInDoubt, backup, newcomer, next)
+	old := s.Get(backup, note).Version
+	s.walk(mobility.Point{X: -90}, owner)
+	s.walk(hill, backup, newcomer, next)
+	s.expectToRead(s.Save(owner, note), colleague)
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		inVan := func(device int) bool { return device == colleague || device == vansMate }
+		apart := frame.From == backup && to == next || frame.From == next && to == backup
+		return apart || inVan(frame.From) != inVan(to) && (frame.From != colleague || to != backup)
+	}
+	s.RunFor(time.Minute)
+	s.walk(hill, colleague, vansMate)
+	s.RunFor(time.Minute)
+	s.warn(10*time.Minute, backup)
+	s.RunFor(30 * time.Second)
+	s.warn(10*time.Minute, newcomer)
+	for range 600 {
+		if s.RunFor(100 * time.Millisecond); s.peek(next, note).Served() {
+			t.Fatalf("at %v the second taker serves it", s.Now())
+		}
+	}
+	if !slices.Contains(s.Holders(note, old), next) {
+		t.Fatal("it was not handed on")
+	}
+	s.walk(harbour, colleague)
+	s.Within(time.Minute, "the doubt has ended", func() bool { return s.peek(next, note).Served() && s.peek(backup, note).Served() })
+}

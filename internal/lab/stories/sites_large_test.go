@@ -147,7 +147,9 @@ func TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites(t *testing.T)
 				}
 				readOwnItem()
 			}
-			s.Expect(s.Read(colleague, colleague, eastNote), record.CatchingUp)
+			if name != untallied { // which can lose so many beacons that its link counts as poor
+				s.Expect(s.Read(colleague, colleague, eastNote), record.CatchingUp)
+			}
 		})
 	}
 }
