@@ -38,7 +38,8 @@ func (s *Server) standingOf(l core.Listed) (standing eventStanding) {
 	others := slices.DeleteFunc(s.eventsBeside(l.Name), func(other core.Listed) bool { return other.Owner == l.Owner && other.Name == l.Name })
 	words := each(append(others, l), func(l core.Listed) cot.Word { return s.wordOf(l, len(others) > 0) })
 	shown, own := cot.OnMap(words), words[len(others)]
-	return eventStanding{own, !slices.ContainsFunc(shown, own.Is) || own.HasLapsed(l.Age, l.AgeAtLeast), len(shown) > 1}
+	isPlacedEnding := own.Kind == cot.Ending && l.Place.Known // as a program's is
+	return eventStanding{own, isPlacedEnding || !slices.ContainsFunc(shown, own.Is) || own.HasLapsed(l.Age, l.AgeAtLeast), len(shown) > 1}
 }
 
 // eventsBeside lists the items that are named for the same subject, and the deletions that have kept their types.

@@ -70,6 +70,7 @@ type Word struct {
 	aware   bool      // it has such a list
 	whole   bool      // its type says all of this
 	isRead  bool      // its body is at hand
+	isRough bool      // its event has only whole seconds
 	fate    fate
 }
 
@@ -150,6 +151,14 @@ func (w Word) InPlaceOf(old Word) Word {
 	return w
 }
 
+// MadeBy is the latest that a new word's time can mean.
+func (w Word) MadeBy() time.Time {
+	if w.isRough {
+		return w.At.Add(time.Second)
+	}
+	return w.At.Add(time.Millisecond)
+}
+
 // AsLatest returns a new word as one that replaces its client's earlier ones, at whichever device those were said.
 func (w Word) AsLatest() Word {
 	w.latest = w.client != ""
@@ -169,6 +178,7 @@ func (w Word) Key() string { return fmt.Sprint(w.Content(), w.At.UnixMilli(), w.
 
 func (w *Word) describe(e Event) {
 	w.At, w.Says, w.Holds = e.Moment("time"), code(string(e.bare())), 0
+	w.isRough = !strings.ContainsAny(e.Get("time"), ".,")
 	switch {
 	case e.IsDeletion() || e.IsCancellation():
 		w.Kind = Ending

@@ -104,3 +104,15 @@ func TestAnUnchangedPutAtAnotherDeviceSettlesNoDispute(t *testing.T) {
 		s[1].draws("house", "CLEAR", "GAS")
 	}
 }
+
+// Bug 1402.
+func TestAProgramsCancellationIsNoPointOnTheMap(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[1].connectAs("Crew").say(s, emergency("sos", "TRAPPED", time.Now()))
+	at := time.Now().Truncate(time.Millisecond)
+	s[0].put("sos", cancellation("sos", at), at)
+	merge(0, s...)
+	if shown := s[1].features("sos"); strings.Contains(shown, `"Point"`) {
+		t.Errorf("the map has %s", shown)
+	}
+}

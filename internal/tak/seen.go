@@ -68,7 +68,7 @@ func (c *session) clockShowsSeen(r record, l lesson, word cot.Word, came time.Ti
 func (c *session) unreportedHadSeen(r record, l lesson, v view, word cot.Word) bool {
 	reached, wasPrompt := c.receipts.reached(l.sent)
 	switch {
-	case !reached.IsZero() && !madeBy(word).Before(c.guessedClock(word).shows(reached)):
+	case !reached.IsZero() && !word.MadeBy().Before(c.guessedClock(word).shows(reached)):
 		return true
 	case r.word.IsOfReported() || !r.isHere():
 		return false
@@ -82,15 +82,7 @@ func (c *session) unreportedHadSeen(r record, l lesson, v view, word cot.Word) b
 		return false
 	}
 	since := later(c.receipts.arrival().Add(-clockSlack), r.entry.made.Add(-ageError))
-	return !madeBy(word).Before(c.guessedClock(word).shows(since)) || !madeBy(word).Before(reading{r.word.At, r.entry.made}.shows(since))
-}
-
-// madeBy is the latest that a word's time can mean.
-func madeBy(word cot.Word) time.Time {
-	if word.At.Nanosecond() == 0 {
-		return word.At.Add(time.Second)
-	}
-	return word.At.Add(time.Millisecond)
+	return !word.MadeBy().Before(c.guessedClock(word).shows(since)) || !word.MadeBy().Before(reading{r.word.At, r.entry.made}.shows(since))
 }
 
 // reading ties a client's clock to this device's steady one.
@@ -106,7 +98,7 @@ func (k reading) datesAfter(word cot.Word, moment, came time.Time) bool {
 }
 
 func (k reading) isPast(word cot.Word, moment time.Time) bool {
-	return !k.at.IsZero() && !moment.IsZero() && !madeBy(word).Before(k.shows(moment))
+	return !k.at.IsZero() && !moment.IsZero() && !word.MadeBy().Before(k.shows(moment))
 }
 
 // mayHaveDated does not hold for a word that this clock puts in the future, since that has its time from another.

@@ -244,3 +244,17 @@ func TestTwoWrongClocksEndNoLaterEmergencyOnTheMapOrOnPhones(t *testing.T) {
 	}
 	eventually(t, "the emergency is back", func() bool { return !server.shared.stands("sos").IsCancellation() })
 }
+
+// Bug 1401.
+func TestAnEditThatWasMadeOnTheSecondIsNotTakenForASecondLater(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	crew, chief := s[0].connectAs("Crew"), s[0].connectAs("Chief")
+	chief.say(s, marker("house", "NEW", time.Now()))
+	crew.see("house", "NEW")
+	made := time.Now().Add(time.Second).Truncate(time.Second).Add(time.Microsecond)
+	time.Sleep(time.Until(made.Add(700 * time.Millisecond)))
+	chief.send(marker("house", "GAS", time.Now()))
+	crew.see("house", "GAS")
+	crew.say(s, report("phone-Crew", "Crew"), marker("house", "CLEAR", made))
+	s[1].draws("house", "CLEAR", "GAS")
+}
