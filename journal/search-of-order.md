@@ -18,15 +18,34 @@ It found [bug 1296](bugs/1296-repeat-moves-pipelined-edit.md).
 - A deleted item's displaced bytes, if its owner lost a disk or had a twin, and a tiny table or a commit's full list of refused writes lacks the names of that disk's. Readers must be told of them. That was 8 of the first 4,400 seeds.
 - With tiny tables, an item that gets 15 writes does not exist at the start. The lab's first versions have no receipts, so they look like a lost disk's.
 
-## 20,000 new seeds
+## New seeds
 
-Seeds 52200000 to 52219999 were played on the tree that fixed bugs 1307 to 1312, before its last rebase. They made 2.5 million writes, and six seeds failed. Later changes may redraw them.
+Each run was on a later tree than the one before, and later changes redraw its seeds. No run has passed whole.
 
-| Seed | Rule | What is known |
+| First seed | Played | Failed |
 | --- | --- | --- |
-| 52214720 | `signed-out-of-order` | Fixed, as the second way of the bug above |
-| 52202612 | `not-erased` | The case above, with a twin. It passes now |
-| 52202551 | `displaced-on-one-disk` | **Open.** The owner finds its displaced body damaged while its twin runs. The other holder still counts on it 130 s later |
-| 52217558, and 52004262 before | `acknowledged-early` | **Open.** The owner's file of a queued write is damaged as it is saved, and is fetched back. The write leaves the outbox 0.2 to 0.4 s before that is reported as pinned. Waiting for that sync in `settle` changed nothing, so the damage may be found only after it |
-| 52214423 | `wrong-age` | **Open, not traced.** 3 s short, after a pause and starts in 1970 |
-| 52210132 | `unreadable-at-end` | A read gets `no-room`: 301 KB of a budget of 402 are taken, 131 by a displaced body, and it needs 112 |
+| 52200000 | 20,000 | 6 |
+| 62000000, at 0f21b032 | 20,000 | 5 |
+| 63000000 | 20,000 | 3 |
+| 64000000 | 18,874 | 4 |
+| 65000000 | 20,000 | 7, three by a new rule |
+
+| Seeds | Rule | Whose mistake |
+| --- | --- | --- |
+| 52214720 | `signed-out-of-order` | The product's: [bug 1296](bugs/1296-repeat-moves-pipelined-edit.md) |
+| 52202612 | `not-erased` | The case above, with a twin |
+| 52202551 | `displaced-on-one-disk` | The product's: [bug 1331](bugs/1331-displaced-on-one-disk-beside-twin.md) |
+| 52217558 | `acknowledged-early` | The product's: [bug 1364](bugs/1364-saved-on-file-lost-during-sync.md) |
+| 52214423, 62019775; 65004479 | `wrong-age` | The product's: [bug 1365](bugs/1365-shorter-lower-bound-replaces-longer.md); [bug 1398](bugs/1398-owner-takes-backups-guessed-age.md) |
+| 52210132 | `unreadable-at-end` | The product's: backups and a displaced body leave no room for a read, as in [bug 1048](bugs/1048-read-without-room.md) |
+| 62015098 | `conflict-untold` | The product's: [bug 1332](bugs/1332-twins-earlier-write-on-top.md) |
+| 62017836 | `saved-over-later` | The product's: [bug 1366](bugs/1366-repeat-passes-outranked-edit.md) |
+| 62013185; 63005072; 63011766 | `latest-not-on-top` | The product's: [bug 1367](bugs/1367-image-outranks-a-conflict.md); [bug 1377](bugs/1377-fork-shown-too-early.md); [bug 1378](bugs/1378-guessed-repeat-stays-on-top.md) |
+| 62012273, and probably 65018065 | `latest-not-on-top` | No device can know: [bug 1394](bugs/1394-clock-set-while-off-hides-later-write.md), open |
+| 64013052, 64014223 | `not-erased` | [Bug 1133](bugs/1133-excuse-for-bytes-under-a-deletion.md), open |
+| 63003253 | `displaced-lost` | The checker's, which is left as it is. A wiped owner had signed a repeat of the write, and a deletion replaced that knowingly. No report shows a pending body. `TestADeletionErasesAForgottenWriteWhoseRepeatWaits` plays it |
+| 64004388 | `receipt-lost` | The search's, and mended. A slow card still showed a receipt that had gone before the write was queued |
+| 65018015 | `acknowledged-early` | **Open.** The owner had pinned a queued write, and lost power. Its file was damaged after the start, and the outbox was then answered from the receipt. It had the file back in 0.3 s |
+| 64012879 | `one-holder-at-end` | **Not traced.** A device adopted a lost owner's copy, and had no partner 115 s later |
+| 65004572, 65007288, 65012572 | `level-too-soon` | **Not traced here** |
+| 65018843 | `unreported-copy` | **Not traced.** A device that was paused at its start answered a spot check with the version below its backup, as it resumed |

@@ -144,7 +144,7 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 		return refuseNoRoom
 	case in.calledSafe() && v.motive == forRelief:
 		return refuseNoRoom
-	case in.calledSafe() && v.motive == forSafety && !v.insists:
+	case (in.calledSafe() && v.motive == forSafety || v.motive == forDisplaced && !in.shelf.stays()) && !v.insists:
 		return refuseLeaving
 	}
 	before := in.shelf.firmBytes(min(in.shelf.backupAllowance(), in.shelf.uncrowdedBytes()) - in.reservedBeside(v) - int64(v.size))
