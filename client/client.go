@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -140,6 +141,9 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 		out = out.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { r.connected(got.Conn, header) }}))
 	}
 	response, err := c.config.HTTP.Do(out)
+	if errors.Is(err, net.ErrClosed) && r.method == http.MethodGet { // a watchdog has just closed the connection, and the pool had not noticed
+		response, err = c.config.HTTP.Do(out)
+	}
 	if err != nil {
 		return nil, c.noAnswer(err)
 	}

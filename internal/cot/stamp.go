@@ -21,7 +21,8 @@ func Stamp(e Event, owner, name, contentType string, all []Word, isLate bool) st
 		return contentType
 	}
 	isRepeat := slices.ContainsFunc(all, func(old Word) bool { // nothing sends an ending anew by itself
-		return old.Says == w.Says && !IsReplaced(old, all) && (w.Kind != Ending || !w.At.After(old.At))
+		maySayIt := old.Says == w.Says || old.Says == "" && old.aware && !old.IsRemoved()
+		return maySayIt && !IsReplaced(old, all) && (w.Kind != Ending || old.At.IsZero() || !w.At.After(old.At))
 	})
 	isLast := func(old Word) bool { return old.Owner == owner && old.Name == name }
 	had := slices.DeleteFunc(slices.Clone(all), func(old Word) bool {
@@ -31,9 +32,10 @@ func Stamp(e Event, owner, name, contentType string, all []Word, isLate bool) st
 	w.seen = w.idsOf(all, func(old Word) bool { return slices.ContainsFunc(had, old.Is) || IsReplaced(old, had) }, room)
 	// With those names in its id, no words can name each other.
 	w.id = code(name, w.Says, w.At.UnixMilli(), w.seen)
-	for _, last := range all {
-		if isLast(last) && last.aware && last.Says == w.Says && last.At.Equal(w.At) && len(last.seen)*codeBytes <= room { // it is that very word
-			w.id, w.seen = last.id, last.seen
+	isOverOwn := slices.ContainsFunc(all, func(old Word) bool { return isLast(old) && !IsReplaced(old, all) })
+	for _, same := range all {
+		if (isLast(same) || !isOverOwn) && same.aware && same.Says == w.Says && same.At.Equal(w.At) && len(same.seen)*codeBytes <= room { // it is that very word
+			w.id, w.seen = same.id, same.seen
 		}
 	}
 	return fmt.Sprintf("%s;saw=%s.%s.%s", contentType, w.id, w.home, strings.Join(w.seen, ""))

@@ -52,3 +52,18 @@ func TestAProgramsWordIsNeverGoneButForOneThatCouldHaveBeenMadeOverIt(t *testing
 		}
 	})
 }
+
+// Bug 1406. The device holds the one word of a dispute, and has only news of the other.
+func TestAPutThatMayRepeatAWordWhichHasNotComeSettlesNoDispute(t *testing.T) {
+	put := func(owner, text string, at int64, has ...Word) (listed, read Word) {
+		e := New("house", "b-m-p-s-m", time.Unix(at, 0))
+		e.Detail("remarks").SetText(text)
+		listed = Listed(owner, "tak/house", Stamp(e, owner, "tak/house", schema.EventType, has, false), 100, 1)
+		return listed, listed.With(e)
+	}
+	_, gas := put("bo", "GAS", 1)
+	news, _ := put("ada", "CLEAR", 2)
+	if _, again := put("cy", "CLEAR", 2, gas, news); again.replaces(gas) {
+		t.Error("it has replaced the warning")
+	}
+}

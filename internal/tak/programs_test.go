@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/knownbug"
 )
 
 // Bugs 1300 and 1238.
@@ -114,5 +115,34 @@ func TestAProgramsCancellationIsNoPointOnTheMap(t *testing.T) {
 	merge(0, s...)
 	if shown := s[1].features("sos"); strings.Contains(shown, `"Point"`) {
 		t.Errorf("the map has %s", shown)
+	}
+}
+
+// Bug 1405.
+func TestALateCopyOfAPutEventStaysReplaced(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy")
+	at := time.Now().Truncate(time.Millisecond)
+	s[1].put("sos", emergency("sos", "TRAPPED", at), at)
+	crew := s[0].connectAs("Crew")
+	crew.see("sos", "TRAPPED")
+	crew.say(s, cancellation("sos", time.Now()))
+	s[2].put("sos", emergency("sos", "TRAPPED", at), at)
+	merge(0, s...)
+	s[0].draws("sos")
+}
+
+func TestAnUnchangedPutOverTheOtherWordsItemSettlesNoDispute(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[1].MoveTo(1)
+	at := time.Now().Truncate(time.Millisecond)
+	later := at.Add(time.Second)
+	s[1].put("house", marker("house", "GAS", at), at)
+	s[0].put("house", marker("house", "CLEAR", later), later)
+	merge(0, s...)
+	s[0].draws("house", "CLEAR", "GAS")
+	s[1].put("house", marker("house", "CLEAR", later), later)
+	merge(0, s...)
+	if judge := knownbug.Always(t, 1406, "^the other word is gone$"); !strings.Contains(s[0].features("house"), "GAS") {
+		judge.Error("the other word is gone")
 	}
 }
