@@ -9,3 +9,6 @@
 **Cost.** News waits for about 25 bytes for each such write.
 
 **Test.** `TestABaseGoesOnAndSavesBehindItsOnlyLinksBacklog` failed before.
+
+**Open.** Behind a backlog at 9,600 bit/s, a write's round trips take nearly all of its wait. On some seeds it is unconfirmed, and saved within 2 s more. The story is marked for just that.
+Its messages are repeated two or three times within a round trip. Having the link drop those repeats still left 8 seeds of 80, and broke `TestABaseSavesAndRepairsOverAPathWithAQueue`, so it was not kept. Pausing the news during a write was not tried.

@@ -10,7 +10,7 @@
 
 **Not chosen, on paper.** An alarm for that owner: one broken radio beside a low battery would stop a whole island's reads of it.
 
-**Left.** A taker that is killed and started was seen to send the version to a reader, probably before the next telling. That reader then serves it, as [any mate out of earshot](1322-holder-hears-only-others.md) does. The doubt ends with the sender, as it would if the van left. Nothing then joins the taker to the van.
+**Left.** A taker that is killed and started was seen to send the version to a reader, probably before the next telling. One that is stopped and started no longer tells whom it has handed it to. Those then serve it, as [any mate out of earshot](1322-holder-hears-only-others.md) does. The doubt ends with the sender, as it would if the van left. Nothing then joins the taker to the van.
 
 **Cost.** Such a repair or handover begins 2 s later, and takes a frame a second.
 
