@@ -124,7 +124,7 @@ func TestDoubtEndsAHandoverThatIsUnderWay(t *testing.T) {
 				return dropsNews(frame, to)
 			}
 			pieces, lastPiece = pieces+1, s.Now()
-			return pieces%8 != 0
+			return pieces%16 != 0 // with one in 8, all can have crossed before the doubt
 		}
 		s.Play(newcomer, scenario.Start)
 		s.RunFor(wait)
