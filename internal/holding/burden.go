@@ -55,6 +55,7 @@ type burden struct {
 	exposed   int // of those, on this one
 	overdrawn bool
 	pinned    int           // that it has, less those whose partner is this one
+	shared    int           // those
 	silentAt  time.Duration // when it is overdue, unless it may just have walked away
 
 	atHome     Amount // as in burdens
@@ -99,7 +100,7 @@ func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Dur
 	bs := h.Shelf.burdens
 	bytes, pinned := burdenUnit*int(r.Uint(1<<20)), burdenUnit*int(r.Uint(1<<20))
 	was, known := bs.told[from]
-	b := burden{bytes: bytes, overdrawn: ReadFlag(r), exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now, saidAt: h.Now}
+	b := burden{bytes: bytes, overdrawn: ReadFlag(r), exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], shared: h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now, saidAt: h.Now}
 	if b.atHome, b.room, b.free, b.roomAbroad, b.startedAt = was.atHome, was.room, was.free, was.roomAbroad, was.startedAt; r.More() {
 		b.readEnd(r, h.Now)
 		b.atHome, b.room = Amount{int(r.Uint(maxTold)), atHomeUnit * int64(r.Uint(maxTold))}, roomUnit*int64(r.Uint(maxTold))
@@ -136,6 +137,12 @@ func (bs *burdens) wary() bool { return bs.Now < bs.lostNearbyAt+waryFor || bs.s
 // pinned is what a neighbour last told, with what this device has since given it or taken from it.
 func (bs *burdens) pinned(id item.DeviceID) int {
 	return bs.told[id].pinned + bs.shelf.sharedBytes()[id]
+}
+
+// free is the room for repairs that a neighbour last told, less what this device has since come to share with it.
+func (bs *burdens) free(id item.DeviceID) int64 {
+	b := bs.told[id]
+	return max(b.free-int64(max(bs.shelf.sharedBytes()[id]-b.shared, 0)), 0)
 }
 
 // isLarge reports whether a neighbour has room for twice this device's budget, as a vehicle or a base may.

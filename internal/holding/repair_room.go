@@ -12,7 +12,7 @@ func (s *Shelf) roomForRepairs() int64 { return max(s.budget-s.reserve/2-s.backu
 // leavesRoomForRepairs reports whether, after a write, the devices in reach could still take all that any one of them keeps.
 // A write that adds no more than a note is never held back. Nor is any where that would gain nothing: in a pair, or for a disk
 // that outweighs the budgets of all but the largest other, which may be its partner.
-func (pl *Placer) leavesRoomForRepairs(p *Placement) bool { return pl.leavesRoomWith(p, 0) }
+func (pl *Placer) leavesRoomForRepairs(p *Placement) bool { return pl.leavesRoomWith(p, 0, 0) }
 
 // takesRoomOfRepairs reports whether a new write is to be refused, though it may fit the backups' share. A few who walk
 // away from their crew will rejoin it, so here the room counts of all who are not yet presumed lost, and of any that has yet to tell it.
@@ -27,25 +27,49 @@ func (pl *Placer) takesRoomOfRepairs(p *Placement, peers []Peer) bool {
 			away += b.free
 		}
 	}
-	return !pl.leavesRoomWith(p, away)
+	return !pl.leavesRoomWith(p, away, pl.carrier(peers))
 }
 
-// leavesRoomWith counts so much room beside that in reach.
-func (pl *Placer) leavesRoomWith(p *Placement, elsewhere int64) bool {
+// carrier returns the device whose budget is half as large again as any other in reach, or 0.
+// It has been given that to keep more than the others could, so waiting for their room would make it useless.
+func (pl *Placer) carrier(peers []Peer) item.DeviceID {
+	// Beacons show a budget by its part beyond the backups' share.
+	id, largest, next := pl.Self, pl.budget-pl.reserve/2-pl.shelf.backupAllowance(), int64(0)
+	for _, peer := range peers {
+		b := pl.burdens.told[peer.ID]
+		if part := b.free - b.room; part > largest {
+			id, largest, next = peer.ID, part, largest
+		} else {
+			next = max(next, part)
+		}
+	}
+	if 2*largest < 3*next {
+		return 0
+	}
+	return id
+}
+
+// leavesRoomWith counts so much room beside that in reach, and leaves out the loss of one device.
+func (pl *Placer) leavesRoomWith(p *Placement, elsewhere int64, except item.DeviceID) bool {
 	grows := int64(p.Size - pl.weighed(pl.HeldOf(p.Key)).Bytes)
 	crew := []burden{{pinned: pl.shelf.boundBytes(), free: pl.shelf.roomForRepairs()}}
+	ids := []item.DeviceID{pl.Self}
 	free := crew[0].free + elsewhere - grows
 	for _, peer := range pl.Host.Peers() {
 		if peer.Quality >= usableLink {
-			member := burden{pinned: pl.burdens.pinned(peer.ID) + burdenUnit, free: pl.burdens.told[peer.ID].free}
-			crew, free = append(crew, member), free+member.free
+			member := burden{pinned: pl.burdens.pinned(peer.ID) + burdenUnit, free: pl.burdens.free(peer.ID)}
+			crew, ids, free = append(crew, member), append(ids, peer.ID), free+member.free
 		}
 	}
 	if grows <= item.MaxHeadBytes+item.MaxUrgentBytes || len(crew) <= 2 {
 		return true
 	}
 	for n, lost := range crew {
-		if bytes := int64(lost.pinned); bytes+misplaced(bytes, len(crew)-1)+grows > free-lost.free && bytes <= takersBudgets(crew, n) {
+		hopeless := takersBudgets(crew, n)
+		if ids[n] == pl.Self { // or its own writes could carry it there between two beacons
+			hopeless += hopeless / 2
+		}
+		if bytes := int64(lost.pinned); ids[n] != except && bytes+misplaced(bytes, len(crew)-1)+grows > free-lost.free && bytes <= hopeless {
 			return false
 		}
 	}

@@ -27,6 +27,6 @@ That still left 3 or 4 photos on one device, on four seeds of ten. The room that
 
 **Cost.** A crew refuses writes of over 10 KB sooner: twelve at about 79%, five at 58% and three at half. A pair is not held back, since it has nobody to repair to. A restart forgets the room of those who are away.
 
-**Still open.** Writes of up to 10 KB may fill that room. Holding them to the same bound would stop every status and hazard note once photos have reached it, and no lower bound keeps them from it for good.
+**Still open.** Writes of up to 10 KB may fill that room. Holding them to the same bound would stop every status and hazard note once photos have reached it, and no lower bound keeps them from it for good. Nor is room kept for the loss of [a crew's one large budget](1397-large-budget-did-not-help.md).
 
 **Tests.** `TestWritesLeaveACrewTheRoomToRepairALostMember` and `TestWritesLeaveASmallCrewThatRoomToo` fail without the rules, and `TestAFewWhoWalkAwayCountOnTheirCrewsRoom` without the room of those away. `TestNotesLeaveACrewThatRoomToo` is marked.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/noise"
 )
@@ -53,6 +54,17 @@ func TestABaseRepairsOverItsFasterLink(t *testing.T) {
 			s.Within(time.Minute, "two have the photo", func() bool { return len(s.pinners(bytes)) >= 2 })
 		})
 	}
+}
+
+func TestABaseRepairsOverItsFasterLinkBesideTwoSlowOnes(t *testing.T) {
+	t.Parallel()
+	const bytes = 2_000_000
+	s := onDemand(t, baseWithFarEnds(64_000, 64_000, 10_000_000))
+	s.saveLargeOnTheBackup(bytes)
+	s.loseFarBackup()
+	s.Within(6*time.Minute, "two have the photo", func() bool { return len(s.pinners(bytes)) >= 2 })
+	s.T = knownbug.Expect(t, 1372, `^violations: 1, survives/late-repair 1\n`)
+	s.End()
 }
 
 func TestABaseRepairsOverItsSlowLinkIfTheFasterLeadsToNoRoom(t *testing.T) {

@@ -71,6 +71,57 @@ func TestNotesLeaveACrewThatRoomToo(t *testing.T) {
 	}
 }
 
+// Bug 1397. The handhelds could never take what the van is there to carry.
+func TestALargeBudgetOnOneMemberLetsASmallCrewSave(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const budget, bytes = 4_000_000, 100_000
+	for _, devices := range []int{3, 4} {
+		sc := crew(devices)
+		sc.CopyBudgetBytes = budget
+		sc.Specials = []scenario.Special{{Device: devices - 1, CopyBudgetBytes: 4 * budget}}
+		photos := (devices + 3) * budget * 9 / 20 / bytes // from about half, the loss of a handheld would not fit
+		for n := range photos {
+			addItems(sc, n%(devices-1), "photos/", 1, bytes)
+		}
+		s := beginUnder(t, "lru", unwritten(sc))
+		for n := range photos {
+			s.Expect(s.Write(n%(devices-1), n%(devices-1), n, bytes), record.Saved)
+			s.RunFor(time.Second)
+		}
+		s.End()
+	}
+}
+
+// Bugs 1399 and 1400. The writer outruns the beacons, and the repairs carry both takers past their share. They need at most 17 s of the air.
+func TestAQuickWriterInACrewOfThreeIsRepairedWithoutAPause(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const budget, bytes = 4_000_000, 40_000
+	sc := crew(3)
+	sc.CopyBudgetBytes = budget
+	photos := addItems(sc, owner, "photos/", 2*budget/bytes, bytes)
+	s := beginUnder(t, "lru", unwritten(sc))
+	saved := 0
+	for _, photo := range photos {
+		if s.Await(s.Write(owner, owner, photo, bytes)).Outcome == record.Saved {
+			saved++
+		}
+	}
+	if saved*bytes < budget*2/3 {
+		t.Errorf("only %d photos were saved", saved)
+	}
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Disk(owner).SetFull(true) // so it only tells of its loss
+	s.Within(10*time.Second, "both know of the loss", func() bool { return s.singles(backup) > 0 && s.singles(colleague) > 0 })
+	s.Play(owner, scenario.Kill)
+	began := s.Now()
+	s.Within(time.Minute, "both keep every photo", func() bool { return min(s.Status(backup).Backups, s.Status(colleague).Backups) == saved })
+	if judge, took := knownbug.Expect(t, 1400, "^the repairs took"), s.Now()-began; took > 25*time.Second {
+		judge.Errorf("the repairs took %v", took)
+	}
+}
+
 // By themselves the three could repair the loss of one only up to half of their budgets.
 func TestAFewWhoWalkAwayCountOnTheirCrewsRoom(t *testing.T) {
 	t.Parallel()
