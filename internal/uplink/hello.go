@@ -24,7 +24,8 @@ type greeting struct {
 	resume, new uint64 // the dialler's tokens: of the backlog that it has, and for a fresh one
 	revokedKeys int    // that the far end is known to know of
 
-	unsent, arrived []byte // of a long list, see long_list.go
+	heard bool // the far end's hello
+	list  sentList
 }
 
 // admits closes a link that is not to be trusted, or no longer, and tells any other of a new revocation.
@@ -37,10 +38,12 @@ func (u *Uplinks) admits(l *link) bool {
 		u.refuse(l, l.Peer.Device+" has been revoked")
 	case l.Peer.Device == u.Identity.Device:
 		u.refuse(l, "the far end has this device's own name")
-	case l.backlog != nil && list.Keys() > l.greeting.revokedKeys && len(l.greeting.unsent) == 0:
+	case l.greeting.heard && u.awaitsList(l) && l.greeting.revokedKeys <= list.Keys(): // one that has more may hand that over first
+		u.end(l, End{Reason: "a newer list of revoked devices is on its way over another link, and this one must wait for it"})
+	case l.backlog != nil && list.Keys() > l.greeting.revokedKeys && l.greeting.list.whole == nil:
 		var w wire.Writer
 		if u.writeRevocation(l, &w); isLong(list) {
-			l.greeting.unsent = w
+			l.greeting.list.begin(w)
 		} else {
 			l.post(kindRevocation, w)
 		}
@@ -107,6 +110,7 @@ func (u *Uplinks) sayHello(l *link) {
 		u.writeRevocation(l, &w)
 	}
 	l.post(kindHello, w)
+	u.tellListHad(l)
 }
 
 // isOffered reports whether a hello that has yet to be answered has a backlog's token. Two connections that offered one would end each other.
@@ -127,7 +131,7 @@ func (u *Uplinks) hearHello(l *link, r *wire.Reader) {
 	if resume != 0 {
 		arrived = r.Uint(math.MaxUint64)
 	}
-	if !r.OK() || !u.hearRevocation(l, r) {
+	if g.heard = true; !r.OK() || !u.hearRevocation(l, r) {
 		return
 	}
 	b := u.takeBacklog(l, resume)
@@ -165,7 +169,7 @@ func (u *Uplinks) takeBacklog(l *link, token uint64) *backlog {
 
 // begin sets a link to work once it can be, and reports whether it works.
 func (u *Uplinks) begin(l *link) bool {
-	if l.far == nil && l.backlog != nil && l.timed() && !u.Guard.Forgot() {
+	if l.far == nil && l.backlog != nil && l.timed() && !u.Guard.Forgot() && !u.awaitsList(l) {
 		l.far, l.standing = u.News.Meet(l.id, l.inReachSince(), l.openedAt), standing{toldAt: wire.LongAgo}
 		if b := l.backlog; !b.compared && b.compare.rows == nil {
 			u.beginComparison(l)

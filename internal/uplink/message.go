@@ -30,6 +30,7 @@ const (
 	kindOverlaps // twins.go
 	kindAgain    // filling.go
 	kindListPart // long_list.go
+	kindListHad
 )
 
 const (
@@ -157,6 +158,9 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
 		return
 	case k == kindRevocation:
 		u.hearRevocation(l, r)
+		return
+	case k == kindListHad:
+		l.greeting.list.hearHad(r)
 		return
 	case k == kindListPart:
 		u.hearListPart(l, r)

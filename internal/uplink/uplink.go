@@ -104,6 +104,7 @@ type Uplinks struct {
 	resting  []*backlog // of links that are down, the oldest first
 	asking   asking
 	partials []*partial
+	farLists []*farList // the latest heard of last
 	twins    twins
 	packets  []Packet
 

@@ -8,6 +8,6 @@
 
 **Fix.** A hello has only the length and checksum of a list of over one frame. The end that has more sends it in parts, within the link's window (`uplink/long_list.go`). A device that has lost its list sets no link to work until it has all the parts.
 
-**Cost.** News waits behind the list, which is about a minute for the longest on the slowest link. A connection that breaks meanwhile begins it anew.
+**Cost.** News waits behind the list, which is about a minute for the longest on the slowest link. A connection that broke meanwhile began it anew, which became [1403](1403-finder-beats-long-list.md).
 
 **Test.** `TestALongListCrossesTheSlowestLinkOnce` failed before, in both directions.

@@ -93,3 +93,72 @@ func TestABaseThatHasLostALongListGetsItBackOverALink(t *testing.T) {
 	b.awaitRevocation(2*time.Minute, base)
 	b.awaitNews(time.Minute, base, b.Save(owner, 0))
 }
+
+// Bug 1403.
+func TestALongListCrossesConnectionsThatAreTooShortForIt(t *testing.T) {
+	t.Parallel()
+	for name, messenger := range map[string]int{"from the dialler": owner, "to the dialler": eastReader} {
+		t.Run(name, func(t *testing.T) {
+			sc := twoSites(simtest.Together, 1000)
+			sc.Links[0].BitsPerS = 9600
+			b := onDemand(t, sc).withBase()
+			b.revokeStrangers(3700)
+			b.revoke(colleague, messenger)
+			for range 4 {
+				b.RunFor(35 * time.Second)
+				b.Reset(b.Paths[0])
+			}
+			b.awaitRevocation(0, owner, eastReader)
+			b.awaitNews(30*time.Second, eastReader, b.Save(owner, 0))
+		})
+	}
+}
+
+// wipedBaseAwaitingALongList has the east van bring the list over the slowest link. The latecomer dials once that has begun.
+func wipedBaseAwaitingALongList(t *testing.T, latecomer int) (b base, wiped int) {
+	sc := twoSites(simtest.Together, 1000)
+	sc.Links = nil
+	wiped = addBase(sc, eastVan, latecomer)
+	sc.Links[0].BitsPerS = 9600
+	b = onDemand(t, sc).withBase()
+	b.Play(latecomer, scenario.Unlink)
+	b.Play(wiped, scenario.Kill, scenario.Wipe)
+	b.revokeStrangers(3700)
+	b.revoke(owner, eastVan)
+	b.Play(wiped, scenario.Start)
+	b.Within(time.Minute, "the van's link works", func() bool { return b.linkTo(wiped, eastVan).Working })
+	b.Play(latecomer, scenario.Relink)
+	return b, wiped
+}
+
+// Bug 1403.
+func TestAWipedBaseAdmitsNoFinderWhileALongListIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	b, wiped := wipedBaseAwaitingALongList(t, owner)
+	resetAt := b.Now() + 20*time.Second
+	b.Within(3*time.Minute, "the base has the list", func() bool {
+		if b.linkTo(wiped, owner).Working {
+			t.Fatal("the finder's link works")
+		}
+		if b.Now() >= resetAt {
+			b.Reset(b.Paths[0])
+			resetAt += 35 * time.Second
+		}
+		return len(b.Status(wiped).Revoked) > 0
+	})
+}
+
+func TestASoundLatecomerWaitsOnlyWhileALongListIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	t.Run("it arrives", func(t *testing.T) {
+		b, wiped := wipedBaseAwaitingALongList(t, westVan)
+		b.awaitRevocation(2*time.Minute, wiped)
+		b.awaitRevocation(20*time.Second, westVan)
+		b.awaitLinks()
+	})
+	t.Run("its sender stays away", func(t *testing.T) {
+		b, wiped := wipedBaseAwaitingALongList(t, westVan)
+		b.Play(eastVan, scenario.Unlink)
+		b.Within(50*time.Second, "the latecomer's link works", func() bool { return b.linkTo(wiped, westVan).Working })
+	})
+}

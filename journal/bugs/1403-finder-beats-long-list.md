@@ -1,0 +1,15 @@
+# 1403. A finder beat a long list of revoked devices, and short connections never carried one
+
+**Fixed.** **Found** by a model testing the fixes from outside. The fix of [1389](1389-long-list-stalls-link.md) caused both.
+
+**Showed** on real nodes, with a list that takes 50 s at 9,600 bit/s. A wiped base was getting it from a van, and meanwhile backed up the write of a revoked device that dialled later. And with a reset every 35 s, neither the list nor any news crossed.
+
+**Cause.** What a hello said of the list, and the parts that had come, belonged to that one connection.
+
+**Fix.** Both are now kept for each far end (`uplink/long_list.go`). A new connection says how much has come, and the sender goes on from there. While a list that a hello has named is on its way, no link begins to work to a device that has a shorter one. Such a device may still hand over its own list.
+
+**Cost.** A sound device without the list that dials meanwhile is hung up on too, until the list is whole or its sender has been silent for 35 s. Links that already work go on. A hello's count is not signed, so an altered program with an unrevoked identity could hold up new links. Links have one new message, and each part has about 7 more bytes. The radio is unchanged.
+
+**Left.** If the sender stays away for those 35 s, the base trusts callers again, as it does one that dials first ([1320](1320-wiped-device-hears-finder-first.md)). Otherwise one van that drove off would cut it off for good. A restart of the receiver, or a further revocation, begins the list anew.
+
+**Tests.** `TestAWipedBaseAdmitsNoFinderWhileALongListIsOnItsWay` and `TestALongListCrossesConnectionsThatAreTooShortForIt` failed before. `TestASoundLatecomerWaitsOnlyWhileALongListIsOnItsWay` bounds the wait.
