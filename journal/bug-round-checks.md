@@ -32,6 +32,26 @@ A model that had not written the change read each of these against b5f928ba.
 | `mayHaveLainAside`, in the check of the latest write | **Looser**: one more case counts as misdated. It takes a lost disk between the two writes, and then a clock that jumps past their distance while that device is off. It has been taken out |
 | `wasOnImage`, in the search | **Looser** than its reason. It drops `displaced-lost` for any body on the owner's last image, pending or not, whenever that was erased, and does not count it as excused. It has since been narrowed to a body that was pending on the disk that replaced it, and is counted |
 
+These were read against 0f21b032.
+
+| Change | Verdict |
+| --- | --- |
+| `mayHaveLainAside` | It is gone |
+| `wasOnImage`, narrowed | It fits its reason, and is counted. Still **looser**: it does not ask that a later write knowingly replaced the pending body |
+| `receipt-lost`, in the search | Slightly **looser**, with reason: it ignores a receipt that is older than the queued write's ticket |
+| The new rule `level-too-soon` | It weakens nothing. It does not judge a device that becomes level 4.4 s or more after its first answer. Three [seeds that break it](search-of-order.md) are not traced |
+| `TestABaseGoesOnAndSavesBehindItsOnlyLinksBacklog` (1292) | **Looser.** It passed and is now marked. It then asks that the write is listed, which does not show that it is saved. The strict form fails on seed 6 |
+| `TestDoubtEndsAHandoverThatIsUnderWay` | Same assertions, but its workload was changed after a failure: one piece in 16 crosses. With one in 8, seed 2 fails in its set-up, and not on the promise. Nobody has seen the new form fail without its fix |
+| The story of bug 1321 | Stricter on reads. **Looser** on `late-repair`: the mark allowed one, and `MayBreak` has no count |
+| `TestAProgramThatConnectsForEachEventDisputesNothing` (1301) | **Narrower**: a first word from another device is now disputed |
+| `TestALargeBudgetOnOneMemberLetsASmallCrewSave`, new | **Eased** after it failed: from two thirds to 45% of the budgets, and only handhelds write |
+| The test of bug 1314 | It had lost its check for a conflict. Restored. With every proof gone, readers are told of a conflict too, as at 0f21b032. The mark now names that |
+| Seeds 54200363 and 54200757 (1333) | They had been dropped with their marks. Restored, and they pass |
+| Bug 773's story | Its two cases are stricter. The new, marked one skipped the last read. It now demands a refusal there. `no-holder` is allowed, which seed 10 of 20 gives |
+| Marks taken off or narrowed: 160, 1215, 1238, 1258, 1277, 1278, 1282, 1298, 1300, 1313, 1322, 1327, 1340 and 1342 | Stricter |
+| `TestItemsOfTheLastReleaseKeepTheirMeaning` | Strict again: old items arrive after the upgrade |
+| The tests of a superseded event, a phone's set clock, a type's length, a full list and a twin's version; the rigs; `simtest.Start` | As strict, or stricter |
+
 ## Promises that say less than at b5f928ba
 
 Only changes that the README's known issues did not name are listed.
@@ -48,6 +68,15 @@ Only changes that the README's known issues did not name are listed.
 
 The last three refuse or flag more in order to lose less.
 
+These say less than at 0f21b032.
+
+| Promise | Now |
+| --- | --- |
+| Backups get 75% of the copy budget | Writes may be refused sooner: three equal devices stop near half, and five near 58% |
+| Writes leave the room to repair any one device | Stated exceptions: a pair, a disk that the others could never take, and within the 75% a budget of about 1.5 times any other |
+| A restarted holder counts as lost after 30 s without an answer | After as little as 15 s, if word of the restart was slow |
+| A backup in doubt is sent on rather than left on one device | Also rather than left on batteries that are ending |
+
 ## Runs that failed
 
 `TestALateRefreshOutbidsBusyAir` failed on seed 4 of 47 at 67ebb743. It passed on 120 seeds each at b5f928ba and 5457086a.
@@ -63,5 +92,4 @@ Nobody has traced these.
 
 - A hub with a small budget receives large bodies about three times over. Once it took 23 MB and passed on one item of seven.
 - Repairs over a link of 9,600 bit/s ran at about half of b5f928ba's rate, in one run each.
-- Bug 1299's rule may bring back cancelled emergencies during an upgrade.
 - The device that stopped answering status under load did not do so again in 16 runs.

@@ -9,4 +9,4 @@ The search's rule `level-too-soon` reads greetings and their answers off the sim
 
 With no fault planted, one of 2,000 failed, which is not counted above. That was [bug 1382](bugs/1382-catalog-without-mass-taken-for-empty.md).
 
-The rule leaves out far ends, answers that come after the first 1.4 s, and the 10 s for which a steady neighbour is awaited. Stories do not use it. No second model has read it.
+The rule leaves out far ends, answers that come after the first 1.4 s, and the 10 s for which a steady neighbour is awaited. Stories do not use it.

@@ -107,13 +107,19 @@ func returnAfterManyRuns(t *testing.T, dropped ...string) (owner *member) {
 
 func TestAVersionThatNoWitnessFollowsAnyMoreIsNotToldOf(t *testing.T) { // bug 1314
 	owner := returnAfterManyRuns(t, "witness/")
+	if owner.Notices.Conflict(owner.KeyOf(0)) {
+		t.Error("readers are told of a conflict")
+	}
 	if owner.crew.expectHolders(store.Displaced, "empty"); owner.Displaced(owner.KeyOf(0)) != 0 {
 		t.Error("readers are told of a displaced version")
 	}
 }
 
 func TestAVersionOfWhichEveryProofIsGoneIsNotToldOf(t *testing.T) {
-	judge, owner := knownbug.Always(t, 1314, "^readers are told of a displaced version$"), returnAfterManyRuns(t, "witness/", "write/")
+	judge, owner := knownbug.Always(t, 1314, "^readers are told of a (conflict|displaced version)$"), returnAfterManyRuns(t, "witness/", "write/")
+	if owner.Notices.Conflict(owner.KeyOf(0)) {
+		judge.Error("readers are told of a conflict")
+	}
 	if owner.Displaced(owner.KeyOf(0)) != 0 {
 		judge.Error("readers are told of a displaced version")
 	}

@@ -15,6 +15,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{First: 1752},                  // bug 1382
 		{First: 51008882, Wide: true},  // an older version arrives just as a start pins a pending one
 		{First: 54200246, Chain: true}, // a deletion replaces a write that is pending on an image
+		{First: 54200363, Chain: true}, // bug 1333
+		{First: 54200757, Chain: true}, // bug 1333
 	} {
 		s.Seeds = 1
 		expectNoFailure(t, s)

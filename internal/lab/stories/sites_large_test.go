@@ -149,6 +149,8 @@ func TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites(t *testing.T)
 			}
 			if name != untallied { // which can lose so many beacons that its link counts as poor
 				s.Expect(s.Read(colleague, colleague, eastNote), record.CatchingUp)
+			} else {
+				s.Expect(s.Read(colleague, colleague, eastNote), record.CatchingUp, record.NoHolder)
 			}
 		})
 	}
