@@ -13,6 +13,7 @@ import (
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/crewtest"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/longtest"
 )
 
@@ -27,16 +28,36 @@ func (meanwhile holdingProxy) RoundTrip(r *http.Request) (*http.Response, error)
 	return http.DefaultTransport.RoundTrip(r)
 }
 
+// slowLookProxy also holds a look at the tip for longer than the client waits.
+type slowLookProxy struct{ holdingProxy }
+
+func (p slowLookProxy) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/v1/items" {
+		time.Sleep(2500 * time.Millisecond)
+	}
+	return p.holdingProxy.RoundTrip(r)
+}
+
 func TestAWriteThatAProxyHoldsUntilJustAfterItsCorrectionKeepsThat(t *testing.T) { // bug 1214
 	longtest.Slow(t)
 	t.Parallel()
+	holdPastACorrection(t, func(p holdingProxy) http.RoundTripper { return p })
+}
+
+func TestAHeldWriteWhoseLookWasSlowTooKeepsItsCorrection(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	holdPastACorrection(knownbug.Always(t, 1214, "^the correction is erased"), func(p holdingProxy) http.RoundTripper { return slowLookProxy{p} })
+}
+
+func holdPastACorrection(t testing.TB, through func(holdingProxy) http.RoundTripper) {
 	crew := crewtest.New()
 	defer crew.Close()
 	url := crew.Add("ada", 0).URL
 	crew.Add("bo", 0)
 	direct, patient := must(client.New(client.Config{URL: url})), client.WriteOptions{Wait: time.Minute}
 	must(direct.Put(t.Context(), "note", []byte("not searched"), patient))
-	held := must(client.New(client.Config{URL: url, HTTP: &http.Client{Transport: holdingProxy(func() {
+	held := must(client.New(client.Config{URL: url, HTTP: &http.Client{Transport: through(func() {
 		time.Sleep(3 * time.Second)
 		must(direct.Put(t.Context(), "note", []byte("2 trapped"), patient))
 	})}}))

@@ -19,6 +19,7 @@ type putOptions struct {
 	writeFlags
 	place, extent string
 	unplaced      unplaced
+	asked         string // what the user gave, if a command has made up the type and place
 }
 
 func init() {
@@ -50,6 +51,13 @@ func (o *putOptions) run(s *session, args []string) error {
 	}
 	if err := item.CheckGivenType(o.Type); err != nil {
 		return badInput(err)
+	}
+	first, err := o.firstTryOf(s, name)
+	if err != nil {
+		return err
+	}
+	if first.known {
+		o.place = first.Place
 	}
 	if err := o.parsePlace(s); err != nil {
 		return err
@@ -87,6 +95,7 @@ func (o *putOptions) run(s *session, args []string) error {
 	if err := cmp.Or(o.guardKept(s, &d, ahead), o.nameSubject(s, &d, ahead.queued)); err != nil {
 		return err
 	}
+	first.bind(s, &d, o.place)
 	fmt.Fprint(s.log, o.describePlace(&d))
 	if !d.isEdit() && d.found.Place.Known && o.place == "" && s.listsOwn(name) {
 		fmt.Fprintln(s.log, "The earlier version is out of reach. If its place was corrected, that stands instead.")

@@ -141,6 +141,7 @@ func (o *recordOptions) mark(s *session, args []string) error {
 		id.Name += label
 		return len(ownKeys{id}.files()) > 0
 	}
+	o.asked = "mark over " + reply.Over
 	o.startsAfresh = true // another user may be taking the same label just now
 	return o.run(s, []string{client.Me + "/" + under.Name + o.labelOf(reply, under)})
 }

@@ -109,8 +109,11 @@ func (s *session) write(ctx context.Context, name string, c content, options cli
 	if err != nil {
 		return written, err
 	}
-	own, fresh := ownKeys{id}, ""
+	own, fresh, callers := ownKeys{id}, "", options.Sending
 	options.Sending = func(key string) {
+		if callers != nil {
+			callers(key)
+		}
 		if !slices.Contains(own.list(), key) {
 			fresh = key
 			s.floors.note(own.add(key))

@@ -18,7 +18,8 @@ A new tester found two gaps in its first form, which are closed: a repeat whose 
 **Left.** An owner whose clock loses time while it is off sees a shorter hold. Also a client that sends neither that time nor a condition, and a try that is overtaken within 2 s of its look. The next paragraph shows that no owner can mend those.
 
 **Not fixed.** The Go client gives up its look after 1 s, and then sends neither. A new tester showed that such a try still erases a correction if it is held up too, 2 times in 2.
-Calling every such try late is the first attempt again. Waiting longer for the look, or reckoning the time from an earlier one, was not tried.
+Calling every such try late is the first attempt again. Waiting longer for the look, or reckoning the time from an earlier one, was not tried. Waiting alone would not do: a look that is held past the correction names it as its base. Sending that look's time with only the floor would make needless conflicts on any slow link. Both are reasoned, not run.
+`TestAHeldWriteWhoseLookWasSlowTooKeepsItsCorrection` in `client` is marked for this. [1410](1410-held-write-at-empty-start.md) is another gap.
 
 **A third attempt** took out those 2 s. The marked test then passes, but its requests are also, byte for byte and at the same times, those of a second writer that looked at the tip just before the correction. A whole disk would then conflict with itself, with no fault. An owner has only bytes and times to go by, so no fix keeps both promises. 100 seeds of the search did not show that cost, since a simulated look takes no time.
 

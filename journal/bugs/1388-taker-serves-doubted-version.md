@@ -15,3 +15,5 @@
 **Cost.** Such a repair or handover begins 2 s later, and takes a frame a second.
 
 **Test.** `TestWhoeverIsSentAVersionInDoubtSharesTheDoubtWhileItLasts` fails without the fix.
+
+**Still open.** A third tester showed the stopped taker again, 2 times in 2: the next device served the old text after 10 s. By the code, what a taker has sent (`doubts.sent`) is kept only in memory. No fix was tried, for lack of time. `TestATakerThatHasHandedAVersionOnTellsItsDoubtAfterARestart` is marked for it. That kills the taker after its handover.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -77,6 +78,24 @@ func TestWhoeverIsSentAVersionInDoubtSharesTheDoubtWhileItLasts(t *testing.T) {
 
 func TestATakerThatHandsAVersionOnPassesItsDoubtOn(t *testing.T) { // bug 1388
 	t.Parallel()
+	handOnInDoubt(t, func(story, int) {})
+}
+
+func TestATakerThatHasHandedAVersionOnTellsItsDoubtAfterARestart(t *testing.T) {
+	t.Parallel()
+	judge := knownbug.Expect(t, 1388, "^after the restart the second taker serves it$")
+	handOnInDoubt(t, func(s story, next int) {
+		s.Play(newcomer, scenario.Kill, scenario.Start)
+		for range 30 {
+			if s.RunFor(time.Second); s.peek(next, note).Served() {
+				judge.Fatal("after the restart the second taker serves it")
+			}
+		}
+	})
+}
+
+// handOnInDoubt passes a doubted version through the newcomer to the next device. It calls meanwhile before the cause of doubt leaves.
+func handOnInDoubt(t *testing.T, meanwhile func(s story, next int)) {
 	const vansMate, next = 4, 5
 	s := beginUnder(t, "lru", crew(6, 3000))
 	s.MayBreak("converged/still-serving", lastCopyInDoubt, backup, newcomer, next)
@@ -103,6 +122,7 @@ func TestATakerThatHandsAVersionOnPassesItsDoubtOn(t *testing.T) { // bug 1388
 	if !slices.Contains(s.Holders(note, old), next) {
 		t.Fatal("it was not handed on")
 	}
+	meanwhile(s, next)
 	s.walk(harbour, colleague)
 	s.Within(time.Minute, "the doubt has ended", func() bool { return s.peek(next, note).Served() && s.peek(backup, note).Served() })
 }

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/item"
+)
+
+// firstTry is what a follow-up took from its user's reading. A repeat is dated as its first try, so it must not claim what has been read since.
+type firstTry struct {
+	Type, Place string
+
+	command string // what the user asked for; empty if that is no follow-up
+	known   bool
+}
+
+// firstTryOf returns one that is known if this user has sent the same follow-up with the same key.
+func (o *putOptions) firstTryOf(s *session, name string) (first firstTry, _ error) {
+	if _, _, isFollowUp := item.Followed(name); !isFollowUp {
+		return first, nil
+	}
+	id, err := s.itemID(s.ctx, client.Me, name)
+	if err != nil {
+		return first, err
+	}
+	first.command = fmt.Sprintf("%q", []string{id.Incident, id.Owner, id.Name, cmp.Or(o.asked, o.Type+"\n"+o.place)})
+	if path, err := first.path(o.IdempotencyKey); err == nil && o.isRepeat() {
+		kept, err := os.ReadFile(path)
+		first.known = err == nil && json.Unmarshal(kept, &first) == nil
+	}
+	return first, nil
+}
+
+func (f firstTry) path(key string) (string, error) {
+	folder, err := stateFolder("first-tries")
+	return filepath.Join(folder, shortHash(f.command+key)), err
+}
+
+func (f firstTry) keep(key string) error {
+	path, err := f.path(key)
+	if err == nil {
+		err = disk.MakeFolder(filepath.Dir(path))
+	}
+	if err != nil {
+		return err
+	}
+	_ = os.Remove(path) // a cut one, or that of a key which is called new again
+	err = disk.Create(path, func(file io.Writer) error { return json.NewEncoder(file).Encode(f) })
+	if errors.Is(err, fs.ErrExist) { // the same command is running twice
+		return nil
+	}
+	return err
+}
+
+// bind gives a repeat its first try's type. Any other follow-up is noted before it is sent.
+func (f firstTry) bind(s *session, d *draft, place string) {
+	if f.known {
+		d.options.Type = f.Type
+	} else if f.command != "" {
+		f.Type, f.Place = d.options.Type, place
+		d.options.Sending = func(key string) { s.floors.note(f.keep(key)) }
+	}
+}

@@ -1,0 +1,43 @@
+package stories
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+func TestAHeldUpWriteKeepsACorrectionThatItsOwnerHasForgotten(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []scenario.FaultKind{scenario.Wipe, scenario.Rollback} {
+		for _, after := range []time.Duration{0, 20 * time.Second} {
+			t.Run(fmt.Sprint(after, " after a ", loss), func(t *testing.T) {
+				t.Parallel()
+				s, judge := begin(t, crew(3, 500)), testing.TB(t)
+				if after == 0 {
+					judge = knownbug.Always(t, 1410, "^the correction is erased$")
+				}
+				base := s.Save(owner, note)
+				s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+				s.RunFor(20 * time.Second)
+				lookedAt := s.Node(owner).TimeAt(s.Clock(owner).Running)
+				s.RunFor(5 * time.Second)
+				correction := s.Save(owner, note)
+				s.RunFor(5 * time.Second)
+				s.Play(owner, scenario.Kill, loss, scenario.Start)
+				s.RunFor(after)
+				held := s.Edit(owner, note)
+				held.WriteRequest.SentOver, held.WriteRequest.LookedAt, held.WriteRequest.Wait = item.Version(base.Version), lookedAt, time.Minute
+				s.Expect(held, record.Saved)
+				s.RunFor(90 * time.Second)
+				if s.Get(colleague, note).Digest != correction.Digest && s.displaced() == 0 {
+					judge.Fatal("the correction is erased")
+				}
+			})
+		}
+	}
+}
