@@ -30,7 +30,7 @@ const (
 type shun struct {
 	bytes int
 	until time.Duration
-	write bool // only that was refused, and a repair has more claim
+	write bool // only that was refused, or room within the share, and a repair has more claim
 }
 
 const leaverRank, unwillingRank, lowRank, poorRank, bestRank = 1, 2, 3, 4, 6

@@ -286,9 +286,6 @@ func (pl *Placer) request(p *Placement) []byte {
 		if p.lastRoom = pl.needsLastRoom(p); p.lastRoom { // likewise, or it has the version before
 			terms |= termLastRoom
 		}
-		if p.isRepair() && pl.allPastShare(p.Size) {
-			terms |= termLastRoom
-		}
 		if p.need.Presses() {
 			terms |= termAtRisk
 		}
@@ -326,7 +323,7 @@ func (pl *Placer) request(p *Placement) []byte {
 }
 
 func (pl *Placer) needsLastRoom(p *Placement) bool {
-	return p.Motive == ForWrite && pl.isPastShare(p.peer, p.Size) && pl.leavesRoomForRepairs(p)
+	return p.Motive == ForWrite && pl.isPastShare(p.peer, p.Size) && pl.leavesRoomForRepairs(p) || p.isRepair() && pl.allPastShare(p.Size)
 }
 
 func (pl *Placer) engageNext(p *Placement) bool {
@@ -436,7 +433,7 @@ func (pl *Placer) hearRefusal(p *Placement, why refusal) {
 		} else if p.Motive == forThird {
 			pl.noteShort(p.peer)
 		} else {
-			pl.shun(p.peer, shun{p.Size, pl.Now + ShunFull, p.Motive == ForWrite})
+			pl.shun(p.peer, shun{p.Size, pl.Now + ShunFull, p.Motive == ForWrite || p.isRepair() && why == refuseNoRoom && !p.lastRoom})
 		}
 		if why == refuseNoRoom && !p.lastRoom && pl.needsLastRoom(p) { // only this has shown that it is past its share
 			p.tried = Without(p.tried, p.peer)

@@ -115,11 +115,7 @@ func TestAQuickWriterInACrewOfThreeIsRepairedWithoutAPause(t *testing.T) {
 	s.Disk(owner).SetFull(true) // so it only tells of its loss
 	s.Within(10*time.Second, "both know of the loss", func() bool { return s.singles(backup) > 0 && s.singles(colleague) > 0 })
 	s.Play(owner, scenario.Kill)
-	began := s.Now()
-	s.Within(time.Minute, "both keep every photo", func() bool { return min(s.Status(backup).Backups, s.Status(colleague).Backups) == saved })
-	if judge, took := knownbug.Expect(t, 1400, "^the repairs took"), s.Now()-began; took > 25*time.Second {
-		judge.Errorf("the repairs took %v", took)
-	}
+	s.Within(25*time.Second, "both keep every photo", func() bool { return min(s.Status(backup).Backups, s.Status(colleague).Backups) == saved })
 }
 
 // By themselves the three could repair the loss of one only up to half of their budgets.
