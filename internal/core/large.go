@@ -339,9 +339,9 @@ func (n *Node) wantChunks(w *waiter) {
 
 // evictFor has copies give way on a full disk, since chunks are not served from memory as a small body is.
 func (n *Node) evictFor(f *fetch) {
-	// A chunk more allows for the blocks that their files leave unfilled.
-	lacks := n.store.Shortfall() + int64(n.chunks.Count(f.parts).Lacking+item.MaxBodyBytes) - n.store.Free()
-	if lacks > 0 && !n.store.Reclaiming() && lacks <= n.evictableBytes() && n.evictCopies(lacks) {
+	const spare = item.MaxBodyBytes // for the blocks that their files leave unfilled
+	lacks := n.store.Shortfall() + int64(n.chunks.Count(f.parts).Lacking) - n.store.Free()
+	if lacks+spare > 0 && !n.store.Reclaiming() && lacks <= n.evictableBytes() && n.evictCopies(lacks+spare) {
 		n.store.Reclaim()
 	}
 }

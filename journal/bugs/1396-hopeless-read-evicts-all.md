@@ -8,6 +8,8 @@
 
 **Fix.** They give way only if the body then fits. One test of "too full" now ends the read and gives its reason.
 
+**Its first form** counted a spare chunk as needed, and so refused a photo that fitted. Another tester found that; `TestCopiesGiveWayToAReadThatOnlyJustFits` shows it.
+
 **Cost.** A body is reckoned unpacked, so one that would have fitted packed can be refused on such a card.
 
 **Test.** `TestNoCopyGivesWayToAReadThatCannotFit`.

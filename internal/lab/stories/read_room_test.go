@@ -80,6 +80,12 @@ func TestCopiesOnAFullCardGiveWayToALargeRead(t *testing.T) { // bug 1369
 	s.expectLarge(body, reader)
 }
 
+func TestCopiesGiveWayToAReadThatOnlyJustFits(t *testing.T) { // bug 1396
+	body := noise.Bytes(850_000)
+	s, reader := fullOfCopies(t, body)
+	s.expectLarge(body, reader)
+}
+
 func TestNoCopyGivesWayToAReadThatCannotFit(t *testing.T) { // bug 1396
 	s, reader := fullOfCopies(t, noise.Bytes(3_000_000))
 	if read := s.Expect(s.readLarge(reader, time.Minute), record.NoRoom); read.End-read.Start > 10_000 {
