@@ -93,3 +93,12 @@ Nobody has traced these.
 - A hub with a small budget receives large bodies about three times over. Once it took 23 MB and passed on one item of seven.
 - Repairs over a link of 9,600 bit/s ran at about half of b5f928ba's rate, in one run each.
 - The device that stopped answering status under load did not do so again in 16 runs.
+- `rm` of a second gateway's identical TAK marker leaves it on the map.
+- A repeat that fails its guard keeps advising another repeat.
+- A held-up `If-None-Match: *` once undid a later creation and deletion, unflagged.
+- Export, `put --urgent`, `mark`, `rm` and `restore` list one victim twice.
+- A killed owner's export once lacked 7 of its own items. It named them, but exited 0.
+- After 1,600 stalled large reads, a node still took 425 MB 95 s later.
+- Conflicts that were settled before an upgrade may never get a signature.
+- `TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile` missed its minute on one of seeds 7 to 9.
+- `TestNobodyKeepsSendingWhatCannotFit` fails on 17 of 100 seeds. In the two that we read, it counted a transfer to another device.

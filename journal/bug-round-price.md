@@ -18,3 +18,15 @@ So `harbor` misses half a point more, and `waypoint` refreshes 1.3 points fewer 
 
 The fixes were not played one by one at this size. The likeliest cause in `harbor` is [bug 160](bugs/160-black-box-plans-fail.md#paying-the-debt-beforehand)'s early thirds, which cost one point by themselves on eight crews.
 These scenarios have no low battery, lost disk or link, so they say nothing of the fixes that act only then.
+
+## Later fixes
+
+9b7e05d1 was played alone, on the same scenarios. It adds tallies in beacons (bugs 1322, 773), and the changes to holders of bugs 1347 to 1349.
+
+| % | `harbor` | `waypoint` |
+| --- | --- | --- |
+| miss | 18.45 | 29.19 |
+| writes saved in 5 s | 99.8 | 99.8 |
+| copies refreshed | 99.0 | 94.4 |
+
+Neither run broke a promise, or listed any miss as `catching-up`.

@@ -13,4 +13,4 @@
 **Seed 54200246 lost nothing.** The owner's image had the write signed and pending. Once that was put back, its client deleted the item, and the deletion replaced that write knowingly.
 No report shows a pending body, so the checker took it for forgotten. The search now reads the owner's disk when it is put back, and excuses this one rule for a version that was pending on the disk that replaced it.
 
-**Test.** `TestSeedsThatOnceFailed`. `TestChainedSeedsOfOpenBugs` is marked for bug 1133.
+**Test.** `TestSeedsThatOnceFailed`. `TestSeedsOfOpenBugs` is marked for bug 1133.
