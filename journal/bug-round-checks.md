@@ -42,7 +42,7 @@ These were read against 0f21b032.
 | The new rule `level-too-soon` | It weakens nothing. It does not judge a device that becomes level 4.4 s or more after its first answer. Three [seeds that break it](search-of-order.md) are not traced |
 | `TestABaseGoesOnAndSavesBehindItsOnlyLinksBacklog` (1292) | **Looser.** It passed and is now marked. It then asks that the write is listed, which does not show that it is saved. The strict form fails on seed 6 |
 | `TestDoubtEndsAHandoverThatIsUnderWay` | Same assertions, but its workload was changed after a failure: one piece in 16 crosses. With one in 8, seed 2 fails in its set-up, and not on the promise. Without its fix the new form fails, on both seeds that were played |
-| `TestALateRefreshOutbidsBusyAir`, `TestADisplacedVersionIsHandedOverLikeAnyOther` | **Looser**, and read by no second model: each is now marked on the seeds that show its open bug, 1408 or 1404 |
+| `TestALateRefreshOutbidsBusyAir`, `TestADisplacedVersionIsHandedOverLikeAnyOther`, `TestSeedsBreakNoPromise` | **Looser**, and read by no second model: each is now marked on the seeds that show its open bug, 1408, 1404 or 1133 |
 | The story of bug 1321 | Stricter on reads. **Looser** on `late-repair`: the mark allowed one, and `MayBreak` has no count |
 | `TestAProgramThatConnectsForEachEventDisputesNothing` (1301) | **Narrower**: a first word from another device is now disputed |
 | `TestALargeBudgetOnOneMemberLetsASmallCrewSave`, new | **Eased** after it failed: from two thirds to 45% of the budgets, and only handhelds write |

@@ -8,6 +8,8 @@
 
 The same holds if the lost disk had refused eight writes of the item, which is what the searches mostly find: `--chain` seeds 54202008, 54203465, 54300242 and 54303174, and `--order` seed 64014223.
 
+Seed 1890 fails again since the fix of bug 1282 (8c4e724e), and is marked in `TestSeedsBreakNoPromise`. A spare gets such a deletion 1.8 s after its start, cannot check it, and keeps both. Whether that fix delays the names or has only redrawn the seed was not traced.
+
 **Why it stays.** Such a request may be a resent one from before the last edit, and then [erasing would lose that edit](1215-overflow-of-names-passes-for-new.md). Nothing in it tells the two apart. Fetching every name would mend the first case at about 25 bytes a write for good, and was not tried. It cannot mend the others. Refusing the deletion would leave the bytes too.
 
 **Test.** `TestADeletionThatMayHaveBeenResentMustEraseToo` fails with the excuse. `TestAWipedOwnersDeletionWithNoBaseErasesANoteOfOverAThousandEdits` is marked.
