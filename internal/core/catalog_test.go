@@ -39,7 +39,6 @@ func TestPagesAddUpToTheSortedCatalog(t *testing.T) {
 	}
 	rapid.Check(t, func(rt *rapid.T) {
 		s := simtest.Start(t, simtest.Row(3, simtest.Together), sim.Options{Workers: 1})
-		t.Cleanup(s.Close)
 		node, known := s.Node(reader), map[[2]string]core.Listed{}
 		for version := range item.Version(rapid.IntRange(0, 15).Draw(rt, "versions")) {
 			signer := rapid.IntRange(owner, backup).Draw(rt, "owner")
@@ -85,7 +84,6 @@ func TestListingsSayWhatIsHereAndNearby(t *testing.T) {
 	sc.Items[0].At, sc.Items[0].Placed = mobility.Point{X: 90}, true
 	sc.Items[1].At, sc.Items[1].Placed = mobility.Point{X: 110}, true
 	s := simtest.BeginOnDemand(t, sc)
-	t.Cleanup(s.Close)
 	list := func(device int, q core.Query) []core.Listed { return s.Node(device).List(s.Clock(device), q).Items }
 
 	if near := list(reader, core.Query{Near: scenario.Place(0, 0), WithinM: 100}); len(near) != 1 || near[0].Bytes != 100 {
@@ -107,7 +105,6 @@ func TestChangesFollowAListingWithNoGap(t *testing.T) {
 	sc := simtest.Row(3, simtest.Together, 100, 100, 100)
 	sc.Items[1].Exists, sc.Items[2].Name = false, "maps/quay"
 	s := simtest.Begin(t, sc)
-	t.Cleanup(s.Close)
 	changes := func(since core.Cursor, limit int) ([]core.Listed, []core.Cursor, core.Cursor, bool) {
 		return s.Node(reader).Changes(s.Clock(reader), since, "hazards/", "", limit)
 	}
@@ -139,7 +136,6 @@ func TestChangesFollowAListingWithNoGap(t *testing.T) {
 
 func TestACursorThatIsTooOldIsReset(t *testing.T) {
 	s := simtest.Start(t, simtest.Row(2, simtest.Together), sim.Options{})
-	t.Cleanup(s.Close)
 	node := s.Node(backup)
 	since := node.List(s.Clock(backup), core.Query{}).Cursor
 	for version := range item.Version(5000) {

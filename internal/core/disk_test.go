@@ -69,7 +69,6 @@ func TestABodyThatComesTooLateForItsSyncIsNotBlamedOnTheDisk(t *testing.T) {
 		sc := simtest.Row(3, simtest.Together, 50_000)
 		sc.SyncMs = 100
 		s := simtest.Begin(t, sc)
-		t.Cleanup(s.Close)
 		old := s.Get(reader, 0).ReadResult.Sealed
 		s.Write(owner, owner, 0, 50_000)
 		return ask(s, reader, func(r *core.ReadRequest) { r.Min, r.Wait = old.Version+1, wait })

@@ -16,7 +16,6 @@ func TestAnotherSitesNotesFollowTheirNoticesOnlyWhileWritesAreFew(t *testing.T) 
 	sc.Movement = slices.Concat(sc.Movement, mobility.Still(mobility.Point{X: 9000}), mobility.Still(mobility.Point{X: 9010}))
 	sc.Links = []scenario.Link{{A: other, B: farVan, BitsPerS: 256_000, RoundTrip: 100 * time.Millisecond}}
 	s := simtest.Begin(t, sc)
-	t.Cleanup(s.Close)
 	followers := func(edits int) (devices []int) {
 		s.RunFor(15 * time.Second)
 		for number := range edits {

@@ -85,7 +85,6 @@ func TestAKeepThatCannotHoldIsRefusedAndChangesNothing(t *testing.T) {
 		sc.Items[n].Owner = n % 2
 	}
 	s := simtest.Begin(t, sc)
-	t.Cleanup(s.Close)
 	node := s.Node(reader)
 	if _, err := node.Keep(s.Clock(reader), hazards); !errors.Is(err, core.ErrNoRoom) || len(plans(s, reader)) > 0 {
 		t.Errorf("more than the budget: %v, keeping %+v", err, plans(s, reader))
@@ -99,7 +98,6 @@ func TestAKeepThatCannotHoldIsRefusedAndChangesNothing(t *testing.T) {
 
 func TestAKeepThatTheDiskRefusesIsNotInForce(t *testing.T) {
 	s := simtest.Begin(t, simtest.Row(3, simtest.Together, 100))
-	t.Cleanup(s.Close)
 	s.Play(reader, scenario.DiskFull)
 	if _, err := s.Node(reader).Keep(s.Clock(reader), hazards); err == nil || len(plans(s, reader)) > 0 {
 		t.Fatalf("error %v, keeping %+v", err, plans(s, reader))
@@ -159,7 +157,6 @@ func TestAKeepThatOutgrowsTheBudgetIsARisk(t *testing.T) {
 	sc := simtest.Row(3, simtest.Together)
 	sc.CopyBudgetBytes = 1_000_000
 	s := simtest.Begin(t, sc)
-	t.Cleanup(s.Close)
 	node := s.Node(reader)
 	if _, err := node.Keep(s.Clock(reader), hazards); err != nil {
 		t.Fatal(err)
@@ -206,7 +203,6 @@ func TestAPrefixThatFormatOneKeptStaysKeptUntilItIsEnded(t *testing.T) {
 
 func TestAWatchTellsOnceOfABodyThatComesAfterItsNews(t *testing.T) {
 	s := simtest.Begin(t, simtest.Row(4, simtest.Hop, 200_000))
-	t.Cleanup(s.Close)
 	arrivals := func(device int, since core.Cursor) (count int) {
 		changes, _, _, _ := s.Node(device).Changes(s.Clock(device), since, "", "", 0)
 		return len(slices.DeleteFunc(changes, func(l core.Listed) bool { return !l.Arrived || l.Held != l.Version }))
@@ -224,7 +220,6 @@ func TestAWatchTellsOnceOfABodyThatComesAfterItsNews(t *testing.T) {
 
 func TestListingsAndReadinessSayWhatOthersHave(t *testing.T) {
 	s := simtest.Begin(t, simtest.Row(4, simtest.Together, 200_000, 200_000))
-	t.Cleanup(s.Close)
 	nameCrew(s, other, owner, other)
 	ready := func() core.Readiness {
 		s.Node(other).CallRoll(s.Clock(other), hazards)

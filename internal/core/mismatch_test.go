@@ -13,7 +13,6 @@ import (
 
 func TestADeviceOfAnotherFormatThatOwnsNothingCanBeFound(t *testing.T) {
 	s := simtest.Begin(t, simtest.Row(2, simtest.Together))
-	t.Cleanup(s.Close)
 	s.RunFor(time.Minute)
 	s.Node(backup).NoteDevices(s.Clock(backup), true)
 	s.RunFor(time.Second)

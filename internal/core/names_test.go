@@ -14,7 +14,6 @@ import (
 func TestNamesThatLookTheSameAreFoundButNeverMerge(t *testing.T) {
 	const typed, fromMac, greek = "maps/M\u00fchle", "maps/Mu\u0308hle", "Οδός/ﬁre"
 	s := simtest.Start(t, simtest.Row(3, simtest.Together), sim.Options{Workers: 1})
-	t.Cleanup(s.Close)
 	node, writer := s.Node(reader), s.Identities[owner].Device
 	finds := func(q core.Query, want ...string) {
 		t.Helper()
@@ -53,7 +52,6 @@ func TestNamesThatLookTheSameAreFoundButNeverMerge(t *testing.T) {
 
 func TestPagesByDistanceGiveEveryItemOnce(t *testing.T) {
 	s := simtest.Start(t, simtest.Row(3, simtest.Together), sim.Options{Workers: 1})
-	t.Cleanup(s.Close)
 	for name, east := range map[string]float64{"a": 90, "b": 30, "c": 0, "d": 30, "e": 30, "f": 200} {
 		importVersion(s, reader, owner, item.Commit{Name: name, Version: 1, Place: scenario.Place(east, 0)})
 	}

@@ -123,7 +123,6 @@ func TestReadsBeyondTheLimitAreRefusedAtOnce(t *testing.T) {
 
 func TestACancelledReadFreesItsPlace(t *testing.T) {
 	s := simtest.Begin(t, simtest.Row(3, simtest.Hop, 50_000))
-	t.Cleanup(s.Close)
 	const firstID = 1 << 40
 	for id := range uint64(core.MaxWaitingReads) {
 		s.Node(reader).Read(s.Clock(reader), firstID+id, core.ReadRequest{Owner: "nobody", Name: "nothing", Min: 1, Wait: time.Minute})

@@ -12,7 +12,6 @@ import (
 func TestAFarDeviceKnowsWhereOneWasLastHeardAlsoAfterARestart(t *testing.T) {
 	const far = 5
 	s := simtest.Begin(t, simtest.Row(far+1, simtest.Hop, 100))
-	t.Cleanup(s.Close)
 	seen := func() core.OtherDevice {
 		for _, d := range s.Node(far).OtherDevices(s.Clock(far)) {
 			if d.Name == s.Status(0).Device {

@@ -15,7 +15,6 @@ import (
 
 func TestANeighbourThatOwnsAnItemIsNamedAsSoonAsItIsHeard(t *testing.T) {
 	s := simtest.Begin(t, simtest.Row(2, simtest.Together, 100))
-	t.Cleanup(s.Close)
 	for range 4 { // some beacons carry the name anyway
 		s.RunFor(23 * time.Second)
 		restart(s, backup)
@@ -28,7 +27,6 @@ func TestANeighbourThatOwnsAnItemIsNamedAsSoonAsItIsHeard(t *testing.T) {
 
 func TestAPositionDoesNotOutlastAPause(t *testing.T) {
 	s := simtest.Begin(t, simtest.Row(2, simtest.Together))
-	t.Cleanup(s.Close)
 	s.RunFor(10 * time.Second)
 	woken := s.Clock(backup)
 	woken.Running += time.Minute
@@ -59,7 +57,6 @@ func frameOfFormat(t *testing.T, sender *identity.Identity, format byte) []byte 
 
 func TestADeviceOfAnotherRadioFormatIsReportedByName(t *testing.T) {
 	s := simtest.Begin(t, simtest.Row(2, simtest.Together, 100))
-	t.Cleanup(s.Close)
 	for format, advice := range map[byte]string{1: "Upgrade Cairn on that device.", 200: "Upgrade Cairn on this device."} {
 		s.Overhear(backup, frameOfFormat(t, s.Identities[owner], format))
 		s.Step()

@@ -21,7 +21,6 @@ func TestAListingPausesOftenAndMissesNothingThatWasThere(t *testing.T) {
 			sc.Items = append(sc.Items, scenario.Item{Owner: owner, Name: fmt.Sprint("notes/", n*7919%items), Bytes: 1, Exists: true})
 		}
 		s := simtest.Start(t, sc, sim.Options{Workers: 1})
-		t.Cleanup(s.Close)
 		node, pauses := s.Node(reader), 0
 		got := node.ListPausing(s.Clock(reader), q, func() {
 			importVersion(s, reader, backup, item.Commit{Name: fmt.Sprint("notes/", pauses, "-later"), Version: 1})

@@ -18,7 +18,6 @@ const owner, backup = 0, 1
 // onDemand starts devices that fetch nothing ahead, so that all the traffic is the test's.
 func onDemand(t *testing.T, sc *scenario.Scenario) simtest.Script {
 	s := simtest.Start(t, sc, sim.Options{Policy: "lru"})
-	t.Cleanup(s.Close)
 	s.RunFor(20 * time.Second)
 	return s
 }

@@ -21,7 +21,6 @@ func apart(frame medium.Delivery, to int) bool { return frame.From >= reader && 
 func eachLacksOne(t *testing.T, options sim.Options, prepare func(simtest.Script), sizes ...int) simtest.Script {
 	options.Policy = "lru"
 	s := simtest.Start(t, simtest.Row(reader+len(sizes), simtest.Together, sizes...), options)
-	t.Cleanup(s.Close)
 	s.Drop = apart
 	s.RunFor(10 * time.Second)
 	prepare(s)

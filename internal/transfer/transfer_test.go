@@ -122,7 +122,6 @@ func TestAWriteGoesBeforeOtherTransfers(t *testing.T) {
 		sizes = append(sizes, item.MaxBodyBytes)
 	}
 	s := simtest.BeginOnDemand(t, simtest.Row(2+maps, simtest.Together, sizes...))
-	t.Cleanup(s.Close)
 	for n := range maps {
 		s.Read(reader+n, reader+n, 1+n).ReadRequest.Wait = time.Minute
 	}

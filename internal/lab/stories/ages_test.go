@@ -162,7 +162,6 @@ func TestSmallErrorsOfManyStartsDoNotAddUp(t *testing.T) {
 	sc := crew(3, 3000)
 	addItems(sc, owner, "later/", starts, 100)
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.Save(owner, note)
 	savedAt := s.Now()
 	for n := 1; n <= starts; n++ {
@@ -181,7 +180,6 @@ func TestSmallErrorsOfManyStartsDoNotAddUp(t *testing.T) {
 func TestSmallErrorsDoNotAddUpWhereDevicesStartByTurns(t *testing.T) { // bug 1319
 	t.Parallel()
 	s := begin(t, crew(2, 3000))
-	t.Cleanup(s.Close)
 	s.Save(owner, note)
 	savedAt := s.Now()
 	for n := range 24 {

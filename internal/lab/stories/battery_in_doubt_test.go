@@ -20,7 +20,6 @@ func TestALowDeviceInDoubtHandsOverWhatMayBeTheLastCopy(t *testing.T) {
 	for name, restarts := range map[string]bool{"running": false, "never level since its start": true} {
 		t.Run(name, func(t *testing.T) {
 			s := beginUnder(t, "lru", crew(4, 3000, 3000))
-			t.Cleanup(s.Close)
 			s.MayBreak("converged/still-serving", lastCopyInDoubt, backup, newcomer)
 			version := s.Get(backup, other).Version
 			s.walk(mobility.Point{X: -90}, owner) // so that its silence is no sign of trouble
@@ -49,7 +48,6 @@ func TestWhoeverIsSentAVersionInDoubtSharesTheDoubtWhileItLasts(t *testing.T) {
 	t.Parallel()
 	const vansMate = 4
 	s := beginUnder(t, "lru", crew(5, 3000))
-	t.Cleanup(s.Close)
 	s.MayBreak("converged/still-serving", lastCopyInDoubt, backup, newcomer)
 	old := s.Get(backup, note).Version
 	s.walk(mobility.Point{X: -90}, owner)

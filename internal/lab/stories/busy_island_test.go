@@ -36,7 +36,6 @@ func TestAWipedOwnerWritesInALargeIslandOnBusyAir(t *testing.T) {
 	}
 	sc.Source = scenario.OpList(reads...)
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.Save(owner, note)
 	s.Save(owner, note)
 	s.walk(hill, owner)

@@ -133,7 +133,6 @@ func TestOnBusyAirAllMembersAnswerAndASilentOneSoonStopsCounting(t *testing.T) {
 		addMaps(sc, device, 20) // which keep the air full for minutes
 	}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.nameCrew(members)
 	absent := func() int {
 		return len(slices.DeleteFunc(s.askReady(members[0], core.Selection{}).Crew, func(m core.Member) bool { return m.Here }))

@@ -29,7 +29,6 @@ func TestARadioThatCannotHearStopsNobodysReads(t *testing.T) {
 				{Owner: deaf, Name: "secret", Bytes: 3000, Exists: exists}, {Owner: 3, Name: "busy", Bytes: 3000, Exists: true},
 			}
 			s := begin(t, sc)
-			t.Cleanup(s.Close)
 			for device := range island {
 				s.Expect(s.ReadPatiently(device, far), record.OK)
 				s.Expect(s.ReadPatiently(device, absent), record.OK)
@@ -88,7 +87,6 @@ func TestDoubtSparesWhatIsNotInDoubt(t *testing.T) {
 		sc.Items = append(sc.Items, scenario.Item{Owner: device, Name: "notes/" + string(rune('a'+n)), Bytes: 3000, Exists: true})
 	}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	for n := range sc.Items {
 		s.Get(colleague, n)
 	}
@@ -120,7 +118,6 @@ func (s story) bringsNews(frame medium.Delivery) bool {
 func TestAHolderThatHearsOnlyOthersLeavesNoOldCopyServed(t *testing.T) { // bug 1322
 	t.Parallel()
 	s := begin(t, crew(4, 3000))
-	t.Cleanup(s.Close)
 	s.Expect(s.ReadPatiently(colleague, note), record.OK)
 	s.walk(hill, colleague)
 	edit := s.Save(owner, note)

@@ -64,7 +64,6 @@ func TestAVersionFromManyRunsAgoIsNotTakenForDisplaced(t *testing.T) {
 func TestAVersionThatWasForgottenManyRunsAgoIsStillDisplaced(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 3000))
-	t.Cleanup(s.Close)
 	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 	s.walk(harbour, colleague, newcomer)
 	forgotten := s.Save(owner, note)
@@ -83,7 +82,6 @@ func TestAWriteThatNewsOvertookOnAStalledCardIsNotTakenForDisplaced(t *testing.T
 	for name, last := range lastWrites {
 		t.Run(name, func(t *testing.T) {
 			s := beginUnder(t, "lru", crew(3, 3000))
-			t.Cleanup(s.Close)
 			s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: backup, Arg: 60_000})
 			edit := s.Edit(owner, note)
 			edit.WriteRequest.Wait = 20 * time.Second

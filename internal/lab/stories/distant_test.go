@@ -29,7 +29,6 @@ func (s story) expectNewBackup() {
 func TestRestartsHideARollback(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 3000))
-	t.Cleanup(s.Close)
 	s.Play(backup, scenario.Kill, scenario.Snapshot, scenario.Start)
 	s.RunFor(20 * time.Second)
 	s.Save(owner, note)
@@ -47,7 +46,6 @@ func TestRestartsHideARollback(t *testing.T) {
 func TestAnOwnerLosesPowerJustAfterAWriteToABackupThatIsThenRolledBack(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 3000))
-	t.Cleanup(s.Close)
 	s.walk(hill, colleague, newcomer)
 	s.Play(owner, scenario.Kill)
 	s.Play(backup, scenario.Kill, scenario.Snapshot, scenario.Start)

@@ -70,7 +70,6 @@ func TestDoubtIsOfOneOwnerAndEndsWithItsCause(t *testing.T) {
 			sc := crew(row+1, 3000)
 			addItems(sc, away, "maps/", 1, 3000)
 			s, readers := begin(t, sc), upTo(colleague, row)
-			t.Cleanup(s.Close)
 			for _, reader := range readers {
 				s.Get(reader, note)
 				s.Get(reader, awaysMap)

@@ -36,7 +36,6 @@ func TestNoOldCopyOutlastsAMinuteBehindRelaysThatLackTheCatalog(t *testing.T) {
 				sc.Movement[device] = mobility.Still(beside(hill, device))[0]
 			}
 			s, relays := begin(t, sc), upTo(firstRelay, firstRelay+c.relays)
-			t.Cleanup(s.Close)
 			for device := absent; device < s.Devices(); device++ {
 				s.Play(device, scenario.Kill)
 			}
@@ -86,7 +85,6 @@ func TestARelayThatLacksTheCatalogPassesAnEditOn(t *testing.T) {
 	sc := crew(5, 500)
 	addItems(sc, mate, "victims/", 6000, 10)
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.walk(hill, owner, backup)
 	edit := s.Save(owner, note)
 	s.Place(relay, mobility.Point{X: 120})

@@ -16,7 +16,6 @@ func TestAnOwnerVouchesOnlyForWhatItsDiskHasSaved(t *testing.T) {
 	sc := crew(4, 3000, 3000)
 	sc.Items[photo].Exists = false
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.Expect(s.ReadPatiently(colleague, note), record.OK)
 	s.Expect(s.ReadPatiently(far, note), record.OK)
 	s.walk(hill, colleague, far)
@@ -71,7 +70,6 @@ func (s story) repeatUnderForgottenEdit(holder int) (editedAt time.Duration) {
 func TestAnOwnerDoesNotVouchForARepeatFromBeforeItsDisk(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
-	t.Cleanup(s.Close)
 	s.Play(colleague, scenario.Kill, scenario.Wipe)
 	editedAt := s.repeatUnderForgottenEdit(backup)
 	s.RunFor(20 * time.Second)
@@ -95,7 +93,6 @@ func TestAnOldTextThatIsSignedAgainMakesNoDiskSeemOlder(t *testing.T) {
 	t.Parallel()
 	const other = 1
 	s := begin(t, crew(4, 3000, 3000))
-	t.Cleanup(s.Close)
 	s.Play(colleague, scenario.Kill, scenario.Wipe)
 	s.Play(newcomer, scenario.Kill)
 	first := s.Save(owner, other)
@@ -125,7 +122,6 @@ func TestAnOldTextThatIsSignedAgainMakesNoDiskSeemOlder(t *testing.T) {
 func TestAnOwnerWhoseDiskWasPutBackVouchesForNothingThatItForgot(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
-	t.Cleanup(s.Close)
 	s.Expect(s.ReadPatiently(colleague, note), record.OK)
 	s.walk(hill, colleague)
 	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
@@ -144,7 +140,6 @@ func TestAnOwnerWhoseDiskWasPutBackVouchesForNothingThatItForgot(t *testing.T) {
 func TestAnOwnerThatHasRestartedVouchesAgainOnceItHasItsHoldersNews(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
-	t.Cleanup(s.Close)
 	s.Play(owner, scenario.Kill, scenario.Start)
 	s.RunFor(time.Minute)
 	for _, device := range []int{owner, colleague} {
@@ -160,7 +155,6 @@ func TestDoubtSparesWhatAnOwnerVouchedForBeforeItLostItsDisk(t *testing.T) {
 	sc := crew(4, 3000)
 	sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: "notes/b", Bytes: 3000, Exists: true})
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.Get(colleague, note)
 	s.Get(colleague, neighbours)
 	s.Drop = func(frame medium.Delivery, to int) bool {
@@ -181,7 +175,6 @@ func TestANeighboursGuessChangesNoYoungerAge(t *testing.T) {
 	t.Parallel()
 	const first, second = 0, 1
 	s := begin(t, crew(4, 3000, 3000))
-	t.Cleanup(s.Close)
 	s.Play(colleague, scenario.Kill)
 	s.Save(owner, first)
 	s.RunFor(15 * time.Second)
@@ -201,7 +194,6 @@ func TestANeighboursGuessChangesNoYoungerAge(t *testing.T) {
 func TestAnAgeThatAClockHasBentIsRightOrMarked(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(2, 3000))
-	t.Cleanup(s.Close)
 	s.Save(owner, note)
 	savedAt := s.Now()
 	s.restartWithClock(time.Hour, owner, backup)
@@ -214,7 +206,6 @@ func TestAnAgeThatAClockHasBentIsRightOrMarked(t *testing.T) {
 func TestAGuessIsMarkedOnEveryDeviceUntilAMeasuredAgeComes(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 3000))
-	t.Cleanup(s.Close)
 	s.Play(newcomer, scenario.Kill, scenario.Wipe)
 	s.Save(owner, note)
 	s.RunFor(10 * time.Second)
@@ -237,7 +228,6 @@ func TestAnOwnerInDoubtServesNothingUnderAWriteThatANeighbourMayHaveSaved(t *tes
 	t.Parallel()
 	const other = 1
 	s := begin(t, crew(2, 3000, 3000))
-	t.Cleanup(s.Close)
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		return to == owner && s.knows(backup, note) > s.knows(owner, note) && s.bringsNews(frame)
 	}
@@ -251,7 +241,6 @@ func TestAnOwnerInDoubtServesNothingUnderAWriteThatANeighbourMayHaveSaved(t *tes
 func TestAWipedOwnerInDoubtServesNoneOfItsEarlierItems(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
-	t.Cleanup(s.Close)
 	s.Get(colleague, note)
 	s.walk(hill, colleague)
 	edit := s.Save(owner, note)
@@ -273,7 +262,6 @@ func TestAWipedOwnerInDoubtServesNoneOfItsEarlierItems(t *testing.T) {
 func TestAnImportMakesNoOldVersionLookChecked(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
-	t.Cleanup(s.Close)
 	s.MayBreak("whole/wrong-age", "the import gives only a lower bound of the age, and the records show no import")
 	exported := s.Get(owner, note).ReadResult.Sealed
 	s.Play(colleague, scenario.Kill, scenario.Wipe)
@@ -302,7 +290,6 @@ func TestNoChangedClockLetsAWipedOwnerVouchForWhatItForgot(t *testing.T) {
 	}{"the owner's gains an hour": {owner, time.Hour}, "the reader's loses most of its time off": {colleague, -9 * time.Minute}} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(3, 3000))
-			t.Cleanup(s.Close)
 			s.Save(owner, note)
 			s.Get(colleague, note)
 			s.Flush(colleague)
@@ -334,7 +321,6 @@ func TestNoChangedClockLetsAWipedOwnerVouchForWhatItForgot(t *testing.T) {
 func TestAnOwnerInDoubtServesNoEarlierItemUntilItHasItsHoldersNews(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(2, 3000))
-	t.Cleanup(s.Close)
 	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 	s.RunFor(10 * time.Second)
 	edit := s.Save(owner, note)
@@ -357,7 +343,6 @@ func TestAnOwnerThatStartsWithoutAClockStillSparesItsOldestItemsFromDoubt(t *tes
 	sc := crew(4, 3000, 3000)
 	sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: "notes/b", Bytes: 3000, Exists: true})
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.Save(owner, note)
 	s.RunFor(15 * time.Minute)
 	s.Save(owner, later)
@@ -386,7 +371,6 @@ func TestAnOwnerVouchesForWhatItHasSignedWithASlowClock(t *testing.T) {
 	sc := crew(3, 3000)
 	sc.Items[note].Exists = false
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
 	s.RunFor(10 * time.Second)
 	s.setClock(owner, -24*time.Hour)
@@ -404,7 +388,6 @@ func TestAnOwnerInDoubtServesWhatItHasJustSavedAtOnce(t *testing.T) {
 	sc := crew(4, 3000)
 	sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: "notes/b", Bytes: 3000, Exists: true})
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.Play(backup, scenario.Kill)
 	s.Play(owner, scenario.Kill, scenario.Start)
 	s.RunFor(10 * time.Second)
@@ -424,7 +407,6 @@ func TestAnOwnerThatCrashedInAWriteVouchesAgain(t *testing.T) {
 	const photo = 1
 	for after := 20 * time.Millisecond; after < 2*time.Second; after += after / 2 {
 		s := begin(t, crew(3, 3000, 200_000))
-		t.Cleanup(s.Close)
 		s.Edit(owner, photo)
 		s.RunFor(after)
 		s.Play(owner, scenario.Kill, scenario.Start)
@@ -441,7 +423,6 @@ func checkedAfterTwoWrongClocks(t *testing.T, seed uint64, slowFor time.Duration
 	sc := crew(4, 3000)
 	sc.Seed = seed
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.Play(newcomer, scenario.Kill)
 	s.setClock(owner, 24*time.Hour)
 	s.Save(owner, note)
@@ -498,7 +479,6 @@ func TestAWipedOwnerVouchesForNothingForgottenThoughItsReaderHasRestartedToo(t *
 func TestACheckThatAnImageCouldHaveMadeIsOnlyALowerBound(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
-	t.Cleanup(s.Close)
 	s.walk(hill, colleague)
 	s.Play(owner, scenario.Kill, scenario.Snapshot)
 	s.Place(owner, beside(hill, owner))

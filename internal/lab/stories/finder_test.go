@@ -115,7 +115,6 @@ func TestADeletionFromBeforeTheRevocationErasesAndIsFlagged(t *testing.T) {
 func TestFalseNewsIsAnsweredWithinAMinute(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
-	t.Cleanup(s.Close)
 	write, v := s.Save(owner, note), s.newSpeaker()
 	s.RunFor(time.Minute)
 	s.spreadRumour(v, item.Version(write.Version)+1<<30)
@@ -128,7 +127,6 @@ func TestFalseNewsIsAnsweredWithinAMinute(t *testing.T) {
 func TestFalseNewsIsAnsweredByAnOwnerThatHasRestarted(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
-	t.Cleanup(s.Close)
 	write, v := s.Save(owner, note), s.newSpeaker()
 	s.Play(owner, scenario.Kill, scenario.Start)
 	s.RunFor(time.Minute)

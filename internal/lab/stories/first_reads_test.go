@@ -13,7 +13,6 @@ func TestAnIdleChannelIsNotCalledBusyAfterAStart(t *testing.T) {
 	for _, starting := range [][]int{{colleague}, {owner, backup, colleague}} {
 		for after := time.Duration(0); after < 8*time.Second; after += time.Second {
 			s := begin(t, crew(3, 100_000))
-			t.Cleanup(s.Close)
 			s.Play(colleague, scenario.Kill, scenario.Wipe, scenario.Start)
 			for _, device := range starting {
 				s.Play(device, scenario.Kill, scenario.Start)

@@ -165,7 +165,6 @@ func TestAnEditOutlivesARepeatedDeletionAfterAnUnnoticedRollback(t *testing.T) {
 		sc := crew(3, 3000)
 		sc.Movement[colleague] = mobility.Still(hill)[0]
 		s := begin(t, sc)
-		t.Cleanup(s.Close)
 		s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 		s.walk(hill, owner)
 		deletion := s.Expect(s.Delete(owner, owner, note), record.Saved)
@@ -199,7 +198,6 @@ func TestAnEditOutlivesARepeatAndMoreWritesThanABudgetHolds(t *testing.T) {
 				sc.Items[n].Exists = false
 			}
 			s := begin(t, sc)
-			t.Cleanup(s.Close)
 			s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 			first := s.Save(owner, note)
 			if s.Play(owner, scenario.Kill, loss); loss == scenario.Wipe {
@@ -257,7 +255,6 @@ func TestTheOnlyHolderOfTheLatestWriteStartsIn1970(t *testing.T) {
 	sc := crew(3, 3000)
 	sc.Movement[colleague] = mobility.Still(hill)[0]
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.Save(owner, note)
 	s.Play(owner, scenario.Kill, scenario.Wipe)
 	s.makeStrangers(colleague)
@@ -279,7 +276,6 @@ func TestAnOwnerIsWipedAgainAfterARepeat(t *testing.T) {
 	t.Parallel()
 	forEachRepeater(t, func(t *testing.T, r repeater) {
 		s := begin(t, crew(3, 3000))
-		t.Cleanup(s.Close)
 		s.walk(hill, colleague)
 		first := s.Save(owner, note)
 		s.Save(owner, note)
@@ -364,7 +360,6 @@ func TestARepeatIsUndoneInTimeThoughTheAirIsFullOfRepairs(t *testing.T) {
 	photos := addItems(sc, other, "photos/", 120, 60_000)
 	addItems(sc, owner, "maps/", 120, 60_000)
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	first, edit := s.Save(owner, note), s.Save(owner, note)
 	s.Play(owner, scenario.Kill, scenario.Wipe)
 	s.makeStrangers(mate)

@@ -86,7 +86,6 @@ func FuzzMessages(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
 		s := busyCrew(t)
-		t.Cleanup(s.Close)
 		v := s.newSpeaker()
 		for range 3 {
 			v.say(wire.Kind(kind), payload[:min(len(payload), wire.MaxMessageBytes)])
@@ -104,7 +103,6 @@ func FuzzSums(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		const ridersShift, sums = 6, 500
 		s, source := busyCrew(t), rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)})
-		t.Cleanup(s.Close)
 		s.Expect(s.Read(colleague, colleague, 1), record.OK) // so that it has something to take out of a sum
 		v, random := s.newSpeaker(), rand.New(source)
 		for range sums {
@@ -137,7 +135,6 @@ func FuzzMutatedFrames(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64, spared byte) {
 		s, random := busyCrew(t), rand.New(rand.NewPCG(seed, 0))
-		t.Cleanup(s.Close)
 		s.MayBreak("true-holdings/unreported-copy", "a whole copy counts as lacking chunks if changed news says that it is large")
 		s.MayBreak("whole/wrong-age", "ages are not signed, so a changed one is believed")
 		s.MayBreak("saved/announced-early", "changed news retires a version that has no successor")
@@ -193,7 +190,6 @@ func mutate(random *rand.Rand, payload []byte) []byte {
 func TestTheFuzzedCrewSendsEveryKindOfMessage(t *testing.T) {
 	t.Parallel()
 	s, sent := busyCrew(t), map[wire.Kind]bool{}
-	t.Cleanup(s.Close)
 	s.OnSend = func(_ int, frame core.Frame) {
 		_, messages := s.open(frame.Bytes)
 		for kind := range wire.Messages(messages) {

@@ -62,7 +62,6 @@ func TestAnOutdatedPinAbroadCanBeHandedOverAgainAndAgain(t *testing.T) {
 func TestAHandedOverRecordThatNewsCallsDeletedIsNeverServedAndGoesWithTheProof(t *testing.T) {
 	t.Parallel()
 	s := beginUnder(t, "lru", crew(4, 5000))
-	t.Cleanup(s.Close)
 	deleted := s.Get(backup, note).Version
 	s.bringNewsAlone(true)
 	s.Within(time.Minute, "the handover has ended", s.handsOverTo(backup, newcomer))

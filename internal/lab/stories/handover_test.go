@@ -17,7 +17,6 @@ func TestAWriteGoesBeforeTheCopiesOfAWaitingHandoverWhichThenFails(t *testing.T)
 		sc.Items[photo].Exists = false
 	}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.walk(hill, stays)
 	for _, n := range maps {
 		s.ReadPatiently(leaves, n)

@@ -84,7 +84,6 @@ func TestAForgottenEditComesBackOverThreeHopsWithItsAge(t *testing.T) {
 func TestAnAgeCountsFromWhenTheWriteWasHandedOver(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
-	t.Cleanup(s.Close)
 	write := s.Edit(owner, note)
 	write.WriteRequest.Waited = 5 * time.Minute
 	s.SentBefore(write, write.WriteRequest.Waited)
@@ -117,7 +116,6 @@ func TestADisplacedVersionKeepsTwoHoldersAndEveryReaderIsTold(t *testing.T) {
 	t.Parallel()
 	const latecomer = 4
 	s := begin(t, crew(5, 5000))
-	t.Cleanup(s.Close)
 	s.Play(latecomer, scenario.Kill)
 	s.walk(harbour, colleague, newcomer)
 	forgotten := s.Save(owner, note)
@@ -252,7 +250,6 @@ func TestADeletionOfQueuedWritesLeavesNoGapInALongHistory(t *testing.T) {
 
 func TestAFirstTryThatMayHaveBeenResentLosesNothingByASlowClock(t *testing.T) {
 	s := begin(t, crew(3, 300))
-	t.Cleanup(s.Close)
 	s.walk(harbour, colleague)
 	for range 20 {
 		s.Save(owner, note)

@@ -53,7 +53,6 @@ func TestADeviceWithoutTheIncidentsKeyLearnsAndChangesNothing(t *testing.T) {
 	t.Parallel()
 	const outsider = newcomer
 	s := begin(t, crew(4, 5000))
-	t.Cleanup(s.Close)
 	s.restartAs(outsider, enrolElsewhere(t, s.Owner(note)))
 
 	// It records all that is sent. Nothing in that can be read.
@@ -113,7 +112,6 @@ func TestADeviceWithTheKeyCannotWriteAnothersItem(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(4, 5000))
-			t.Cleanup(s.Close)
 			write := s.Save(owner, note)
 			s.Play(owner, scenario.Kill)
 			s.RunFor(time.Minute)
@@ -134,7 +132,6 @@ func TestADeviceWithTheKeyCannotWriteAnothersItem(t *testing.T) {
 func TestADeviceWithTheKeyCannotDeleteAnothersItem(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
-	t.Cleanup(s.Close)
 	write, v := s.Save(owner, note), s.newSpeaker()
 	s.Play(owner, scenario.Kill)
 	announceDeletion := func(signer *identity.Identity) {

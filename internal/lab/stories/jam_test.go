@@ -24,7 +24,6 @@ func overloadACrowd(t *testing.T) story {
 		addItems(sc, device, "maps/", mapsEach, 60_000)
 	}
 	s, random := begin(t, sc), rand.New(rand.NewPCG(seed, 42))
-	t.Cleanup(s.Close)
 	s.RunFor(10 * time.Second)
 	struck := random.Perm(devices)
 	for second := range loadSeconds {

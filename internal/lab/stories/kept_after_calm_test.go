@@ -24,7 +24,6 @@ func TestKeepsAreWholeSoonAfterSplitsEditsAndCrashes(t *testing.T) {
 		}
 	}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	var lacks []func() int
 	for _, crew := range members {
 		lacks = append(lacks, s.keep(crew[0], "kept/"))

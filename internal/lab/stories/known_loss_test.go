@@ -25,7 +25,6 @@ func forEachKnownLossOn(t *testing.T, radio scenario.Radio, tell func(story, for
 				sc := crew(4, 50_000)
 				sc.Radio = radio
 				s := begin(t, sc)
-				t.Cleanup(s.Close)
 				s.Drop = func(frame medium.Delivery, to int) bool { return to != backup && s.carries(frame.Bytes, opAsk) }
 				for range 5 {
 					s.Save(owner, note)

@@ -83,7 +83,6 @@ func photosInAnOutage(t *testing.T, photos int, vanBudget int64) (_ story, base 
 	sc.Specials = []scenario.Special{{Device: colleague, CopyBudgetBytes: vanBudget}}
 	base = addBase(sc, colleague)
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.awaitLinks()
 	s.RunFor(20 * time.Second)
 	s.Play(colleague, scenario.Unlink)

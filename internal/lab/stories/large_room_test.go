@@ -23,7 +23,6 @@ func besideSmallBudget(t *testing.T, body []byte) story {
 	sc := crew(3, 1000)
 	sc.Specials = []scenario.Special{{Device: colleague, CopyBudgetBytes: smallBudget}}
 	s := beginUnder(t, "lru", sc)
-	t.Cleanup(s.Close)
 	s.walk(harbour, colleague)
 	s.saveLarge(body)
 	s.walk(camp, colleague)

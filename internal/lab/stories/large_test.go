@@ -575,7 +575,6 @@ func TestALargeBodyThatIsReadAgainAndAgainComesOnBusyAir(t *testing.T) { // bug 
 		small = append(small, addItems(sc, device, "notes/", 10, 10_000)...)
 	}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.saveLarge(noise.Bytes(600_000))
 	random := rand.New(rand.NewPCG(s.Seed, 1))
 	readFor := func(span time.Duration) {

@@ -44,7 +44,6 @@ func onRottenChunk(t *testing.T, restarts []bool, tell func(s story, body []byte
 					sc.Items = append(sc.Items, scenario.Item{Owner: owner, Name: fmt.Sprint("notes/", n), Bytes: 100, Exists: true})
 				}
 				s := begin(t, sc)
-				t.Cleanup(s.Close)
 				s.saveLarge(body)
 				s.RunFor(3 * time.Second)
 				s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: backup, Arg: syncMs})
@@ -122,7 +121,6 @@ func TestAnExportMissesALargeVersionThatHasLostAChunk(t *testing.T) { // bug 101
 func wipedBesideTheList(t *testing.T, body []byte) (story, *sim.Call) {
 	t.Parallel()
 	s := beginUnder(t, "lru", crew(3, 1000))
-	t.Cleanup(s.Close)
 	s.walk(harbour, colleague)
 	old := s.saveLarge(body)
 	s.walk(hill, backup)

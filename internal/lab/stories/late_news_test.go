@@ -58,7 +58,6 @@ func TestNewsThatCrawlsAlongARowLeavesNoOldCopyServed(t *testing.T) {
 	t.Parallel()
 	const devices, last, eachHop = 9, 8, 15 * time.Second
 	s := begin(t, crew(devices, 3000))
-	t.Cleanup(s.Close)
 	s.Expect(s.ReadPatiently(last, note), record.OK)
 	s.chain(upTo(0, devices)...)
 	s.RunFor(time.Minute)
@@ -76,7 +75,6 @@ func TestAReaderBehindADeviceThatGetsNoNewsServesNoOldCopy(t *testing.T) {
 	sc := crew(5, 3000)
 	addItems(sc, mate, "notes/", 1, 3000)
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.Expect(s.ReadPatiently(reader, note), record.OK)
 	s.chain(upTo(0, 5)...)
 	s.RunFor(time.Minute)
@@ -113,7 +111,6 @@ func mergeWithABacklog(t *testing.T) (_ story, edit *sim.Call, readers []int) {
 		sc.Items = append(sc.Items, scenario.Item{Owner: backup, Name: name, Bytes: 10})
 	}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	readers = upTo(2, 2+row)
 	for _, reader := range readers {
 		s.Expect(s.ReadPatiently(reader, note), record.OK)
@@ -145,7 +142,6 @@ func TestAHolderThatHearsNothingStillRetiresOldCopies(t *testing.T) {
 	}{"the backup": {backup, false}, "the backup, restarted": {backup, true}, "a reader": {4, false}} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(5, 3000))
-			t.Cleanup(s.Close)
 			s.Expect(s.ReadPatiently(colleague, note), record.OK)
 			s.Expect(s.ReadPatiently(newcomer, note), record.OK)
 			s.walk(hill, colleague, newcomer)

@@ -27,7 +27,6 @@ func TestALateRefreshOutbidsBusyAir(t *testing.T) {
 		notes = append(notes, addItems(sc, device, "notes/", 20, 30_000)...)
 	}
 	s, random := begin(t, sc), rand.New(rand.NewPCG(seed, 1))
-	t.Cleanup(s.Close)
 	readFor := func(span time.Duration) {
 		for end := s.Now() + span; s.Now() < end; s.RunFor(500 * time.Millisecond) {
 			for _, device := range members {

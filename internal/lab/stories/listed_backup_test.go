@@ -11,7 +11,6 @@ import (
 func TestAListedBackupOutlivesAPowerCut(t *testing.T) {
 	t.Parallel()
 	s := beginUnder(t, "lru", crew(2, 20_000))
-	t.Cleanup(s.Close)
 	saved := s.Get(owner, note)
 	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
 	s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: backup, Arg: 500})
@@ -28,7 +27,6 @@ func TestAListedBackupOutlivesAPowerCut(t *testing.T) {
 func TestASavedWriteIsListedAsABackupAtOnce(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(2, 20_000))
-	t.Cleanup(s.Close)
 	s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: backup, Arg: 500})
 	saved := s.Save(owner, note)
 	for range 100 {

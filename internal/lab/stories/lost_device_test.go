@@ -81,7 +81,6 @@ func upTo(first, end int) (devices []int) {
 func TestNothingIsSentForRevocationsUntilThereIsOne(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
-	t.Cleanup(s.Close)
 	s.restartAs(newcomer, enrolElsewhere(t, "stranger"))
 	cipher, frames := wire.NewCipher(s.Identities[owner].RadioKey, 0, 0), 0
 	s.OnSend = func(_ int, frame core.Frame) {

@@ -15,7 +15,6 @@ import (
 
 func beginInMemory(t *testing.T, sc *scenario.Scenario) story {
 	s := story{simtest.Start(t, unwritten(sc), sim.Options{Policy: "lru", InMemory: []int{owner}})}
-	t.Cleanup(s.Close)
 	s.RunFor(30 * time.Second)
 	return s
 }
@@ -58,7 +57,6 @@ func TestAnOwnerInMemoryIsUnconfirmedBesideOneDisk(t *testing.T) {
 func TestABatteryThatRunsDownOnItsChargerIsLow(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(2))
-	t.Cleanup(s.Close)
 	for _, c := range []struct {
 		percent int
 		low     bool

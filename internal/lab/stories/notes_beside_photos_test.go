@@ -25,7 +25,6 @@ func TestNotesAreSavedWhileLargerWritesFillTheAir(t *testing.T) {
 				sc.Items[hazards[n]].Exists, sc.Items[hazards[n]].Urgent = false, n%4 < 2
 			}
 			s := begin(t, sc)
-			t.Cleanup(s.Close)
 			var written []*sim.Call
 			for _, hazard := range hazards {
 				for device, photo := range photos {

@@ -19,7 +19,6 @@ func TestTinyNotesStayWithinTheBudgetOnADiskOfBlocks(t *testing.T) {
 		sc.Items = append(sc.Items, scenario.Item{Owner: owner, Name: fmt.Sprint("notes/", n), Bytes: 10})
 	}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	for n := range notes {
 		s.Await(s.Write(owner, owner, n, 10))
 	}
@@ -36,7 +35,6 @@ func TestTinyNotesStayWithinTheBudgetOnADiskOfBlocks(t *testing.T) {
 func TestAKeepOutlivesTheLog(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
-	t.Cleanup(s.Close)
 	s.walk(hill, colleague)
 	s.keep(colleague, "hazards/")
 	s.RunFor(15 * time.Second)
@@ -56,7 +54,6 @@ func TestDisplacedBodiesThatFillABudgetAreKeptUntilTheyAreDiscarded(t *testing.T
 	sc.CopyBudgetBytes = 2_000_000
 	sc.Items = append(sc.Items, scenario.Item{Owner: owner, Name: "victims", Bytes: bytes})
 	s := beginUnder(t, "lru", sc)
-	t.Cleanup(s.Close)
 	s.Play(owner, scenario.Kill, scenario.Wipe)
 	s.Play(colleague, scenario.Kill, scenario.Wipe)
 	s.walk(hill, owner, colleague)

@@ -18,7 +18,6 @@ const lastCopyInDoubt = "what may be a last copy stays on offer to a new backup,
 func TestALastCopyThatIsRepairedInDoubtIsNeverServedAndGoesWithTheNews(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 3000))
-	t.Cleanup(s.Close)
 	old := s.Get(backup, note).Version
 	s.Play(newcomer, scenario.Kill, scenario.Wipe)
 	s.walk(hill, backup, newcomer)

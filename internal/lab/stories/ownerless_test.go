@@ -71,7 +71,6 @@ func TestTheLastCopyOfASilentOwnersItemOutlastsThoseThatAreRead(t *testing.T) {
 		notes = append(notes, addItems(sc, device, "notes/", 20, 30_000)...)
 	}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.RunFor(time.Minute)
 	s.Get(colleague, note)
 	for _, lost := range []int{owner, backup} {
@@ -98,7 +97,6 @@ func beginWithLastCopies(t *testing.T, count int, walkOff bool) (s story, readOt
 		notes = append(notes, addItems(sc, device, "notes/", 40, 30_000)...)
 	}
 	s = begin(t, sc)
-	t.Cleanup(s.Close)
 	s.Drop = func(frame medium.Delivery, to int) bool { return to == colleague && s.carriesKind(frame, wire.Custody) } // so it is no third
 	s.RunFor(time.Minute)
 	for n := range count {
@@ -172,7 +170,6 @@ func TestLastCopiesOfHoldersThatDieOutOfSightAreKept(t *testing.T) {
 func TestAMemberThatComesBackFreesItsPins(t *testing.T) {
 	t.Parallel()
 	s := beginUnder(t, "lru", crew(6, 30_000))
-	t.Cleanup(s.Close)
 	s.RunFor(time.Minute) // in which they become a group
 	stay := upTo(colleague, 6)
 	for _, device := range stay {
@@ -190,7 +187,6 @@ func TestAMemberThatComesBackFreesItsPins(t *testing.T) {
 func TestACrewThatDrivesOffAtOnceHasNoCopyPinned(t *testing.T) {
 	t.Parallel()
 	s := beginUnder(t, "lru", crew(10, 30_000))
-	t.Cleanup(s.Close)
 	s.Drop = func(frame medium.Delivery, to int) bool { return to == 9 && s.carriesKind(frame, wire.Custody) } // so it is no third
 	s.RunFor(time.Minute)
 	s.Get(9, note)

@@ -19,7 +19,6 @@ func TestNewsCrossesEightIdleHopsInHalfASecond(t *testing.T) {
 		sc.Movement[device] = mobility.Still(mobility.Point{X: 100 * float64(device)})[0]
 	}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.RunFor(20 * time.Second)
 	var took []time.Duration
 	for range edits {

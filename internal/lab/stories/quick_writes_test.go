@@ -12,7 +12,6 @@ func TestHundredsOfQuickWritesNeverPause(t *testing.T) {
 	t.Parallel()
 	const notes, atOnce = 640, 16
 	s := begin(t, addNotes(crew(2), notes, 100))
-	t.Cleanup(s.Close)
 	for first := 0; first < notes; first += atOnce {
 		var writes []*sim.Call
 		for n := range atOnce {

@@ -162,7 +162,6 @@ func TestAVehicleCollectsWhatItLacksFromEachCrewThatItMeets(t *testing.T) {
 	vehicle := addCrew(sc, 1, mobility.Point{X: -2000})[0]
 	sc.Specials = []scenario.Special{{Device: vehicle, CopyBudgetBytes: large}}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.RunFor(2 * time.Minute)
 	collected := 0
 	for n, stop := range stops {

@@ -13,7 +13,6 @@ func TestPartnersCompareOverManyLossyHops(t *testing.T) {
 	sc := crew(7, 3000)
 	sc.Radio.Loss = 0.2
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	for place, device := range []int{owner, 2, 3, 4, 5, 6, backup} {
 		s.Place(device, beside(camp, 8*place))
 	}

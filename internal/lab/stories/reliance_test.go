@@ -251,7 +251,6 @@ func TestALowBatteryCountsAThirdOnlyForSoundBytes(t *testing.T) {
 	for name, large := range map[string]bool{"small": false, "large": true} {
 		t.Run(name, func(t *testing.T) {
 			s, photo := begin(t, addNotes(crew(3, 200_000), notes, 50)), noise.Bytes(900_000)
-			t.Cleanup(s.Close)
 			if large {
 				s.walk(hill, colleague)
 				s.saveLarge(photo)

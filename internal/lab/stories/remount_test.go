@@ -13,7 +13,6 @@ func TestKeptCopiesThatARemountHasLostAreMissedAndFetchedAgain(t *testing.T) {
 	t.Parallel()
 	const keeper, notes = colleague, 10
 	s := begin(t, crew(3, slices.Repeat([]int{3000}, notes)...))
-	t.Cleanup(s.Close)
 	lacks := s.keep(keeper, "hazards/")
 	s.Within(time.Minute, "all are held", func() bool { return lacks() == 0 })
 	s.walk(simtest.Away, keeper)

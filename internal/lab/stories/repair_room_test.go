@@ -21,7 +21,6 @@ func fillAndLoseOne(t *testing.T, devices, budget, bytes int) (filled float64, s
 	note := addItems(sc, owner, "hazards/", 1, 200)[0]
 	sc.CopyBudgetBytes = int64(budget)
 	s := beginUnder(t, "lru", unwritten(sc))
-	t.Cleanup(s.Close)
 	versions := map[int]uint64{}
 	for n := range note {
 		write := s.Write(n%devices, n%devices, n, bytes)

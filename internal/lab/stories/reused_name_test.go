@@ -20,7 +20,6 @@ func TestADeletionErasesThoughItsNameIsUsedAgain(t *testing.T) {
 		sc.Specials = append(sc.Specials, scenario.Special{Device: device, CopyBudgetBytes: 400_000})
 	}
 	s := beginUnder(t, "lru", sc)
-	t.Cleanup(s.Close)
 	deleted := s.Expect(s.Get(newcomer, note), record.OK).Version
 	s.walk(hill, away...)
 	s.Expect(s.Delete(owner, owner, note), record.Saved)
@@ -35,7 +34,6 @@ func TestADeletionErasesThoughItsNameIsUsedAgain(t *testing.T) {
 func TestADeletedRecordIsNotServedAsAnOlderVersion(t *testing.T) {
 	t.Parallel()
 	s := beginUnder(t, "lru", crew(4, 5000))
-	t.Cleanup(s.Close)
 	s.walk(hill, backup)
 	s.walk(harbour, newcomer)
 	s.Expect(s.Delete(owner, owner, note), record.Saved)

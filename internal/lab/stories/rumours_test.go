@@ -32,7 +32,6 @@ func (s story) spreadRumourWith(v *speaker, version item.Version, hallmark item.
 func TestAnOwnerOverrulesFalseNewsOfWhatItHasWrittenSinceItsStart(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
-	t.Cleanup(s.Close)
 	write, v := s.Save(owner, note), s.newSpeaker()
 	for range 2 {
 		s.RunFor(time.Minute)
@@ -46,7 +45,6 @@ func TestAnOwnerOverrulesFalseNewsOfWhatItHasWrittenSinceItsStart(t *testing.T) 
 func TestFalseNewsCannotUseUpAnItemsVersions(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
-	t.Cleanup(s.Close)
 	s.MayBreak("survives/needless-conflict", "the owner writes over a version that forged news has made up")
 	write, v := s.Save(owner, note), s.newSpeaker()
 	s.spreadRumour(v, item.MaxVersion)
@@ -103,7 +101,6 @@ func TestNewsOfATwinsWriteIsNotTakenForFalse(t *testing.T) {
 func bringTwinsNews(t *testing.T, switchedOff bool) {
 	const spare = newcomer
 	s := begin(t, crew(4, 5000))
-	t.Cleanup(s.Close)
 	s.Save(owner, note)
 	s.walk(hill, owner)
 	s.Drop = func(frame medium.Delivery, to int) bool { return frame.Purpose == "data" && to == colleague }
@@ -134,7 +131,6 @@ func TestAnOwnerKnowsFalseNewsWhateverItHasForgotten(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(4, 5000))
-			t.Cleanup(s.Close)
 			write, v := s.Save(owner, note), s.newSpeaker()
 			// It claims to be from this run, from before the start, or from before the write. It has no hallmark, or the last true one.
 			for n, age := range []time.Duration{0, 90 * time.Second, 90 * time.Second, time.Hour} {
@@ -157,7 +153,6 @@ func TestAnOwnerKnowsFalseNewsWhateverItHasForgotten(t *testing.T) {
 func TestFalseNewsOfAnUnmarkedVersionIsOverruledOnlyIfItCannotBeTrue(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
-	t.Cleanup(s.Close)
 	s.MayBreak("survives/needless-conflict", "the owner writes over a version that forged news has made up")
 	first, v := s.Get(colleague, note), s.newSpeaker()
 	s.spreadRumour(v, item.Version(first.Version)+1<<30)
@@ -175,7 +170,6 @@ func TestFalseNewsOfAnUnmarkedVersionIsOverruledOnlyIfItCannotBeTrue(t *testing.
 func TestFalseNewsDoesNotPutAnOldTextAboveAForgottenEdit(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
-	t.Cleanup(s.Close)
 	latest := s.forgetEditOutOfReach()
 	s.RunFor(time.Minute)
 	s.spreadRumour(s.newSpeaker(), item.Version(latest.Version)+1<<30)

@@ -57,7 +57,6 @@ func notes(count, bytes int) []int { return slices.Repeat([]int{bytes}, count) }
 // onDemand starts devices that fetch only what is read, so that no link carries anything unasked.
 func onDemand(t *testing.T, sc *scenario.Scenario) story {
 	s := story{simtest.BeginOnDemand(t, sc)}
-	t.Cleanup(s.Close)
 	s.awaitLinks()
 	return s
 }

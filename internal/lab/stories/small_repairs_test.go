@@ -15,7 +15,6 @@ func TestThousandsOfSmallNotesAreRepairedWithTimeToSpare(t *testing.T) {
 	longtest.Slow(t)
 	const notes = 3000
 	s := begin(t, addNotes(crew(2), notes, 200))
-	t.Cleanup(s.Close)
 	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
 	s.Within(50*time.Second, "every note has a backup again", func() bool { return s.Status(backup).Backups == notes })
 }
@@ -26,7 +25,6 @@ func TestSevenThousandNotesAreRepairedInTheMinuteWithFewReviews(t *testing.T) {
 	longtest.Slow(t)
 	const notes = 7000
 	s := begin(t, addNotes(crew(2), notes, 100))
-	t.Cleanup(s.Close)
 	before, began := s.Status(owner).Counters["reviews"], s.Now()
 	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
 	s.Within(time.Minute, "every note has a backup again", func() bool { return s.Status(backup).Backups == notes })
@@ -53,7 +51,6 @@ func wipeAnOwnerWithSlowCards(t *testing.T, devices, syncMs int) story {
 	sc := addNotes(crew(devices), 400, 200)
 	sc.SyncMs = syncMs
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
 	return s
 }

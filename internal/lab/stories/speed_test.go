@@ -71,7 +71,6 @@ func TestTimeForAnEmptyDeviceToGetHarborsCatalog(t *testing.T) {
 		sc := crew(2)
 		sc.Seed, sc.Movement = seed, mobility.Still(camp, mobility.Point{X: 80})
 		s := begin(t, sc)
-		t.Cleanup(s.Close)
 		s.Play(empty, scenario.Kill, scenario.Wipe)
 		s.enterInCatalog(veteran, harbor.Items)
 		s.Play(empty, scenario.Start)

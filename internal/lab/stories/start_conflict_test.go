@@ -77,7 +77,6 @@ func TestAStartIsBehindUntilItKnowsOfDisplacedVersions(t *testing.T) {
 	for name, lost := range map[string][]byte{"nothing lost": nil, "summaries lost": {opSummary}, "notices lost": {opNotices}} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(second+1, 3000))
-			t.Cleanup(s.Close)
 			s.displaceNote(colleague, second)
 			for _, disk := range []scenario.FaultKind{scenario.Rollback, scenario.Wipe} {
 				until := s.Now() + 25*time.Second
@@ -90,7 +89,6 @@ func TestAStartIsBehindUntilItKnowsOfDisplacedVersions(t *testing.T) {
 		sc := crew(second, 3000)
 		base := addBase(sc, colleague)
 		s := begin(t, sc)
-		t.Cleanup(s.Close)
 		s.displaceNote(base)
 		s.startAndRead(scenario.Rollback, base)
 		s.startAndRead(scenario.Wipe, base)

@@ -30,7 +30,6 @@ func TestAHugeKeepThatWaitsDeafensNoHolder(t *testing.T) {
 		sc.Movement[device] = mobility.Still(at)[0]
 	}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.keep(owner, "records/")
 	s.keep(backup, "records/")
 	s.RunFor(2 * time.Minute)
@@ -47,7 +46,6 @@ func TestAnExportEndsAtAGroupWithNoRoom(t *testing.T) {
 		addItems(sc, device, "plans/", 19, 105_000) // whose backups fill the other
 	}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.settle(writers, others)
 	s.Expect(s.Write(owner, owner, note, 200_000), record.Saved)
 	var before uint64
@@ -69,7 +67,6 @@ func TestARelayWithNoRoomForDeltasPassesOnTheWhole(t *testing.T) {
 	t.Parallel()
 	const relay, reader = colleague, newcomer
 	s := beginUnder(t, "lru", crew(4, 200_000))
-	t.Cleanup(s.Close)
 	s.Play(relay, scenario.Kill, scenario.Wipe)
 	s.Expect(s.ReadPatiently(reader, note), record.OK)
 	s.walk(hill, reader)
@@ -94,7 +91,6 @@ func TestHalfADeltaDoesNotSlowTheReadOfTheWhole(t *testing.T) {
 	sc := crew(3, 200_000)
 	sc.Radio.Loss = 0
 	s := beginUnder(t, "lru", sc)
-	t.Cleanup(s.Close)
 	heard := 0
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		if to != reader || frame.Purpose != "data" {

@@ -124,7 +124,6 @@ func TestALargeItemThatIsReadAgainAndAgainOutbidsBusyAirInTheEnd(t *testing.T) {
 		small = append(small, addItems(sc, device, "notes/", smallItems/len(members), 10_000)...)
 	}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	random := rand.New(rand.NewPCG(seed, 1))
 	readFor := func(span time.Duration) {
 		for end := s.Now() + span; s.Now() < end; s.RunFor(500 * time.Millisecond) {
@@ -156,7 +155,6 @@ func TestReadsThatAreMissedAgainAndAgainNeverOutrankRepairs(t *testing.T) {
 	boards := addItems(sc, members[3], "board/", len(readers), mapBytes)
 	addMaps(sc, owner, 170)
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	s.Play(slices.IndexFunc(members, func(device int) bool { return s.Status(device).Backups > 100 }), scenario.Kill, scenario.Wipe, scenario.Start)
 	s.walk(camp, readers...)
 	asWrites := 0

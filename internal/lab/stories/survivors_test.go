@@ -54,7 +54,6 @@ func TestASurvivorWhoseDiskTakesNoWritesRepairs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const notes = 40
 			s := beginUnder(t, "lru", addNotes(crew(3), notes, 5000))
-			t.Cleanup(s.Close)
 			s.walk(hill, colleague)
 			fail(s)
 			s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
@@ -95,7 +94,6 @@ func TestASignedWriteThatFitsNowhereLetsTheVersionBeneathItBeRepaired(t *testing
 		sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: fmt.Sprint("map", n), Bytes: 175_000, Exists: true})
 	}
 	s := begin(t, sc)
-	t.Cleanup(s.Close)
 	saved := s.Save(owner, note)
 	write := s.Edit(owner, note)
 	write.WriteRequest.Body = noise.Bytes(200_000)
@@ -119,7 +117,6 @@ func TestWhatLiesOnACardThatHangsGetsAnotherHolder(t *testing.T) {
 	for name, hung := range map[string]int{"owner": owner, "backup": backup} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(3, 3000))
-			t.Cleanup(s.Close)
 			s.RunFor(time.Minute)
 			s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: hung, Arg: time.Hour.Milliseconds()})
 			s.RunFor(2 * time.Minute)

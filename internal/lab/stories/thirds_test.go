@@ -170,7 +170,6 @@ func TestAFullCardEvictsThirds(t *testing.T) {
 
 func beginWithThird(t *testing.T) story {
 	s := beginUnder(t, "lru", crew(3, 60_000))
-	t.Cleanup(s.Close)
 	s.Get(colleague, note)
 	s.Within(2*time.Minute, "the colleague is the third holder", func() bool { return s.backupsOn(colleague) == 1 })
 	s.RunFor(5 * time.Second)

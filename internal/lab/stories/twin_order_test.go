@@ -18,7 +18,6 @@ func TestATwinsLaterWriteIsKeptAsAConflict(t *testing.T) {
 	for _, clock := range []time.Duration{0, -5 * time.Hour, 5 * time.Hour} {
 		t.Run(fmt.Sprint("the clock is off by ", clock), func(t *testing.T) {
 			s := begin(t, crew(3, 1000))
-			t.Cleanup(s.Close)
 			s.walk(hill, owner)
 			s.become(twin, owner)
 			s.queue()
@@ -40,7 +39,6 @@ func TestAWriteThatATwinQueuesAsItStartsErasesNoLaterOne(t *testing.T) { // bug 
 	t.Parallel()
 	const twin = colleague
 	s := begin(t, crew(3, 1000))
-	t.Cleanup(s.Close)
 	s.walk(hill, twin)
 	s.become(twin, owner)
 	earlier := s.Write(twin, twin, note, 1000)
@@ -61,7 +59,6 @@ func TestAHoldersClockDoesNotSettleAForkBetweenTwins(t *testing.T) {
 	for _, twinsClock := range []time.Duration{0, -time.Hour} {
 		t.Run(fmt.Sprint("the twin's clock is off by ", twinsClock), func(t *testing.T) {
 			s := begin(t, crew(4, 1000))
-			t.Cleanup(s.Close)
 			s.walk(hill, owner, newcomer)
 			s.setClock(twin, twinsClock)
 			s.become(twin, owner)

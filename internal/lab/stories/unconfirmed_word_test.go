@@ -14,7 +14,6 @@ import (
 func TestAnOwnerVouchesForNoVersionThatItsUnconfirmedWriteMayHaveReplaced(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
-	t.Cleanup(s.Close)
 	old := s.Get(colleague, note).Version
 	saved := false
 	s.MayBreak("converged/still-serving", lastCopyInDoubt, owner)

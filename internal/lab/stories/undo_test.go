@@ -32,7 +32,6 @@ func forEachForgetting(t *testing.T, tell func(story, forgetting)) {
 		t.Run(name, func(t *testing.T) {
 			forEachRepeater(t, func(t *testing.T, r repeater) {
 				s := begin(t, crew(4, 50_000))
-				t.Cleanup(s.Close)
 				for range 5 {
 					s.Save(owner, note)
 				}

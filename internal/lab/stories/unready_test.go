@@ -16,7 +16,6 @@ import (
 func TestReadyCountsNoTornCopy(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
-	t.Cleanup(s.Close)
 	s.Get(colleague, note)
 	s.RunFor(time.Minute)
 	folder := s.Disk(colleague)
@@ -35,7 +34,6 @@ func TestReadyCountsNoTornCopy(t *testing.T) {
 func TestReadyCountsNothingThatDoubtWithholds(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
-	t.Cleanup(s.Close)
 	s.Get(colleague, note)
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		_, messages := s.open(frame.Bytes)

@@ -16,7 +16,6 @@ import (
 func TestADeviceInDoubtHandsOverNoOutdatedVersion(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 3000))
-	t.Cleanup(s.Close)
 	old := s.Get(backup, note).Version
 	s.Play(newcomer, scenario.Kill, scenario.Wipe)
 	s.walk(hill, backup, newcomer)
@@ -43,7 +42,6 @@ func TestADeviceInDoubtHandsOverNoOutdatedVersion(t *testing.T) {
 // beginWithoutNews puts an outdated backup beside a holder of the edit, whose news never crosses. The newcomer is empty, and off.
 func beginWithoutNews(t *testing.T, bytes int) (story, uint64) {
 	s := begin(t, crew(4, bytes))
-	t.Cleanup(s.Close)
 	old := s.Get(backup, note).Version
 	s.Play(newcomer, scenario.Kill, scenario.Wipe)
 	s.walk(hill, backup, newcomer)
@@ -86,7 +84,6 @@ func TestABackupInDoubtIsNeitherServedNorSentAndBreaksNoPromise(t *testing.T) {
 func TestABackupInDoubtIsNotSentToAReaderThatAsksForIt(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 3000))
-	t.Cleanup(s.Close)
 	old := s.Get(backup, note).Version
 	bringsBody := func(frame medium.Delivery, to int) bool { return to == newcomer && s.carriesKind(frame, wire.Piece) }
 	s.Drop = bringsBody

@@ -29,7 +29,6 @@ func TestTheOwnerOrTheBackupDiesAtEachDiskOperationOfAWrite(t *testing.T) {
 			died = false
 			t.Run(fmt.Sprintf("%s after %d", victim.name, ops), func(t *testing.T) {
 				s := begin(t, crew(3, 5000))
-				t.Cleanup(s.Close)
 				s.Inject(scenario.Fault{Kind: scenario.Crash, Device: victim.device, Arg: int64(ops)})
 				write := s.Await(s.Edit(owner, note))
 				if died = s.Node(victim.device) == nil; ops == 0 && !died {
@@ -50,7 +49,6 @@ func TestTheOwnerOrTheBackupDiesAtEachMessageOfAWrite(t *testing.T) {
 			early = false
 			t.Run(fmt.Sprintf("%s after %v", victim.name, after), func(t *testing.T) {
 				s := begin(t, crew(3, 5000))
-				t.Cleanup(s.Close)
 				write := s.Write(owner, owner, note, 5000)
 				s.RunFor(after)
 				early = !write.Done
