@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -71,6 +72,7 @@ type Config struct {
 type Client struct {
 	config Config
 	known  atomic.Pointer[deviceInfo]
+	clock  atomic.Pointer[deviceClock]
 }
 
 // deviceInfo says who last answered at the client's URL.
@@ -96,7 +98,13 @@ func New(config Config) (*Client, error) {
 
 // Status describes the device.
 func (c *Client) Status(ctx context.Context) (status Status, err error) {
-	if err = c.call(ctx, http.MethodGet, "/v1/status", nil, &status); err == nil {
+	a, err := c.exchange(ctx, request{method: http.MethodGet, path: "/v1/status"}, 0)
+	if err != nil {
+		return status, err
+	}
+	if err = a.decode(&status); err == nil {
+		ms, _ := strconv.ParseInt(a.header.Get(schema.HeaderTimeMs), 10, 64) // an earlier release gives none
+		c.noteTime(ms)
 		c.known.Store(&deviceInfo{status.IncidentID, status.Device})
 	}
 	return status, err

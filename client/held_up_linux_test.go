@@ -13,7 +13,6 @@ import (
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/crewtest"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/longtest"
 )
 
@@ -47,7 +46,26 @@ func TestAWriteThatAProxyHoldsUntilJustAfterItsCorrectionKeepsThat(t *testing.T)
 func TestAHeldWriteWhoseLookWasSlowTooKeepsItsCorrection(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
-	holdPastACorrection(knownbug.Always(t, 1214, "^the correction is erased"), func(p holdingProxy) http.RoundTripper { return slowLookProxy{p} })
+	holdPastACorrection(t, func(p holdingProxy) http.RoundTripper { return slowLookProxy{p} })
+}
+
+func TestASlowLookMakesNoConflictWithAnEarlierWrite(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	crew := crewtest.New()
+	defer crew.Close()
+	url := crew.Add("ada", 0).URL
+	crew.Add("bo", 0)
+	direct, patient := must(client.New(client.Config{URL: url})), client.WriteOptions{Wait: time.Minute}
+	floors := new(client.MemoryFloors)
+	for _, hold := range []time.Duration{3 * time.Second, 0, 3 * time.Second} { // with no floor, and then an outdated one
+		must(direct.Put(t.Context(), "note", []byte("not searched"), patient))
+		slow := must(client.New(client.Config{URL: url, Floors: floors, HTTP: &http.Client{Transport: slowLookProxy{func() { time.Sleep(hold) }}}}))
+		must(slow.Put(t.Context(), "note", []byte("2 trapped"), patient))
+		if listed := must(direct.Entry(t.Context(), "ada", "note")); listed.Conflict {
+			t.Errorf("held for %v: %+v", hold, listed)
+		}
+	}
 }
 
 func holdPastACorrection(t testing.TB, through func(holdingProxy) http.RoundTripper) {

@@ -15,7 +15,8 @@ type sending struct {
 	key     string
 	base    uint64        // the version that the write was made over, or 0
 	tipMs   int64         // when the device gave that, or 0
-	guessed bool          // the device has not said so
+	timeMs  int64         // if it has not, its time at the first try as reckoned here, or 0
+	guessed bool          // the device has given neither the base nor its time
 	repeats bool          // an earlier call or another program made the first try
 	undated bool          // it may be either, and has only its condition to go by
 	age     time.Duration // of that try, by the wall clock; 0 if the device dates the key itself
@@ -36,7 +37,12 @@ func (c *Client) sendingOf(ctx context.Context, id ItemID, anySpelling bool, o W
 	if s.base == 0 {
 		floor, _ := c.raiseFloor(id, 0) // floors that fail are reported once it is saved
 		page, known := c.tip(ctx, id, anySpelling)
-		s.base, s.tipMs, s.guessed = max(floor, page.Tip), page.TipMs, !known
+		if s.base, s.tipMs = max(floor, page.Tip), page.TipMs; known {
+			c.noteTime(page.TipMs)
+		} else {
+			s.timeMs = c.reckonTime()
+			s.guessed = s.timeMs == 0
+		}
 	}
 	if s.key == "" { // it carries the time and the base to any later call
 		s.key = schema.ClientKeys.NewOver(time.Now(), s.base)
@@ -63,6 +69,9 @@ func (s sending) describe(header http.Header, elapsed time.Duration, first bool)
 	}
 	if s.tipMs != 0 {
 		header.Set(schema.HeaderTipMs, strconv.FormatInt(s.tipMs, 10))
+	}
+	if s.timeMs != 0 {
+		header.Set(schema.HeaderTimeMs, strconv.FormatInt(s.timeMs, 10))
 	}
 	switch {
 	case s.undated, s.repeats && s.age == 0:

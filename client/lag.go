@@ -26,9 +26,9 @@ func beneath(conn net.Conn) net.Conn {
 }
 
 // lagLimit is 0 for a large body, which a device reads only as fast as its card takes it: the system would end that wait too.
-// The time of the look at the tip must then show if the try was held up.
+// The device's time that it names must then show if the try was held up.
 func (s sending) lagLimit(bodyBytes int) time.Duration {
-	if bodyBytes > schema.LargeAbove && s.tipMs != 0 {
+	if bodyBytes > schema.LargeAbove && (s.tipMs != 0 || s.timeMs != 0) {
 		return 0
 	}
 	return deliveredWithin

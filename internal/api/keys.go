@@ -29,12 +29,8 @@ func (s *Server) parseKey(header http.Header, write *core.WriteRequest) error {
 			return err
 		}
 	}
-	if text := header.Get(schema.HeaderTipMs); text != "" {
-		ms, err := strconv.ParseUint(text, 10, 42) // more would overflow
-		if err != nil {
-			return badRequest("%s must be the tip_ms of a listing.", schema.HeaderTipMs)
-		}
-		write.LookedAt = time.Duration(ms) * time.Millisecond
+	if err := s.parseStamp(header, write); err != nil {
+		return err
 	}
 	if text := header.Get(schema.HeaderRepeatAfter); text != "" {
 		ms, err := strconv.ParseUint(text, 10, 64)

@@ -95,6 +95,7 @@ paths:
         - &guessed {name: Cairn-Repeat-After-Guessed, in: header, description: "That time rests on a wall clock, so it gives only the age.", schema: {type: boolean}}
         - &over {name: Cairn-Sent-Over, in: header, description: "The item's tip before the first try. A repeat may go over that one, whatever the clocks say.", schema: {type: integer, format: int64, minimum: 0}}
         - &looked {name: Cairn-Tip-Ms, in: header, description: "The tip_ms that came with that tip. A write that is then held up for over 2 s erases no other.", schema: {type: integer, format: int64, minimum: 0}}
+        - &reckoned {name: Cairn-Time-Ms, in: header, description: "In its place, for a write that has had no listing: an earlier tip_ms, or this header of a status, plus the time from then to the first try, erring low.", schema: {type: integer, format: int64, minimum: 0}}
         - &after
           name: Cairn-After
           in: header
@@ -161,7 +162,7 @@ paths:
     delete:
       summary: Save a deletion, which is a version
       description: With Cairn-Same-As and Cairn-Age-Ms it brings back an export's deletion, even of a name that the owner does not know.
-      parameters: [*queue, *key, *repeat, *guessed, *over, *looked, *after, *seen, *wrote, *now, *match, *w_same, *w_age, *w_restores, *w_at_least]
+      parameters: [*queue, *key, *repeat, *guessed, *over, *looked, *reckoned, *after, *seen, *wrote, *now, *match, *w_same, *w_age, *w_restores, *w_at_least]
       responses: *written
   /v1/items:
     get:
@@ -614,6 +615,8 @@ paths:
       responses:
         "200":
           description: The status.
+          headers:
+            Cairn-Time-Ms: {description: "The device's own time, as in tip_ms.", schema: {type: integer, format: int64}}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Status"}}
         4XX: *refused

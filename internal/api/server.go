@@ -46,6 +46,7 @@ type Device interface {
 	Transfers() []core.Transfer
 	Airtime(bytes int) time.Duration
 	Tip(name string) item.Version
+	DiskID() uint32
 	Highest(name string) item.Version
 	StoredName(owner, name string) (storedOwner, storedName string)
 	Changes(since core.Cursor, prefix, owner string, limit int) node.Changes

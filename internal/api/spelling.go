@@ -75,7 +75,7 @@ func (s *Server) listOne(w http.ResponseWriter, r request) error {
 		listing.FollowUps = s.threads().toUnknown(owner, name)
 	}
 	if owner == s.device.Identity().Device {
-		listing.TipMs, listing.Tip = max(s.device.Time().Milliseconds(), 1), uint64(s.device.Tip(name))
+		listing.TipMs, listing.Tip = s.stamp(), uint64(s.device.Tip(name))
 	}
 	return writeJSON(w, http.StatusOK, listing)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
@@ -13,6 +14,7 @@ import (
 func (s *Server) status(w http.ResponseWriter, _ request) error {
 	status := s.describeDevice()
 	status.Devices = each(s.device.OtherDevices(), deviceJSON)
+	w.Header().Set(schema.HeaderTimeMs, strconv.FormatInt(s.stamp(), 10))
 	return writeJSON(w, http.StatusOK, status)
 }
 

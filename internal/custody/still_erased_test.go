@@ -72,6 +72,39 @@ func TestAHeldUpCreationUndoesNoLaterDeletionUnflagged(t *testing.T) {
 	}
 }
 
+func TestACreationWithAnOldBaseUndoesNoLaterDeletionUnflagged(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, held, deletion := c.devices[0], firstTry("empty", "held up"), writing.Request{Name: "note", Delete: true}
+	owner.save("note", "not searched")
+	held.IfAbsent, held.SentOver = true, owner.expect(writing.Saved, deletion).Version
+	owner.save("note", "2 trapped")
+	owner.expect(writing.Saved, deletion)
+	c.run(5 * time.Second)
+	owner.expect(writing.Saved, held)
+	if c.run(time.Minute); !owner.Notices.Conflict(owner.KeyOf(0)) {
+		t.Error("readers are told of no conflict")
+	}
+}
+
+func TestAHeldUpWriteConflictsWithACorrectionWhoseHoldersAreAway(t *testing.T) { // bug 1410
+	c := newCrew(t, 1, 3)
+	owner, held := c.devices[0], firstTry("empty", "held up")
+	c.devices[2].island = 1
+	c.run(5 * time.Minute)
+	held.SentOver = owner.save("note", "not searched")
+	held.LookedAt = owner.clock()
+	c.run(5 * time.Second)
+	owner.save("note", "2 trapped")
+	owner.island = 1
+	owner.wipe()
+	c.run(20 * time.Second)
+	owner.expect(writing.Saved, held)
+	owner.island, c.devices[2].island = 0, 0
+	if c.run(2 * time.Minute); !owner.Notices.Conflict(owner.KeyOf(0)) {
+		t.Error("readers are told of no conflict")
+	}
+}
+
 func TestAClockThatJumpsMakesNoConflictOfATimelyRepeat(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, repeat := c.devices[0], keyed("empty", "timely")

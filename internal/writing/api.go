@@ -43,6 +43,7 @@ type Request struct {
 	SentWall       time.Time     // what a wall clock showed at its first sending, if that is known
 	SentOver       item.Version  // one that the item had before the first sending, or 0
 	LookedAt       time.Duration // the device time at which its client was told that tip, or 0
+	Reckoned       bool          // its client has had no look, and has reckoned LookedAt for its first sending
 	Restores       *item.Commit  // that it says it brings back, unverified, or nil
 	First          bool          // it is known not to be a repeat
 	Keyless        bool          // the device has made its key, so it is nobody's request that is sent again unchanged

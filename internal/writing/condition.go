@@ -21,6 +21,8 @@ type tip struct {
 	receipt *receipt // of its write, or nil
 }
 
+func (t tip) isSignedHere() bool { return t.receipt != nil && t.receipt.version != 0 }
+
 // tip returns an item's highest version. If it has none, a deletion that needed none stands for that.
 func (wr *Writer) tip(key item.Key) (t tip) {
 	i, known := wr.Store.Find(key)

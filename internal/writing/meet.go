@@ -144,7 +144,7 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 		try.Random = wr.Rand.Uint64()
 		known.lastBefore = wr.receipts.last[known.key]
 		known.ticket = order.Admit(wr.run, try, wr.tip(known.key).Tip, known.lastBefore)
-		known.late = known.late || wr.isLate(known.key, r, known.ticket) // its head may have shown that
+		wr.noteLateness(known, r)
 		if known.settles = nil; known.ticket.IsNewIn(wr.run) {
 			known.settles = wr.shelf.Notices.Conflicts(known.key, known.ticket.Latest)
 		}

@@ -56,7 +56,8 @@ type receipt struct {
 	overUnknown bool           // it was signed over a version that this disk had not signed
 	overUnnamed bool           // that one left out writes which could still be repeated
 	undoesSent  bool           // one of those may have left the device
-	late        bool           // see isLate
+	late        bool           // it may have been held up past another write
+	heldUp      bool           // it has been held up, past any write or none
 	lacksNames  bool           // it is overUnknown, and no commit here names all that the other disk had met
 	baseless    bool           // it was signed though nothing told it from a resent write, see mayBeResent
 	sawOver     bool           // it was signed as the successor of over
@@ -252,13 +253,14 @@ func (rs *receipts) first(suits func(*receipt) bool) *receipt {
 	return cmp.Or(holding.First(rs.kept, suits), holding.First(rs.recent, suits))
 }
 
+func (rs *receipts) hasSaved(key item.Key, suits func(*receipt) bool) bool {
+	return rs.first(func(r *receipt) bool { return r.key == key && r.ending == saved && suits(r) }) != nil
+}
+
 // wasWrittenOver reports whether this disk has signed a commit, and has saved a successor of it.
 func (rs *receipts) wasWrittenOver(c *item.Commit) bool {
 	own := rs.byMark[c.Mark]
-	return own != nil && own.version == c.Version &&
-		rs.first(func(r *receipt) bool {
-			return r.key == own.key && r.over == c.Version && r.sawOver && r.ending == saved
-		}) != nil
+	return own != nil && own.version == c.Version && rs.hasSaved(own.key, func(r *receipt) bool { return r.over == c.Version && r.sawOver })
 }
 
 func (r *receipt) noteName() string { return receiptNotes + hex.EncodeToString(r.name[:]) }
@@ -273,7 +275,7 @@ func (r *receipt) flags() []*bool {
 
 // laterFlags share one byte.
 func (r *receipt) laterFlags() []*bool {
-	return []*bool{&r.late, &r.lacksNames, &r.baseless, &r.sawOver}
+	return []*bool{&r.late, &r.lacksNames, &r.baseless, &r.sawOver, &r.heldUp}
 }
 
 func (r *receipt) encode() (w wire.Writer) {

@@ -28,7 +28,7 @@ func (wr *Writer) sign(t turn) {
 		w.inTipAt = wr.Now
 	}
 	w.baseless = w.namesNoBase(t.tip) && w.SentOver == 0
-	if t.unchecked || w.late { // so it proves nothing later either
+	if t.unchecked || w.late || w.hasMissed(t.tip) { // so it proves nothing later either
 		w.ticket.Kind, w.ticket.Earliest = order.Unchecked, order.Unknown
 	}
 	c := wr.compose(t, i)

@@ -50,7 +50,7 @@ func (wr *Writer) judge(w *write, over tip) turn {
 		if t.unchecked = t.verdict == order.Over && t.holds && wr.mayBeResent(w, over); t.unchecked {
 			t.verdict = order.Beside
 		}
-		if t.verdict == order.Over && w.late && w.SentOver < over.Version { // or what it had missed has not been saved
+		if t.verdict == order.Over && w.hasMissed(over) {
 			t.verdict = order.Beside
 		}
 	}

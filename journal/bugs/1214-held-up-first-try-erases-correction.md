@@ -15,14 +15,15 @@ A try or dated repeat that seems to have been sent over 2 s after that look keep
 
 A new tester found two gaps in its first form, which are closed: a repeat whose look was from before a restart, and `If-None-Match: *` over a later deletion.
 
-**Left.** An owner whose clock loses time while it is off sees a shorter hold. Also a client that sends neither that time nor a condition, and a try that is overtaken within 2 s of its look. The next paragraph shows that no owner can mend those.
+**Third fix.** The Go client gives up its look after 1 s, and then sent no time and no base. A new tester showed that such a try still erased a correction, 2 times in 2.
+Waiting longer would not do: a look that is held past the correction names it as its base. So a status now gives the device's time too, and a client with no look reckons that for its first try, as `Cairn-Time-Ms`. If the try is held up, it keeps only the writes that came after that time, so a slow link alone makes no conflict. The tester's script holds.
 
-**Not fixed.** The Go client gives up its look after 1 s, and then sends neither. A new tester showed that such a try still erases a correction if it is held up too, 2 times in 2.
-Calling every such try late is the first attempt again. Waiting longer for the look, or reckoning the time from an earlier one, was not tried. Waiting alone would not do: a look that is held past the correction names it as its base. Sending that look's time with only the floor would make needless conflicts on any slow link. Both are reasoned, not run.
-`TestAHeldWriteWhoseLookWasSlowTooKeepsItsCorrection` in `client` is marked for this. [1410](1410-held-write-at-empty-start.md) is another gap.
+The page now sends `Cairn-Tip-Ms` too, and an outdated base counts under `If-None-Match: *`. Without those, a held-up creation undid a later creation and deletion, unflagged. [1410](1410-held-write-at-empty-start.md) was another gap.
+
+**Left.** An owner whose clock loses time while it is off sees a shorter hold. Also a client that sends neither a time nor a condition, and a try that is overtaken within 2 s of its look. The next paragraph shows that no owner can mend those.
 
 **A third attempt** took out those 2 s. The marked test then passes, but its requests are also, byte for byte and at the same times, those of a second writer that looked at the tip just before the correction. A whole disk would then conflict with itself, with no fault. An owner has only bytes and times to go by, so no fix keeps both promises. 100 seeds of the search did not show that cost, since a simulated look takes no time.
 
-**Cost.** A program that sends an outdated `Cairn-Sent-Over`, and not the tip, gets a conflict. So does one that waits over 2 s between its look and its write, if another writes meanwhile. The API has one more field and header.
+**Cost.** A program that sends an outdated `Cairn-Sent-Over`, and not the tip, gets a conflict. So does one that waits over 2 s between its look and its write, if another writes meanwhile. The API has one more field and two more headers.
 
-**Test.** `TestAFirstTryThatWasHeldUpErasesNoCorrection` and `TestATryThatSaysWhenItLookedErasesNoCorrection` in `internal/custody`, and `TestAWriteThatAProxyHoldsUntilJustAfterItsCorrectionKeepsThat` in `client`. `TestAHeldUpFirstTryThatLandsRightBehindItsCorrectionKeepsIt` is marked for what is left.
+**Test.** `TestAFirstTryThatWasHeldUpErasesNoCorrection` and `TestATryThatSaysWhenItLookedErasesNoCorrection` in `internal/custody`, and `TestAWriteThatAProxyHoldsUntilJustAfterItsCorrectionKeepsThat`, `TestAHeldWriteWhoseLookWasSlowTooKeepsItsCorrection` and `TestASlowLookMakesNoConflictWithAnEarlierWrite` in `client`. `TestACreationWithAnOldBaseUndoesNoLaterDeletionUnflagged` has the creation. `TestAHeldUpFirstTryThatLandsRightBehindItsCorrectionKeepsIt` is marked for what is left.

@@ -1,11 +1,15 @@
 # 1410. A held-up write erases a correction if its owner has just started on an empty or old disk
 
-**Open.** **Found** by a model testing the fix of [1214](1214-held-up-first-try-erases-correction.md) from outside.
+**Found** by a model testing the fix of [1214](1214-held-up-first-try-erases-correction.md) from outside.
 
 **Showed** on real nodes, 4 times in 4. A write with `Cairn-Sent-Over` and `Cairn-Tip-Ms` reached the owner before that had caught up. The saved correction was gone everywhere, with no conflict. Sent 8 s after the start, the same requests made conflicts.
 
-**Cause,** by the code. `isLate` in `internal/writing` is asked once, on arrival. The highest version that the owner knows is then no higher than the write's base.
+**Cause.** Lateness was judged once, on arrival. The highest version that the owner knew was then no higher than the write's base.
 
-**No fix was tried,** for lack of time. The receipt could keep that the try was held up, so that its base is compared when its turn comes.
+**Fix.** The receipt keeps that the try was held up, and at its turn it goes beside any version of which the disk has heard only since. A first try whose look was before the start proves no order at all, so a correction whose holders are away becomes a conflict too. The tester's script holds after a wiped disk, an old one and a lost log.
 
-**Test.** `TestAHeldUpWriteKeepsACorrectionThatItsOwnerHasForgotten` in `internal/lab/stories` is marked for a write at the start, and not for one 20 s later.
+Each new disk counts its time from 0, so a lost disk's time could pass for this one's. `tip_ms` now carries 11 bits of the disk's ID.
+
+**Cost.** One bit in a receipt. Such a first try's version is marked as undated, even if it has missed nothing.
+
+**Test.** `TestAHeldUpWriteKeepsACorrectionThatItsOwnerHasForgotten` in `internal/lab/stories`, `TestAHeldUpWriteConflictsWithACorrectionWhoseHoldersAreAway` in `internal/custody`, and `TestAnotherDisksTimeNeverPassesForThisOnes` in `internal/api`.

@@ -5,6 +5,7 @@ const (
 	HeaderAfter         = "Cairn-After"                // a condition: the key of the write that it was made over
 	HeaderSentOver      = "Cairn-Sent-Over"            // a version of the item that existed before its first try
 	HeaderTipMs         = "Cairn-Tip-Ms"               // Listing.TipMs of the listing that gave that version
+	HeaderTimeMs        = "Cairn-Time-Ms"              // that time as a status gives it, or as reckoned for a first try that has had no listing
 	HeaderRepeatGuessed = "Cairn-Repeat-After-Guessed" // "true" if HeaderRepeatAfter rests on a wall clock
 )
 

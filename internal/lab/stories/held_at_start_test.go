@@ -6,21 +6,17 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 )
 
-func TestAHeldUpWriteKeepsACorrectionThatItsOwnerHasForgotten(t *testing.T) {
+func TestAHeldUpWriteKeepsACorrectionThatItsOwnerHasForgotten(t *testing.T) { // bug 1410
 	t.Parallel()
 	for _, loss := range []scenario.FaultKind{scenario.Wipe, scenario.Rollback} {
 		for _, after := range []time.Duration{0, 20 * time.Second} {
 			t.Run(fmt.Sprint(after, " after a ", loss), func(t *testing.T) {
 				t.Parallel()
-				s, judge := begin(t, crew(3, 500)), testing.TB(t)
-				if after == 0 {
-					judge = knownbug.Always(t, 1410, "^the correction is erased$")
-				}
+				s := begin(t, crew(3, 500))
 				base := s.Save(owner, note)
 				s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 				s.RunFor(20 * time.Second)
@@ -35,7 +31,7 @@ func TestAHeldUpWriteKeepsACorrectionThatItsOwnerHasForgotten(t *testing.T) {
 				s.Expect(held, record.Saved)
 				s.RunFor(90 * time.Second)
 				if s.Get(colleague, note).Digest != correction.Digest && s.displaced() == 0 {
-					judge.Fatal("the correction is erased")
+					t.Fatal("the correction is erased")
 				}
 			})
 		}
