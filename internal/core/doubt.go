@@ -18,11 +18,6 @@ const vouchedFor = 55 * time.Second
 
 // doubts reports whether a newer version of an item may have been in the island for a minute, unknown to this device.
 func (n *Node) doubts(i store.Index) bool {
-	return n.lacksNews(i) || n.doubted != nil && n.keeper.HearsDoubt(i) && n.now > n.latestAt(i)+vouchedFor
-}
-
-// lacksNews is doubts by the news alone, without the word of a neighbour that has sent the version.
-func (n *Node) lacksNews(i store.Index) bool {
 	if n.doubted == nil || n.store.IsChunk(i) { // which has no newer version
 		return false
 	}
@@ -84,7 +79,7 @@ func (n *Node) withholdsBackup(ref transfer.Ref, of item.Key) bool {
 
 // followDoubt withdraws the copies that come into doubt, and offers them again afterwards.
 func (n *Node) followDoubt() {
-	was, is := n.doubted != nil, n.news.InDoubt() || n.keeper.HearsDoubts()
+	was, is := n.doubted != nil, n.news.InDoubt()
 	if n.doubted = nil; is {
 		n.doubted = map[store.Index]bool{}
 	} else if !was {
@@ -130,7 +125,7 @@ func (n *Node) OneWayRisks() (risks []string) {
 
 func (n *Node) newsRisks() []string {
 	risks := n.OneWayRisks()
-	if n.news.InDoubt() || n.keeper.HearsDoubts() {
+	if n.news.InDoubt() {
 		risks = append(risks, "A neighbour has news that has not arrived here. Until it has, items that it may be about are served only with older=ok.")
 	}
 	return risks

@@ -42,8 +42,6 @@ type Host interface {
 	Level() bool
 	// Doubts reports whether a newer version of an item may long have been in the island.
 	Doubts(i store.Index) bool
-	// DoubtsAlone reports whether it has cause for that itself, of which no alarm tells its neighbours.
-	DoubtsAlone(i store.Index) bool
 	// Alone reports whether nobody was heard soon after the start, or lately.
 	Alone() bool
 	// Twin reports whether another live device has this one's name.

@@ -45,7 +45,6 @@ const (
 	opRecital                    // the key, version and line of some pinned bodies whose numbers were drawn
 	opSettling                   // key and version of a settled one, and its owner's signature
 	opIntroduce                  // whether to answer, and what gives two devices a secret for their receipts
-	opDoubted                    // the key and version of some bodies that it sends or has sent, though they may be outdated
 	opAskSettlings               // key and version of some that are said to be settled: who has the signature?
 )
 
@@ -107,8 +106,6 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		h.Notices.hearSettling(&m)
 	case opIntroduce:
 		h.Shelf.receipts.hearIntroduction(&m)
-	case opDoubted:
-		h.spread.hearDoubts(&m)
 	case opAskSettlings:
 		h.Notices.hearAskSettlings(&m)
 	case opFellow:

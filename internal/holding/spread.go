@@ -52,7 +52,6 @@ type spread struct {
 	pleas     *pleas
 	ownerless *ownerless
 	handover  *handover
-	doubts    toldDoubts
 
 	peers      []Peer                       // as of the last review
 	strangers  []item.DeviceID              // of those, see findStrangers
@@ -89,7 +88,6 @@ func newSpread(shelf *Shelf, partners *Partners, placer *Placer) *spread {
 		Device: d, shelf: shelf, partners: partners, placer: placer, burdens: placer.burdens, surveys: surveys,
 		pleas:     newPleas(shelf, partners, placer),
 		ownerless: newOwnerless(shelf, partners, surveys), handover: newHandover(shelf),
-		doubts:  toldDoubts{sent: map[VersionID]time.Duration{}, heard: map[VersionID]time.Duration{}},
 		resting: map[attempt]time.Duration{}, levelAt: d.Now, seenAbroad: map[store.Index]item.Version{},
 	}
 }
@@ -129,7 +127,6 @@ func (s *spread) review() {
 	if jobs = slices.DeleteFunc(jobs, func(j job) bool { return s.waits(j, channel) }); len(jobs) > 0 {
 		s.begin(jobs)
 	}
-	s.tellDoubts()
 	s.upcoming = jobs[:min(len(jobs), maxUpcoming)]
 	if s.Now >= s.pinAt && !slices.ContainsFunc(s.underWay, func(p *Placement) bool { return p.ifHeard }) {
 		s.pinAt = s.After(pinEvery)
@@ -385,7 +382,7 @@ func (s *spread) start(b store.Body, p *Placement) {
 	if p.Key = s.KeyOf(b.Index); !s.shelf.current(b) && b.Role != store.Copy {
 		p.Motive = forDisplaced
 	}
-	if s.of(s.idOf(b)) != nil || s.awaitsOwnCard(b) || p.Motive != forDisplaced && (s.owner.AboutToReplace(p.Key) || s.withheld(b) || !s.hasToldDoubt(b)) {
+	if s.of(s.idOf(b)) != nil || s.awaitsOwnCard(b) || p.Motive != forDisplaced && (s.owner.AboutToReplace(p.Key) || s.withheld(b)) {
 		return
 	}
 	if sealed := s.shelf.ReadWhole(b); sealed != nil {

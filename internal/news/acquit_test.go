@@ -64,7 +64,7 @@ func TestAQuoteThatIsNotRenewedIsPassedOnOnlyIfItWasCauseForDoubt(t *testing.T) 
 		q := quote{peer: owner.DeviceID, theirs: told(d, 20), owners: allOwners, since: a.now - age, heardAt: a.now}
 		q.theirs.mass++
 		d.noteQuote(a.now, a.devices[1].self, q, false)
-		d.takeAlarm(a.now, 0, a.now)
+		d.alarm.take(a.now, 0, a.now)
 		if soon, later := len(d.quotes(a.now+time.Second)), len(d.quotes(a.now+quoteAfter)); soon != 1 || later != want {
 			t.Errorf("one that came %v old is in %d states at first, and in %d later", age, soon, later)
 		}

@@ -33,7 +33,7 @@ func (n *News) weighFarEnds(now time.Duration, v *verdict) {
 			f.late = lateVersion{}
 		}
 		if behind := f.Behind(now); behind > 0 {
-			n.raise(now, v.add(now, now-behind, nil), renewalLasts)
+			n.alarm.raise(now, v.add(now, now-behind, nil), renewalLasts)
 		}
 	}
 }
@@ -41,7 +41,7 @@ func (n *News) weighFarEnds(now time.Duration, v *verdict) {
 // Alarmed reports whether there is an alarm or an all-clear to pass on.
 func (n *News) Alarmed(now time.Duration) bool {
 	raised, cleared := n.alarm.toTell(now, n.mendedAt)
-	return raised|cleared != 0
+	return raised|cleared != 0 || n.hasOneWayWord(now)
 }
 
 // AppendState writes the catalog's state for a far end.
@@ -49,8 +49,12 @@ func (n *News) AppendState(now time.Duration, w *wire.Writer, to *FarEnd) {
 	n.order.write(w, n.digestBytes(now))
 	raised, cleared := n.alarm.toTell(now, n.mendedAt)
 	settled, displaced := (n.start.level || n.HearsNobody(now)) && !n.awaitsFarEnds(now, to) && !n.Items.AwaitsDisplaced(), n.Items.DisplacedSum()
-	if w.Uint(uint64(n.ages.count<<2 | b2i(displaced != 0)<<1 | b2i(settled))); displaced != 0 {
+	oneWay := n.hasOneWayWord(now)
+	if w.Uint(uint64(n.ages.count<<3 | b2i(oneWay)<<2 | b2i(displaced != 0)<<1 | b2i(settled))); displaced != 0 {
 		w.Fixed(uint64(displaced), 4)
+	}
+	if oneWay {
+		n.writeOneWayWord(now, w)
 	}
 	n.writeLacking(now, w, to)
 	n.alarm.write(now, w, raised)
@@ -68,9 +72,13 @@ type FarState struct {
 // HearState takes a state from a far end that has owed this device news for so long. Its alarm
 // counts only if heeded: a far end that is itself owed old news may be in doubt for just that. Its quotes show whether it is.
 func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, owed time.Duration, heed bool) FarState {
-	theirs, head := readState(r), int(r.Uint(4*store.MaxEntries+3))
+	theirs, head := readState(r), int(r.Uint(8*store.MaxEntries+7))
 	if head&2 != 0 {
 		theirs.displaced = uint32(r.Fixed(4))
+	}
+	var oneWay *oneWayWord
+	if head&4 != 0 {
+		oneWay = readOneWayWord(sentAt, r)
 	}
 	f.lackingAt = readLacking(sentAt, r)
 	raised, cleared := readRenewals(sentAt, r), readRenewals(sentAt, r)
@@ -99,8 +107,14 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 	}
 	for lot := range raised.owners.each {
 		if heed {
-			n.takeAlarm(now, lot, raised.at[lot])
+			n.alarm.take(now, lot, raised.at[lot])
 		}
+	}
+	if oneWay != nil && owed == 0 {
+		n.oneWay.clear(sentAt, n.oneWay.answeredBy(oneWay.cleared))
+	}
+	if oneWay != nil && heed {
+		n.oneWay.take(now, oneWay)
 	}
 	if heed && raised.owners != 0 {
 		n.carryQuotes(now, f.peer, quotes)
@@ -108,7 +122,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 		n.hearFarQuotes(now, f, quotes, heed)
 	}
 	n.planTelling(now)
-	return FarState{Settled: head&1 != 0, Surer: head>>2 < n.ages.count}
+	return FarState{Settled: head&1 != 0, Surer: head>>3 < n.ages.count}
 }
 
 // hearFarQuotes holds quotes against this catalog, since they have come with no alarm that counts here.

@@ -52,11 +52,6 @@ func (a *alarm) standing(now time.Duration) (doubted owners) {
 	return doubted
 }
 
-// AlarmStands reports whether an alarm stands for an owner's items, so that the neighbours doubt them too.
-func (n *News) AlarmStands(now time.Duration, owner item.DeviceID) bool {
-	return n.alarm.standing(now).has(owner)
-}
-
 // renewals is an alarm or an all-clear as it travels.
 type renewals struct {
 	owners owners
@@ -128,14 +123,14 @@ func (a *alarm) clear(heardAt time.Duration, answered owners) {
 }
 
 // raise gives the alarm, or renews it.
-func (n *News) raise(now time.Duration, doubted owners, lasts time.Duration) {
+func (a *alarm) raise(now time.Duration, doubted owners, lasts time.Duration) {
 	for lot := range doubted.each {
-		n.alarm.renew(lot, lotAlarm{renewedAt: now, takenAt: now, until: now + min(lasts, renewalLasts), endsClear: true})
+		a.renew(lot, lotAlarm{renewedAt: now, takenAt: now, until: now + min(lasts, renewalLasts), endsClear: true})
 	}
 }
 
 // owesAlarm reports whether a renewal or an all-clear has yet to be passed on. In a crowd, some beacon is always about to do so.
-func (n *News) owesAlarm() bool { return n.alarm.tellings > 0 && !n.Links.Crowded() }
+func (n *News) owesAlarm() bool { return n.alarm.tellings+n.oneWay.tellings > 0 && !n.Links.Crowded() }
 
 // planTelling has the state told ahead of the next beacon, if an alarm or the end of a doubt is to be passed on.
 func (n *News) planTelling(now time.Duration) {
@@ -150,13 +145,13 @@ func (n *News) lacksTheSame(now time.Duration, theirs *state) bool {
 	return includes && !slices.ContainsFunc(missed, func(c change) bool { return now > n.Store.Entry(c.index).SavedAt+freshFor })
 }
 
-func (n *News) takeAlarm(now time.Duration, lot int, renewedAt time.Duration) {
-	n.alarm.renew(lot, lotAlarm{renewedAt: renewedAt, takenAt: now, until: now + alarmLasts})
+func (a *alarm) take(now time.Duration, lot int, renewedAt time.Duration) {
+	a.renew(lot, lotAlarm{renewedAt: renewedAt, takenAt: now, until: now + alarmLasts})
 }
 
 func (n *News) hearAlarm(now time.Duration, from item.DeviceID, raised *renewals) {
 	for lot := range raised.owners.each {
-		n.takeAlarm(now, lot, raised.at[lot])
+		n.alarm.take(now, lot, raised.at[lot])
 	}
 	if !n.leadsBeyond(from) {
 		n.alarm.tellings = 0

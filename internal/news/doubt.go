@@ -48,7 +48,7 @@ type evidence struct {
 	raisedAt   time.Duration // when it last raised the alarm
 	agreed     *agreement
 
-	unaskedUntil time.Duration // see weighOneWay
+	steady, oneWay spell
 }
 
 // excuse notes a moment at which the link was too poor to join an island.
@@ -83,7 +83,7 @@ func (n *News) Behind() bool { return n.verdict.behindFor > behindAfter }
 func (n *News) late() bool { return n.verdict.behindFor > overdueAfter }
 
 // InDoubt reports whether the device Doubts any owner's items. Only Tick changes it.
-func (n *News) InDoubt() bool { return n.doubted|n.unasked != 0 || len(n.deafAhead) > 0 }
+func (n *News) InDoubt() bool { return n.doubted|n.beyondAsking != 0 || len(n.deafAhead) > 0 }
 
 // Doubts reports that the device may have lacked news of an owner's items for so long that its copies may not be served.
 func (n *News) Doubts(owner item.DeviceID) bool { return n.DoubtsVersion(owner, 0) }
@@ -91,12 +91,6 @@ func (n *News) Doubts(owner item.DeviceID) bool { return n.DoubtsVersion(owner, 
 // DoubtsVersion is Doubts for one of them.
 func (n *News) DoubtsVersion(owner item.DeviceID, v item.Version) bool {
 	return n.doubted.has(owner) || n.mayBeBeyondAsking(owner, v)
-}
-
-// mayBeBeyondAsking reports whether an owner's news may have long been on a neighbour that hears no question. One that
-// hears nobody recites what it holds. One that hears others sees no need to, so it may hold that of any lot which its tallies do not clear.
-func (n *News) mayBeBeyondAsking(owner item.DeviceID, v item.Version) bool {
-	return n.unasked.has(owner) && v < n.unaskedUpTo || slices.Contains(n.deafAhead, owner)
 }
 
 // doubtedNow adds the neighbours' latest word to the last verdict, so that an alarm and its end do not wait for a tick at every hop.
@@ -114,12 +108,13 @@ func (n *News) judge(now time.Duration) {
 	v := &n.verdict
 	*v = verdict{behindFor: n.lateness.age(now)}
 	v.add(now, now-n.start.lateBy(now), nil)
-	n.deafAhead, n.unasked, n.unaskedUpTo = n.deafAhead[:0], 0, 0
+	n.deafAhead, n.unasked, n.beyondAskingUpTo = n.deafAhead[:0], 0, 0
 	for _, g := range n.gaps.list {
 		if g.counts = n.bearsOnPromise(now, g); g.counts {
 			n.weighGap(now, g, v)
 		}
 	}
+	n.weighOneWayAlarm(now)
 	n.weighHearsays(now, v)
 	n.weighFarEnds(now, v)
 	if n.doubted = n.doubtedNow(now); n.doubted != 0 {
@@ -133,7 +128,7 @@ func (n *News) judge(now time.Duration) {
 func (n *News) bearsOnPromise(now time.Duration, g *gap) bool {
 	l := n.Links.Link(g.peer)
 	n.weighLink(now, g, l)
-	// A link that works one way raises no alarm, or one broken radio would stop an island.
+	// A link that works one way has a narrower alarm, or one broken radio would stop an island.
 	if n.weighOneWay(now, g, l); l != nil && l.OneWay() {
 		return false
 	}
@@ -141,25 +136,6 @@ func (n *News) bearsOnPromise(now time.Duration, g *gap) bool {
 		g.from = max(g.from, now-takeOverAt)
 	}
 	return g.credible && !g.attended && (l == nil || now <= g.since+behindAfter || n.stuck(now, g) || !n.bypassed(now, l))
-}
-
-// weighOneWay notes the doubt that a neighbour casts which cannot be asked. Its filter can list this device by chance, and
-// a few lost frames can make its link unsteady. So once begun, that doubt lasts until the news has come or the link has faded.
-func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
-	if l == nil || now <= max(g.since, n.gaps.included[g.peer].at)+doubtAfter {
-		return
-	}
-	if n.Links.Steady(l) && (l.OneWay() || now < g.unaskedUntil) {
-		g.unaskedUntil = now + credibleFor
-	}
-	switch {
-	case now >= g.unaskedUntil:
-	case l.HearsAnybody():
-		n.unasked |= ^g.agreed.since(now - doubtAfter)
-		n.unaskedUpTo = max(n.unaskedUpTo, g.agreed.highestSince(now-doubtAfter))
-	case g.richer:
-		n.deafAhead = append(n.deafAhead, g.peer)
-	}
 }
 
 // heard reports whether a gap's neighbour is still there, and the gap still open.
@@ -185,7 +161,7 @@ func (n *News) weighGap(now time.Duration, g *gap, v *verdict) {
 	// An alarm stops a whole island, so one for a neighbour that may have left waits.
 	present := heard || g.drowned || now > begun+lastAlarmAfter
 	if doubted := v.add(now, begun, g.agreed); g.live && present && !n.mayBeAnswered(&g.theirs, g.heardAt) {
-		if n.raise(now, doubted, n.callsLast(now, g)); doubted != 0 {
+		if n.alarm.raise(now, doubted, n.callsLast(now, g)); doubted != 0 {
 			g.raisedAt = now
 			n.speakFor(now, g.peer)
 		}

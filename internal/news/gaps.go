@@ -141,6 +141,7 @@ func (n *News) include(now time.Duration, peer item.DeviceID, theirs *state, hea
 	n.gaps.included[peer] = inclusion{theirs.fingerprint(), theirs.mass, heardAt}
 	n.takeAcquittals(theirs)
 	n.alarm.clear(heardAt, theirs.cleared)
+	n.oneWay.clear(heardAt, theirs.clearedOneWay)
 	if t := &n.lateness; t.via == peer && t.warnedAt <= heardAt {
 		t.owners &^= theirs.undoubted
 	}

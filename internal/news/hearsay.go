@@ -151,7 +151,7 @@ func (n *News) hearQuotes(now time.Duration, from item.DeviceID, theirs *state, 
 		// Across an empty relay, nothing can show that the quoted device waits only for what this one has.
 		if q.alarm.owners != 0 && (copied || q.theirs.mass > n.order.mass || n.lacksTheSame(now, &q.theirs)) {
 			for lot := range q.alarm.owners.each {
-				n.takeAlarm(now, lot, q.alarm.renewedAt)
+				n.alarm.take(now, lot, q.alarm.renewedAt)
 			}
 		}
 		if copied {
@@ -262,7 +262,7 @@ func (n *News) weighHearsays(now time.Duration, v *verdict) {
 			continue
 		}
 		if v.doubted |= h.owners; !h.carried && now < h.heldAt+alarmLasts/2 && !n.mayBeAnswered(&h.theirs, h.heardAt) {
-			n.raise(now, h.owners, renewalLasts)
+			n.alarm.raise(now, h.owners, renewalLasts)
 		}
 	}
 }

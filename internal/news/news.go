@@ -88,6 +88,7 @@ type News struct {
 	parted    []*FarEnd // whose last connection has lately ended
 	lifelines map[item.DeviceID]*lifeline
 	alarm     alarm
+	oneWay    oneWayAlarm
 	lateness  lateness
 	forgotten forgotten
 	calls     calls
@@ -121,13 +122,16 @@ type News struct {
 	wantsProof  bool            // of the sender of the last state
 	deafAhead   []item.DeviceID // neighbours that have more, and have long heard nobody
 	unasked     owners          // whose news may be on a neighbour that has long heard only others
-	unaskedUpTo item.Version    // the highest that such news can be
+
+	beyondAsking     owners       // the same, here or by an alarm
+	beyondAskingUpTo item.Version // the highest that such news can be
 }
 
 // New starts with the catalog in the store.
 func New(c Config, now time.Duration) *News {
 	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store), bases: map[int]*basis{}}
 	n.flood, n.gaps, n.alarm = newFlood(), newGaps(), newAlarm()
+	n.oneWay = oneWayAlarm{newAlarm(), ceiling{at: wire.LongAgo}}
 	n.order.copied = n.order.items() == 0
 	n.compare, n.levelDue = comparison{due: wire.Never, fedAt: wire.LongAgo, farAt: wire.LongAgo}, wire.Never
 	n.start, n.calls.due = newStart(now, c.Rand), wire.Never

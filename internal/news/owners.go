@@ -88,7 +88,8 @@ func (n *News) includedOf(theirs *tally) (included owners) {
 type tallies struct {
 	askedAt, sentAt time.Duration
 	count           uint16
-	beacons         int // since the last
+	beacons         int          // since the last
+	secondLooks     []secondLook // that are owed
 }
 
 // owesTally reports whether one is wanted, here or by a neighbour. A flood that jams the air leaves no room for that.
@@ -162,7 +163,12 @@ func (n *News) reviewTally(now time.Duration, g *gap) {
 	if a.last == nil || now <= min(g.since, n.begun(g))+behindAfter && !g.sudden {
 		return
 	}
-	for lot := range n.includedOf(a.last).each {
+	a.clear(n.includedOf(a.last))
+}
+
+// clear notes lots of the last tally that this catalog includes.
+func (a *agreement) clear(included owners) {
+	for lot := range included.each {
 		a.seen, a.at[lot] = a.seen|1<<lot, a.heardAt
 	}
 }

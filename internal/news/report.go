@@ -25,6 +25,9 @@ const (
 	hasAcquittals
 	hasDisplaced
 	hasEarlier
+	hasOneWayWord
+	hasOpenTally
+	hasSecondLooks
 	headBits = iota
 )
 
@@ -85,6 +88,9 @@ func (n *News) SendLevel(now time.Duration) {
 	if cleared &^= n.toldDoubted; rides(hasAllClear, cleared != 0) {
 		n.alarm.write(now, &riders, cleared)
 	}
+	if rides(hasOneWayWord, n.hasOneWayWord(now)) {
+		n.writeOneWayWord(now, &riders)
+	}
 	if quotes := n.quotes(now); rides(hasQuotes, len(quotes) > 0) {
 		writeQuotes(now, &riders, quotes)
 	}
@@ -116,6 +122,13 @@ func (n *News) SendLevel(now time.Duration) {
 			earlier.write(&riders, digestBytes)
 		}
 	}
+	if a, open := n.openTally(now); rides(hasOpenTally, open != 0 && len(hails) == 0 && len(riders)+openTallyBytes(open) <= riderRoom) {
+		writeOpenTally(&riders, a.last, open)
+	}
+	if looks := n.tallies.secondLooks; rides(hasSecondLooks, len(looks) > 0 && len(riders)+secondLooksBytes(looks) <= riderRoom) {
+		writeSecondLooks(&riders, looks)
+	}
+	n.tallies.secondLooks, n.oneWay.tellings = nil, max(n.oneWay.tellings-1, 0)
 	n.order.write(w, digestBytes)
 	w.Uint(uint64(head))
 	w.Raw(riders)
@@ -146,6 +159,8 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		quotes  []quote
 		tallied *tally
 		earlier state
+		oneWay  *oneWayWord
+		looks   []secondLook
 	)
 	if head&hasHails != 0 {
 		hails = readHails(r)
@@ -165,6 +180,10 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if head&hasAllClear != 0 {
 		theirs.cleared = n.alarm.answeredBy(readRenewals(now, r))
 	}
+	if head&hasOneWayWord != 0 {
+		oneWay = readOneWayWord(now, r)
+		theirs.clearedOneWay = n.oneWay.answeredBy(oneWay.cleared)
+	}
 	if head&hasQuotes != 0 {
 		quotes = readQuotes(now, r)
 	}
@@ -182,6 +201,12 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if head&hasEarlier != 0 {
 		earlier = readState(r)
 	}
+	if head&hasOpenTally != 0 {
+		n.hearOpenTally(now, r)
+	}
+	if head&hasSecondLooks != 0 {
+		looks = readSecondLooks(r)
+	}
 	if !r.OK() {
 		return false
 	}
@@ -198,6 +223,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	}
 	if includes {
 		n.remind(now, from, &theirs)
+		n.takeSecondLooks(looks)
 	}
 	if includes && from == n.lateness.from && head&(hasWitness|isStarting|hasDoubt|hasQuotes) == 0 {
 		n.lateness.endedAt = now
@@ -220,7 +246,10 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		}
 	}
 	n.answerQuotes(now, quotes)
-	n.noteUnproven(now, from, head&(hasAlarm|hasQuotes|hasWitness) != 0)
+	n.noteUnproven(now, from, head&(hasAlarm|hasQuotes|hasWitness|hasOneWayWord) != 0)
+	if oneWay != nil && n.Proven(from) {
+		n.hearOneWayWord(now, from, &theirs, oneWay)
+	}
 	switch {
 	case head&(hasAlarm|hasQuotes) == 0 || !n.Proven(from):
 	case head&hasAlarm != 0 && n.lacksTheSame(now, &theirs):

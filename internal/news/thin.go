@@ -55,7 +55,7 @@ func (n *News) measureLinks(now time.Duration) {
 	maps.DeleteFunc(n.lifelines, func(_ item.DeviceID, line *lifeline) bool { return now > line.to+alarmLasts })
 	alone := min(math.Log(untoldShare)/math.Log(1-worst), maxTellings)
 	n.tellings = max(int(math.Round(alone*2/float64(n.rivals()+2))), 1)
-	n.alarm.least = n.tellings
+	n.alarm.least, n.oneWay.least = n.tellings, n.tellings
 }
 
 // keepTelling has a device that knows of late news say its state every second, as often as its worst link needs.

@@ -1,10 +1,10 @@
 # 1322. An old copy was served for good beside a holder that hears only others
 
-**Fixed** for those who hear the holder, and **open** for their mates. **Found** by a model reading the journal (R2.6), and shown in the simulator.
+**Fixed.** **Found** by a model reading the journal (R2.6), and shown in the simulator.
 
 **Cause.** A neighbour that cannot be asked cast doubt only on its own items. For the rest we relied on [its recital](50-deaf-holder.md), which only a device that hears nobody makes.
 
-**First fix.** If it hears others, and has been ahead for 40 s, the device that hears it doubts all owners. That raises no alarm (`news/doubt.go`).
+**First fix.** If it hears others, and has been ahead for 40 s, the device that hears it doubts all owners. That raised no alarm.
 
 We did not have every holder recite. That costs air everywhere, and no rate would cover a full disk in a minute.
 
@@ -18,6 +18,18 @@ Now any gap of 40 s counts, for the lots that [the holder's tallies](1342-louder
 
 The checker then showed that doubt lapsing for a beacon now and then, when the holder's filter listed the reader by chance. Once begun, it now lasts until the news has come or the link has faded. That story now watches for five minutes.
 
-**Open.** Only those who hear the holder doubt, so a mate out of its earshot serves the old copy.
-An alarm would let one loud radio stop reads at all sites for as long as it stays, with no way to ask it. A holder that recited its latest versions with each tally would end most cases, at the cost of air everywhere. Neither was built.
-`TestAMateOutOfALouderRadiosEarshotServesNoOldCopy` is marked.
+**Third fix.** Only those who heard the holder doubted, so a mate out of its earshot served the old copy. That doubt now has an alarm of its own, which crosses hops and links (`news/one_way.go`).
+It is raised once the link has been steady for 20 s. A device that hears the holder also keeps up an alarm that already stands, so its restart does not lift it.
+
+| Not chosen | Why |
+| --- | --- |
+| The usual alarm | It widens to all owners once half of the lots differ, has no highest version, and dates new gaps back. That suits a spell of seconds, but this one lasts while the radio stays |
+| Every device recites with each tally | It costs air everywhere, and covers only the newest versions, so the alarm would still be needed |
+| An alarm 20 s after the link is known to work one way | Chance listings put that knowledge off to 42 s, on 1 seed of 20 |
+
+**Cost.** While such a radio stays, the whole island refuses the lots that it has other news of, at linked sites too, but for what owners vouch for. No frame can prove such a radio live, so a replayed recording with unknown lots does the same while it plays.
+Each device tells its state once more every 4 s meanwhile, with 18 to 50 bytes more. Frames are of format 12.
+
+**Not covered.** Each hearer has its own 40 s. A holder that moves on from one to the next sooner raises no alarm. That is by reading, and was not played.
+
+**Tests.** `TestAMateOutOfALouderRadiosEarshotServesNoOldCopy` has lost its mark. `TestALouderRadiosDoubtCrossesTheIslandAndSparesOtherOwners` has six hops, a link and two restarts. Both failed before, and pass on 60 seeds.

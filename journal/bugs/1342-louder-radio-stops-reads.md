@@ -12,6 +12,7 @@
 
 **A regression.** A model testing this from outside found that a restarted device refused a note of which the van only lacked the edit. It no longer knew how that lot had been.
 A tally now also has its catalog's highest version, and nothing from that up is doubted. `TestALouderRadioThatIsOnlyBehindStopsNoReadOfALaterEditAfterARestart` failed before.
-Such a device still refuses that lot's lower versions: its tally looks just like that of a van with an edit of one of them.
+To such a device the tally looks just like that of a van with an edit of one of that lot's lower versions. So it shows the open lots to its neighbours, and any that remembers them so clears them (`news/second_look.go`). That matters more since the doubt has an alarm.
+`TestAMateClearsWhatARestartedDeviceCannotOfALouderRadio` failed before. If no neighbour remembers either, those versions are still refused: nothing then tells the two vans apart.
 
 **Tests.** `TestALouderRadioWithOtherNewsStopsNoCurrentRead` failed before. `TestALouderRadioThatLacksAnEditDoesNotStopItsReads` has the crew ahead.

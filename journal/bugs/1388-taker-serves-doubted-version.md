@@ -4,16 +4,19 @@
 
 **Showed** on real nodes. A backup heard a van one way, and doubted its version. Its battery ran low, and it handed that to a neighbour, which served the old text 78 s after the van had come.
 
-**Cause.** Only an alarm spreads doubt, and a radio that is heard one way raises none.
+**Cause.** Only an alarm spreads doubt, and a radio that is heard one way raised none.
 
-**Fix.** A device whose doubt has no alarm names the versions that it is about to send, 2 s ahead and then every second while it has cause (`holding/told_doubt.go`). Its neighbours doubt those versions until 10 s after the last telling. A second tester found the same one hop further, so a taker that sends the version on tells the time that is left. `TestATakerThatHandsAVersionOnPassesItsDoubtOn` failed before.
+**First fix, since removed.** A sender named the versions that it was about to send in doubt, and its neighbours doubted them until 10 s after the last telling. Two more testers then found three gaps:
 
-**Not chosen, on paper.** An alarm for that owner: one broken radio beside a low battery would stop a whole island's reads of it.
+- A taker that handed the version on said nothing. That was mended.
+- A taker that was killed and started sent it to a reader, in 3 runs of 7.
+- A taker that was stopped and started forgot whom it had handed it to, and they served it after 10 s, in 4 runs of 4.
 
-**Left.** A taker that is killed and started was seen to send the version to a reader, probably before the next telling. One that is stopped and started no longer tells whom it has handed it to. Those then serve it, as [any mate out of earshot](1322-holder-hears-only-others.md) does. The doubt ends with the sender, as it would if the van left. Nothing then joins the taker to the van.
+Each was state that lay only in one device's memory.
 
-**Cost.** Such a repair or handover begins 2 s later, and takes a frame a second.
+**Fix.** Such a radio now [raises an alarm](1322-holder-hears-only-others.md), which is in every state, and so in the answers to a start's greeting. No device need remember what it has sent.
 
-**Test.** `TestWhoeverIsSentAVersionInDoubtSharesTheDoubtWhileItLasts` fails without the fix.
+**Cost.** That of the alarm. A handover in doubt no longer waits 2 s.
 
-**Still open.** A third tester showed the stopped taker again, 2 times in 2: the next device served the old text after 10 s. By the code, what a taker has sent (`doubts.sent`) is kept only in memory. No fix was tried, for lack of time. `TestATakerThatHasHandedAVersionOnTellsItsDoubtAfterARestart` is marked for it. That kills the taker after its handover.
+**Tests.** `TestATakerThatHasHandedAVersionOnTellsItsDoubtAfterARestart` failed before, and has lost its mark. The first fix's two tests still pass.
+The testers' script gave no old answer on real processes in 8 runs: with a stop, a kill, a low battery, and a link on either side of the taker.

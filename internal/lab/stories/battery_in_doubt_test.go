@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -43,7 +42,7 @@ func TestALowDeviceInDoubtHandsOverWhatMayBeTheLastCopy(t *testing.T) {
 	}
 }
 
-// Bug 1388. A radio that is heard one way raises no alarm, so only the backup has cause for doubt.
+// Bug 1388. Only the backup hears the van, and so has cause for doubt.
 func TestWhoeverIsSentAVersionInDoubtSharesTheDoubtWhileItLasts(t *testing.T) {
 	t.Parallel()
 	const vansMate = 4
@@ -81,12 +80,11 @@ func TestATakerThatHandsAVersionOnPassesItsDoubtOn(t *testing.T) { // bug 1388
 
 func TestATakerThatHasHandedAVersionOnTellsItsDoubtAfterARestart(t *testing.T) {
 	t.Parallel()
-	judge := knownbug.Expect(t, 1388, "^after the restart the second taker serves it$")
 	handOnInDoubt(t, func(s story, next int) {
 		s.Play(newcomer, scenario.Kill, scenario.Start)
 		for range 30 {
 			if s.RunFor(time.Second); s.peek(next, note).Served() {
-				judge.Fatal("after the restart the second taker serves it")
+				t.Fatal("after the restart the second taker serves it")
 			}
 		}
 	})

@@ -4,11 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/lab/simtest"
 )
 
 const colleaguesMate = 4
@@ -101,18 +102,81 @@ func TestALouderRadioThatIsOnlyBehindStopsNoReadOfALaterEditAfterARestart(t *tes
 	s.hearOneWay(func() { s.Expect(s.Read(colleague, colleague, note), record.OK) })
 }
 
-func TestAMateOutOfALouderRadiosEarshotServesNoOldCopy(t *testing.T) {
+func TestAMateOutOfALouderRadiosEarshotServesNoOldCopy(t *testing.T) { // bug 1322
 	t.Parallel()
-	judge := knownbug.Always(t, 1322, "^the old version is still served$")
 	s, _ := partedWithTheNote(t)
 	s.Expect(s.ReadPatiently(colleaguesMate, note), record.OK)
 	edit := s.Save(owner, note)
 	s.Expect(s.ReadPatiently(backup, note), record.OK)
-	s.MayBreak("converged/still-serving", "that is the open bug", colleaguesMate)
 	s.Inject(scenario.Fault{Kind: scenario.Deaf, Device: colleaguesMate, Arg: backup})
 	s.hearOneWay(func() {
 		if s.RunFor(30 * time.Second); s.servesOlderThan(edit, colleaguesMate) {
-			judge.Errorf("the old version is still served")
+			t.Errorf("the old version is still served")
 		}
 	})
+}
+
+// Bug 1342. After its restart the colleague cannot tell the van's tally from that of one with an edit of the note, but its mate can.
+func TestAMateClearsWhatARestartedDeviceCannotOfALouderRadio(t *testing.T) {
+	t.Parallel()
+	s, owned := partedWithTheNote(t)
+	s.walk(hill, owner)
+	s.Save(owner, note)
+	s.Expect(s.ReadPatiently(colleague, note), record.OK)
+	s.Expect(s.ReadPatiently(colleaguesMate, note), record.OK)
+	s.Play(owner, scenario.Kill)
+	s.RunFor(time.Minute) // until its copy is on the card
+	s.Save(newcomer, owned[newcomer][0])
+	s.Play(colleague, scenario.Kill, scenario.Start)
+	s.Inject(scenario.Fault{Kind: scenario.Deaf, Device: colleaguesMate, Arg: backup})
+	s.hearOneWay(func() {
+		for range 120 {
+			if s.RunFor(time.Second); !s.peek(colleague, note).Served() || !s.peek(colleaguesMate, note).Served() {
+				t.Fatalf("at %v a current note is refused", s.Now())
+			}
+		}
+	})
+}
+
+// Bug 1322. Only device 0 hears the van. Six hops and a link lie between it and the last reader.
+func TestALouderRadiosDoubtCrossesTheIslandAndSparesOtherOwners(t *testing.T) {
+	t.Parallel()
+	const island, van, vansMate, writer, other = 8, 8, 9, 10, 11
+	const edited, current = 0, 1
+	sc := twoSites(simtest.Hop)
+	addSite(sc, 0, 4, 1)
+	sc.Items = []scenario.Item{{Owner: writer, Name: "edited", Bytes: 300, Exists: true}, {Owner: other, Name: "current", Bytes: 300, Exists: true}}
+	s := onDemand(t, sc)
+	for device := range island {
+		s.Expect(s.ReadPatiently(device, edited), record.OK)
+		s.Expect(s.ReadPatiently(device, current), record.OK)
+	}
+	s.walk(hill, van, vansMate, writer, other)
+	edit := s.Save(writer, edited)
+	s.expectToRead(edit, van)
+	s.RunFor(time.Minute)
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return frame.From < island != (to < island) && (frame.From != van || to != 0)
+	}
+	s.Place(van, mobility.Point{X: -60})
+	s.Place(vansMate, mobility.Point{X: -70})
+	watch := func(seconds int, devices ...int) {
+		for range seconds {
+			s.RunFor(time.Second)
+			for _, device := range devices {
+				if s.peek(device, edited).Served() || !s.peek(device, current).Served() {
+					t.Fatalf("at %v device %d answers %v for the edited item, and %v for the other", s.Now(), device, s.peek(device, edited).Outcome, s.peek(device, current).Outcome)
+				}
+			}
+		}
+	}
+	s.RunFor(58 * time.Second)
+	watch(60, upTo(0, island)...)
+	for _, restarted := range []int{1, 0} {
+		s.Play(restarted, scenario.Kill, scenario.Start)
+		watch(50, upTo(2, island)...)
+	}
+	s.Drop = nil
+	s.awaitNews(30*time.Second, eastReader, edit)
+	s.Within(20*time.Second, "the doubt has ended", func() bool { return s.peek(eastReader, edited).Outcome != record.CatchingUp })
 }
