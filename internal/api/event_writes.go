@@ -29,22 +29,32 @@ func (s *Server) keepEventType(deletion *core.WriteRequest) {
 	}
 }
 
-// stampEvent leaves the type of one that repeats an earlier version, since that is the same word.
 func (s *Server) stampEvent(r request, write *core.WriteRequest) {
 	self := s.device.Identity().Device
-	if !isEvent(core.Listed{Name: write.Name, Type: write.Type}) || r.Header.Get(schema.HeaderSameAs) != "" ||
-		cot.Listed(self, write.Name, write.Type, 0, 0).IsDescribed() || write.Bytes() > cot.MaxStoredBytes {
+	if cot.Listed(self, write.Name, write.Type, 0, 0).IsDescribed() {
 		return
+	}
+	if e, isNew := newEventOf(r, write); isNew {
+		write.Type = cot.Stamp(e, self, write.Name, item.WithoutSeen(item.ServedType(write.Type)), s.wordsAbout(e, write.Name), write.RepeatAfter > promptRepeat)
+	}
+}
+
+// newEventOf passes over a write that repeats an earlier version, since that is the same word.
+func newEventOf(r request, write *core.WriteRequest) (e cot.Event, isNew bool) {
+	if write.Delete || !isEvent(core.Listed{Name: write.Name, Type: write.Type}) || r.Header.Get(schema.HeaderSameAs) != "" || write.Bytes() > cot.MaxStoredBytes {
+		return e, false
 	}
 	e, err := cot.Parse(write.Body)
-	if err != nil {
-		return
-	}
-	words := s.wordsBeside(write.Name)
-	if usual := cot.WordOf(e, self, "").Name; schema.EventForAll(usual) != schema.EventForAll(write.Name) {
+	return e, err == nil
+}
+
+// wordsAbout returns those on an event's subject, and those beside the name that a program has chosen for it.
+func (s *Server) wordsAbout(e cot.Event, name string) []cot.Word {
+	words := s.wordsBeside(name)
+	if usual := cot.WordOf(e, "", "").Name; schema.EventForAll(usual) != schema.EventForAll(name) {
 		words = append(words, s.wordsBeside(usual)...)
 	}
-	write.Type = cot.Stamp(e, self, write.Name, item.WithoutSeen(item.ServedType(write.Type)), words, write.RepeatAfter > promptRepeat)
+	return words
 }
 
 // wordsBeside is eventsBeside as words, with those that wait in the outbox.

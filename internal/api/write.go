@@ -87,7 +87,11 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 	if r.hasHungUp() {
 		return s.answerWrite(w, r, write, core.WriteResult{Outcome: writing.Unconfirmed})
 	}
-	if write.Subject = s.unnamedSubject(write); mayQueue {
+	write.Subject = s.unnamedSubject(write)
+	if failure := s.setAside(r, &write, mayQueue); failure.Outcome != 0 {
+		return s.answerWrite(w, r, write, failure)
+	}
+	if mayQueue {
 		return s.queue(w, r, write)
 	}
 	result, err := s.device.Write(r.Context(), write)

@@ -20,24 +20,34 @@ func Stamp(e Event, owner, name, contentType string, all []Word, isLate bool) st
 	if room < 0 {
 		return contentType
 	}
-	isRepeat := slices.ContainsFunc(all, func(old Word) bool { // nothing sends an ending anew by itself
-		maySayIt := old.Says == w.Says || old.Says == "" && old.aware && !old.IsRemoved()
-		return maySayIt && !IsReplaced(old, all) && (w.Kind != Ending || old.At.IsZero() || !w.At.After(old.At))
-	})
-	isLast := func(old Word) bool { return old.Owner == owner && old.Name == name }
+	isRepeat, isLast := slices.ContainsFunc(all, func(old Word) bool { return w.mayRepeat(old, all) }), w.sharesItemWith
 	had := slices.DeleteFunc(slices.Clone(all), func(old Word) bool {
 		isEarlier := !old.At.IsZero() && compareTimes(w, old) > 0
 		return !isLast(old) && !(isEarlier && (old.isRead && !isLate && !isRepeat || old.Says == w.Says))
 	})
 	w.seen = w.idsOf(all, func(old Word) bool { return slices.ContainsFunc(had, old.Is) || IsReplaced(old, had) }, room)
 	// With those names in its id, no words can name each other.
-	w.id = code(name, w.Says, w.At.UnixMilli(), w.seen)
+	w.id = stampID(name, w, w.seen)
 	isOverOwn := slices.ContainsFunc(all, func(old Word) bool { return isLast(old) && !IsReplaced(old, all) })
 	for _, same := range all {
 		if (isLast(same) || !isOverOwn) && same.aware && same.Says == w.Says && same.At.Equal(w.At) && len(same.seen)*codeBytes <= room { // it is that very word
 			w.id, w.seen = same.id, same.seen
 		}
 	}
+	return w.stamped(contentType)
+}
+
+func stampID(name string, w Word, seen []string) string {
+	return code(name, w.Says, w.At.UnixMilli(), seen)
+}
+
+// mayRepeat reports whether a new word may only say again what stands. Nothing sends an ending anew by itself.
+func (w Word) mayRepeat(old Word, all []Word) bool {
+	maySayIt := old.Says == w.Says || old.Says == "" && old.aware && !old.IsRemoved()
+	return maySayIt && !IsReplaced(old, all) && (w.Kind != Ending || old.At.IsZero() || !w.At.After(old.At))
+}
+
+func (w Word) stamped(contentType string) string {
 	return fmt.Sprintf("%s;saw=%s.%s.%s", contentType, w.id, w.home, strings.Join(w.seen, ""))
 }
 

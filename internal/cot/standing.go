@@ -55,9 +55,11 @@ func IsSettled(w Word, words []Word) bool {
 
 func (w Word) replaces(old Word) bool {
 	switch {
-	case w.fate == withdrawn || w.Owner == old.Owner && w.Name == old.Name:
+	case w.fate == withdrawn || w.sharesItemWith(old):
 		return false
 	case slices.Contains(w.seen, old.id):
+		return true
+	case w.fate == removed && w.aware && old.fate == stored && w.id == old.id: // a program has put one word on several devices
 		return true
 	case !w.aware: // an earlier release has only the time to say so. One of unknown time may be the later
 		return !old.At.IsZero() && compareTimes(w, old) > 0

@@ -44,10 +44,11 @@ const (
 
 // Word is what one item says of its subject. The item's type has all of it, so the catalog shows what stands even while bodies are out of reach:
 //
-//	application/cot+xml;t=TIME;w=KIND.SAYS.HOME.CLIENT.SEEN;o=DATED.MADE.CAME;l=HOLDS.WAITED
+//	application/cot+xml;t=TIME;w=KIND.SAYS.HOME.CLIENT.SEEN;o=DATED.MADE.CAME;i=ID;l=HOLDS.WAITED
 //
 // Numbers are milliseconds in base 36. SAYS, HOME and CLIENT are codes, and SEEN is a run of them. A "!" after CLIENT marks that client's latest,
 // and a "~" before it one that is known only by its certificate. DATED, MADE and CAME count from TIME, and only a client that has reported itself has them.
+// Only a word that has been set aside has ID.
 // An item of an earlier release has only its time there. One that another program has written has what Stamp adds.
 type Word struct {
 	Owner, Name string
@@ -69,6 +70,7 @@ type Word struct {
 	seen    []string  // the ids of the words that it replaces
 	aware   bool      // it has such a list
 	whole   bool      // its type says all of this
+	keepsID bool      // from the item that it was in before
 	isRead  bool      // its body is at hand
 	isRough bool      // its event has only whole seconds
 	fate    fate
@@ -237,6 +239,9 @@ func (w Word) Type() string {
 		offset := func(t time.Time) string { return strconv.FormatInt(t.UnixMilli()-w.At.UnixMilli(), 36) }
 		text += ";o=" + offset(w.dated) + "." + offset(w.made) + "." + offset(w.came)
 	}
+	if w.keepsID {
+		text += ";i=" + w.id
+	}
 	life := func(holds, waited time.Duration) string {
 		return ";l=" + strconv.FormatInt(holds.Milliseconds(), 36) + "." + strconv.FormatInt(waited.Milliseconds(), 36)
 	}
@@ -262,6 +267,7 @@ func Listed(owner, name, contentType string, bytes int, version uint64) Word {
 	if parts := strings.Split(params["w"], "."); len(parts) == 5 && len(parts[0]) == 1 {
 		w.Kind, w.Says, w.home, w.seen, w.aware, w.whole = Kind(parts[0][0]), parts[1], parts[2], splitIDs(parts[4]), true, true
 		w.client, w.latest = strings.CutSuffix(parts[3], latestMark)
+		w.id = cmp.Or(params["i"], w.id)
 		if offsets := strings.Split(params["o"], "."); len(offsets) == 3 {
 			moment := func(i int) time.Time { return time.UnixMilli(w.At.UnixMilli() + number(offsets[i])) }
 			w.dated, w.made, w.came = moment(0), moment(1), moment(2)
@@ -275,6 +281,9 @@ func Listed(owner, name, contentType string, bytes int, version uint64) Word {
 
 // IsDescribed reports whether the type says all that the body does, unless somebody has put another body under it.
 func (w Word) IsDescribed() bool { return w.whole }
+
+// Describes reports whether its type was made for this event.
+func (w Word) Describes(e Event) bool { return w.whole && w.With(e).id == w.id }
 
 // GoesByTime reports whether it names nothing, and so replaces all words with an earlier time.
 func (w Word) GoesByTime() bool { return !w.aware }

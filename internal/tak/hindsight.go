@@ -111,6 +111,6 @@ func (s *Server) bringBack(ctx context.Context, r record, late cot.Word, taken [
 	if !slices.ContainsFunc(words, func(w cot.Word) bool { return w.At.After(r.word.At) && !w.SharesClientWith(late) }) {
 		e.SetMoment("time", all.lastTime().Add(time.Millisecond))
 	}
-	word := inFreeItem(cot.WordOf(e, s.self, ""), words, isSettled, taken).InPlaceOf(r.word).Replacing(words, isSettled)
+	word := cot.WordOf(e, s.self, "").InFreeItem(words, isSettled, taken).InPlaceOf(r.word).Replacing(words, isSettled)
 	return word.Name, s.writeThen(ctx, entryOf(e, word, time.Since(r.entry.made)), func() {})
 }

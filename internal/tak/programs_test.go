@@ -8,7 +8,6 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/knownbug"
 )
 
 // Bugs 1300 and 1238.
@@ -131,6 +130,7 @@ func TestALateCopyOfAPutEventStaysReplaced(t *testing.T) {
 	s[0].draws("sos")
 }
 
+// Bug 1406.
 func TestAnUnchangedPutOverTheOtherWordsItemSettlesNoDispute(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	s[1].MoveTo(1)
@@ -142,7 +142,77 @@ func TestAnUnchangedPutOverTheOtherWordsItemSettlesNoDispute(t *testing.T) {
 	s[0].draws("house", "CLEAR", "GAS")
 	s[1].put("house", marker("house", "CLEAR", later), later)
 	merge(0, s...)
-	if judge := knownbug.Always(t, 1406, "^the other word is gone$"); !strings.Contains(s[0].features("house"), "GAS") {
-		judge.Error("the other word is gone")
+	s[0].draws("house", "CLEAR", "GAS")
+}
+
+// Bug 1406.
+func TestAWordThatAPutHasSetAsideStaysTheSameWord(t *testing.T) {
+	for name, options := range map[string]client.WriteOptions{
+		"direct": {Type: schema.EventType, Wait: time.Minute}, "queued": {Type: schema.EventType, Queue: true, Wait: client.NoWait}, "with its item's type": {Wait: time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStations(t, "ada", "bo", "cy")
+			crew, chief := s[1].connectAs("Crew"), s[2].connectAs("Chief")
+			s[0].MoveTo(1)
+			crew.send(marker("house", "GAS", time.Now()))
+			crew.settle()
+			later := time.Now().Add(time.Second).Truncate(time.Millisecond)
+			clear := marker("house", "CLEAR", later)
+			s[0].put("house", clear, later)
+			merge(0, s...)
+			if options.Type == "" {
+				options.Type = must(s[1].api.Entry(t.Context(), "bo", "tak/house")).Type
+			}
+			for range 3 {
+				must(s[1].api.Put(t.Context(), "tak/house", []byte(clear), options))
+			}
+			merge(0, s...)
+			s[0].draws("house", "CLEAR", "GAS")
+			if third := must(s[1].api.Entry(t.Context(), "bo", schema.SpareEventName("tak/house", 3))); third.Version != 0 {
+				t.Error("it has been set aside twice")
+			}
+			eventually(t, "the chief has both words", func() bool { return len(chief.about("GeoChat.Cairn")) > 0 })
+			chief.settle()
+			chief.say(s, marker("house", "AIRED", time.Now()))
+			s[0].draws("house", "AIRED")
+		})
+	}
+}
+
+// Bug 1406.
+func TestAWordThatWasReplacedElsewhereDoesNotComeBackForBeingSetAside(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy")
+	s[0].MoveTo(1)
+	s[1].connectAs("Crew").say(s[1:], marker("house", "GAS", time.Now()))
+	later := time.Now().Add(time.Second).Truncate(time.Millisecond)
+	s[0].put("house", marker("house", "CLEAR", later), later)
+	s[2].MoveTo(2)
+	s[2].put("house", marker("house", "AIRED", later), later)
+	merge(0, s[:2]...)
+	s[1].put("house", marker("house", "CLEAR", later), later)
+	merge(0, s[:2]...)
+	s[0].draws("house", "CLEAR", "GAS")
+	merge(0, s...)
+	s[0].draws("house", "AIRED", "CLEAR")
+}
+
+func TestRemovingAnEventThatWasPutOnTwoDevicesTakesItAway(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	crew, at := s[0].connectAs("Crew"), time.Now().Truncate(time.Millisecond)
+	for i, uid := range []string{"house", "shed"} {
+		for _, gateway := range s {
+			gateway.put(uid, marker(uid, "GAS", at), at)
+			merge(0, s...)
+		}
+		crew.see(uid, "GAS")
+		must(s[i].api.Delete(t.Context(), "tak/"+uid, client.WriteOptions{Queue: true}))
+		merge(0, s...)
+		s[0].draws(uid)
+		crew.see(uid, "t-x-d-d")
+
+		again := at.Add(time.Second)
+		s[0].put(uid, marker(uid, "GAS", again), again)
+		merge(0, s...)
+		s[1].draws(uid, "GAS")
 	}
 }

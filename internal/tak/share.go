@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/cot"
 )
 
@@ -128,15 +127,6 @@ func (s *Server) draftOf(c *session, e event, came time.Time, mayRepeat bool, ta
 	if next.At = e.Moment("time"); d.repeated == nil || d.repeated.word.IsLatest() && d.repeated.word.SharesClientWith(next) {
 		next = next.AsLatest()
 	}
-	d.entry, d.isFirst = entryOf(e, inFreeItem(next, words, knew, taken).Replacing(words, knew), 0), len(all) == 0
+	d.entry, d.isFirst = entryOf(e, next.InFreeItem(words, knew, taken).Replacing(words, knew), 0), len(all) == 0
 	return d
-}
-
-// inFreeItem names a word so that it is written over none that has to stay.
-func inFreeItem(word cot.Word, words []cot.Word, mayGo func(cot.Word) bool, taken []string) cot.Word {
-	first := word.Name
-	for number := 2; slices.Contains(taken, word.Name) || slices.ContainsFunc(words, func(old cot.Word) bool { return idOf(old) == idOf(word) && !mayGo(old) }); number++ {
-		word = word.Named(schema.SpareEventName(first, number))
-	}
-	return word
 }

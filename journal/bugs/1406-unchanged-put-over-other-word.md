@@ -1,13 +1,17 @@
-# 1406. An unchanged put erases a dispute's other word if that is in the same item (open)
+# 1406. An unchanged put erased a dispute's other word if that was in the same item
 
 **Found** by a model testing the fix of [1385](1385-put-replaces-unread-word.md) from outside, on real processes. 0f21b032 has it too.
 
-**Shows** when a program puts the shown word again, with no condition, on the device whose `tak/UID` holds the other.
+**Showed** when a program put the shown word again on the device whose `tak/UID` held the other.
 
 **Cause.** A put replaces its item's last version. The TAK server would take a further item, but a put names its own.
 
-**Fixed** is a second case: a device that held the other word only as a backup, and lacked the body of the shown one, did not know the put for a repeat. A put now replaces nothing new while a program's word of unknown content stands. `TestAPutThatMayRepeatAWordWhichHasNotComeSettlesNoDispute` in `internal/cot` shows that.
+**Fix.** The device first stores the other word in a further item (`api/event_aside.go`). It keeps its id, age and place there, so whatever has replaced it beyond a split still does. The put waits for that write, in the outbox too, and fails with it.
 
-**Not tried** for the first case, for lack of time. The API could refuse it, or first store the other word in a further item.
+In a second case, a device held the other word only as a backup, lacked the body of the shown one, and so did not know the put for a repeat. A put now replaces nothing new while a program's word of unknown content stands.
 
-**Test.** `TestAnUnchangedPutOverTheOtherWordsItemSettlesNoDispute` in `internal/tak` is marked.
+**Not chosen.** Refusing the put: a feed that worked with b5f928ba would stop.
+
+**Cost.** A further item, and a second write within the put's wait. That item stays if the put then fails its condition, and `rm` has to remove both. A program that edits its own word, beside another program's whose body has not come, replaces its own unless it sends an exact copy of that one. Otherwise each edit would take an item.
+
+**Test.** `TestAnUnchangedPutOverTheOtherWordsItemSettlesNoDispute` and the two after it, in `internal/tak`. `TestAPutThatMayRepeatAWordWhichHasNotComeSettlesNoDispute` in `internal/cot`.

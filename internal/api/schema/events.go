@@ -35,20 +35,21 @@ func EventName(subject string, addressees []string) string {
 // SpareEventName names a device's further words on one subject to the same clients, from 2 on.
 func SpareEventName(name string, number int) string { return name + spareMark + strconv.Itoa(number) }
 
-func withoutSpareMark(name string) string {
+// FirstEventName undoes SpareEventName.
+func FirstEventName(name string) string {
 	first, _, _ := strings.Cut(name, spareMark)
 	return first
 }
 
 // EventForAll returns the name of the items that speak to all about the same subject as this one.
 func EventForAll(name string) string {
-	forAll, _, _ := strings.Cut(withoutSpareMark(name), addresseesMark)
+	forAll, _, _ := strings.Cut(FirstEventName(name), addresseesMark)
 	return forAll
 }
 
 // EventAudience returns the addressees in such a name, as they stand there, or none if it speaks to all.
 func EventAudience(name string) []string {
-	return strings.Split(withoutSpareMark(name), addresseesMark)[1:]
+	return strings.Split(FirstEventName(name), addresseesMark)[1:]
 }
 
 // EventTypeAt adds the event's time. Package cot adds the rest by which the catalog shows which of several devices' items stands.

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"io"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/cot"
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/writing"
+)
+
+// setAside first stores the TAK word that a write goes over in a further item, if that word has to stay.
+// It returns the write's answer if that fails, and else no outcome.
+func (s *Server) setAside(r request, write *core.WriteRequest, mayQueue bool) core.WriteResult {
+	aside, isThere := s.wordToSetAside(r, write)
+	if aside.Name == "" {
+		return core.WriteResult{}
+	}
+	if write.Subject = aside.Name; isThere { // so a queued write waits for it, and falls with it
+		return core.WriteResult{}
+	}
+	began, result := s.device.Time(), core.WriteResult{Outcome: writing.NotSaved, Reason: writing.CatchingUp}
+	var err error
+	switch {
+	case aside.Body == nil:
+	case mayQueue:
+		entry, left, failure := s.outbox.Write(r.Context(), aside)
+		if result, err = entry.Result, failure; err == nil && !left {
+			return core.WriteResult{}
+		}
+	default:
+		aside.Wait = write.Wait
+		result, err = s.device.Write(r.Context(), aside)
+	}
+	switch {
+	case err == nil && result.Outcome == writing.Saved:
+		write.Wait = max(write.Wait-(s.device.Time()-began), 0)
+		return core.WriteResult{}
+	case err != nil && mayQueue:
+		result = core.WriteResult{Outcome: writing.DiskFull}
+	case err != nil || result.Outcome == writing.Unconfirmed:
+		result = core.WriteResult{Outcome: writing.NotSaved, Reason: writing.NoTime}
+	}
+	if !write.First { // an earlier try may have been signed
+		result.Outcome = writing.Unconfirmed
+	}
+	return result
+}
+
+// wordToSetAside returns a write with no name if there is none, and with no body if the device has yet to get that back.
+func (s *Server) wordToSetAside(r request, write *core.WriteRequest) (aside core.WriteRequest, isThere bool) {
+	self := s.device.Identity().Device
+	e, isNew := newEventOf(r, write)
+	if !isNew || write.IfAbsent || cot.Listed(self, write.Name, item.MediaType(write.Type), 0, 0).Describes(e) { // the TAK server has chosen its item
+		return aside, false
+	}
+	words := s.wordsAbout(e, write.Name)
+	own := slices.IndexFunc(words, func(w cot.Word) bool { return w.Owner == self && w.Name == write.Name })
+	if own < 0 || len(words) == 1 || words[own].IsRemoved() {
+		return aside, false
+	}
+	earlier, stored := s.earlier(write)
+	if stored.Size() > 0 {
+		aside.Body, _ = io.ReadAll(io.LimitReader(stored, cot.MaxStoredBytes))
+		last, err := cot.Parse(aside.Body)
+		if err != nil {
+			return core.WriteRequest{}, false
+		}
+		words[own] = words[own].With(last)
+	}
+	if !words[own].Outlasts(e, words) {
+		return core.WriteRequest{}, false
+	}
+	if aside.Name, aside.Type, isThere = words[own].Aside(words); words[own].Kind == cot.Emergency && len(aside.Body) <= item.MaxUrgentBytes {
+		aside.Type = item.MarkUrgent(aside.Type)
+	}
+	aside.IdempotencyKey, aside.First, aside.Keyless = schema.NodeKeys.NewOver(s.device.Wall(), uint64(s.device.Tip(aside.Name))), true, true
+	aside.Place, aside.IfAbsent = earlier.Place, true
+	aside.Waited, aside.Trust = s.ageOfLast(write.Name)
+	return aside, isThere
+}
+
+// ageOfLast is that of an own item's last write in the outbox, or else of its saved version.
+func (s *Server) ageOfLast(name string) (time.Duration, history.Trust) {
+	for _, queued := range slices.Backward(s.outbox.List()) {
+		if queued.Write.Name == name && !queued.Refused() {
+			return queued.Waited(s.device)
+		}
+	}
+	l, trust := s.device.Entry(s.device.Identity().Device, name), history.Measured
+	if l.AgeAtLeast {
+		trust = history.SetBack
+	} else if l.AgeGuessed {
+		trust = history.WallClock
+	}
+	return l.Age, trust
+}

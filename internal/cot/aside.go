@@ -1,0 +1,53 @@
+package cot
+
+import (
+	"slices"
+
+	"example.com/cairn/internal/api/schema"
+)
+
+// InFreeItem names a new word so that it is written over none that has to stay, and has none of the taken names.
+func (w Word) InFreeItem(words []Word, mayGo func(Word) bool, taken []string) Word {
+	first := schema.FirstEventName(w.Name)
+	for number := 2; slices.Contains(taken, w.Name) || slices.ContainsFunc(words, func(old Word) bool { return old.sharesItemWith(w) && !mayGo(old) }); number++ {
+		w = w.Named(schema.SpareEventName(first, number))
+	}
+	return w
+}
+
+func (w Word) sharesItemWith(other Word) bool { return w.Owner == other.Owner && w.Name == other.Name }
+
+// Outlasts reports whether a word has to stay though a program writes an event over it, since that only repeats the other side of its dispute.
+func (w Word) Outlasts(e Event, all []Word) bool {
+	next := WordOf(e, w.Owner, "")
+	if w.AddsNothingTo(next) || IsReplaced(w, all) {
+		return false
+	}
+	// A program that edits its own word beside one that never comes would take a further item each time. So there only an exact copy counts.
+	isClients := w.whole && w.home != ""
+	return slices.ContainsFunc(all, func(old Word) bool {
+		isCopy := old.Says != "" || old.id == stampID(old.Name, next, old.seen)
+		return !old.sharesItemWith(w) && next.mayRepeat(old, all) && (isCopy || isClients)
+	})
+}
+
+// Aside returns the name and type under which a word stays the same word in a further item of its device, and whether it is there already.
+func (w Word) Aside(all []Word) (name, contentType string, isThere bool) {
+	for _, old := range all {
+		if old.Owner == w.Owner && old.Name != w.Name && old.id == w.id && !old.IsRemoved() {
+			return old.Name, "", true
+		}
+	}
+	if !w.aware {
+		w.seen = w.idsOf(all, w.replaces, maxTypeBytes)
+	}
+	w = w.InFreeItem(all, func(Word) bool { return false }, nil)
+	for w.keepsID = true; ; w.seen = w.seen[:len(w.seen)-1] {
+		if contentType = w.stamped(schema.EventTypeAt(w.At)); w.whole {
+			contentType = w.Type()
+		}
+		if len(contentType) <= maxTypeBytes || len(w.seen) == 0 {
+			return w.Name, contentType, false
+		}
+	}
+}
