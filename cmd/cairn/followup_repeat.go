@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/board"
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
 )
@@ -21,6 +22,7 @@ type firstTry struct {
 
 	command string // what the user asked for; empty if that is no follow-up
 	known   bool
+	unknown bool // it is a repeat, but its first try has left no note here
 }
 
 // firstTryOf returns one that is known if this user has sent the same follow-up with the same key.
@@ -37,6 +39,7 @@ func (o *putOptions) firstTryOf(s *session, name string) (first firstTry, _ erro
 		kept, err := os.ReadFile(path)
 		first.known = err == nil && json.Unmarshal(kept, &first) == nil
 	}
+	first.unknown = o.isRepeat() && !first.known
 	return first, nil
 }
 
@@ -61,12 +64,18 @@ func (f firstTry) keep(key string) error {
 	return err
 }
 
-// bind gives a repeat its first try's type. Any other follow-up is noted before it is sent.
-func (f firstTry) bind(s *session, d *draft, place string) {
-	if f.known {
+// bind gives a repeat its first try's type, or else one that claims no reading. Any other follow-up is noted before it is sent.
+func (o *putOptions) bind(s *session, d *draft, f firstTry) {
+	switch {
+	case f.known:
 		d.options.Type = f.Type
-	} else if f.command != "" {
-		f.Type, f.Place = d.options.Type, place
+	case f.unknown && o.asked != "":
+		d.options.Type = item.WithoutSeen(d.options.Type) + "; saw=" + board.SawNothing
+		fmt.Fprintln(s.log, `You have not sent this key before, so the mark corrects nothing that you have read. Read "cairn board", and if need be mark it again without --key.`)
+	case f.unknown:
+		d.options.Type = cmp.Or(o.Type, item.WithoutAbout(d.options.Type))
+	case f.command != "":
+		f.Type, f.Place = d.options.Type, o.place
 		d.options.Sending = func(key string) { s.floors.note(f.keep(key)) }
 	}
 }

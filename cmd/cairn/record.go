@@ -131,7 +131,8 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	for _, claim := range unread {
 		fmt.Fprintf(s.log, "%s has marked it %s, which you have not read. That stands beside your mark, until you read \"cairn board\" and mark it again.\n", claim.By, claim.Status)
 	}
-	if record.Place != nil { // so that it can still be found if its record is deleted
+	// So that it can still be found if its record is deleted. A repeat may be about an earlier record of this ID.
+	if record.Place != nil && (!o.isRepeat() || record.After == 0) {
 		o.place = record.Place.String()
 	}
 	o.Type, s.in = "text/plain; charset=utf-8"+parameters, strings.NewReader(o.fields.Note)

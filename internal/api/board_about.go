@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 
+	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/board"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
@@ -22,16 +23,32 @@ func (s *Server) nameRecord(write *core.WriteRequest) {
 	}
 	// One that stands already may only be having a slip mended, which says nothing of a later version or another record.
 	about, named := item.About(s.lastType(write.Name))
-	if record := s.device.Entry(owner, name); !named {
-		about = cmp.Or(item.SameAsOf(record.Type).Version, record.Version)
+	if !named {
+		ends := slices.Index(kind.Statuses, schema.StatusWord(path.Base(write.Name))) >= kind.Open
+		about, named = s.listedAtFirstTry(write, s.device.Entry(owner, name), ends)
 	}
-	if about == 0 && !named {
+	if !named {
 		return
 	}
 	if item.MediaType(write.Type) == "" {
 		write.Type += item.ServedType("")
 	}
 	write.Type += fmt.Sprint("; about=", about)
+}
+
+// listedAtFirstTry returns the version of a record that a status is about, or leaves that to the ages.
+// One that would end the work is about no record, unless it is sure to be about this one.
+func (s *Server) listedAtFirstTry(write *core.WriteRequest, listed core.Listed, ends bool) (_ item.Version, named bool) {
+	record, present := listedEntry(listed), cmp.Or(item.SameAsOf(listed.Type).Version, listed.Version)
+	switch first := s.device.Waiting(write.IdempotencyKey).Followed; {
+	case first != 0:
+		return first, true
+	case present == 0, write.RepeatAfter <= promptRepeat, listed.Age > write.RepeatAfter && (record.After == 0 || !write.Guessed || !ends):
+		return present, present != 0
+	case record.After == 0: // no other has had its ID, but it has been edited since
+		return record.OthersUpTo() + 1, true
+	}
+	return 0, ends
 }
 
 // boundRecord asks that a record says where it began. A status says so for its record if that has taken another's ID, since a type has room for only a few starts.

@@ -141,5 +141,5 @@ func (o order) names() string {
 		}
 	}
 	names := append(first, rest...)
-	return cmp.Or(strings.Join(names[:min(len(names), mostNames)], sawSeparator), sawNothing)
+	return cmp.Or(strings.Join(names[:min(len(names), mostNames)], sawSeparator), SawNothing)
 }

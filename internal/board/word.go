@@ -86,8 +86,8 @@ func shortName(parts ...any) string {
 
 const (
 	sawSeparator = "."
-	// sawNothing stands for an empty list, which a content type cannot hold.
-	sawNothing = "0"
+	// SawNothing stands for an empty list, which a content type cannot hold.
+	SawNothing = "0"
 	// mostNames fit in the type of an urgent text, beside the longest status to take back.
 	mostNames = 15
 )

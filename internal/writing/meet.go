@@ -142,6 +142,7 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 			}
 		}
 		try.Random = wr.Rand.Uint64()
+		wr.noteFollowed(known, r)
 		known.lastBefore = wr.receipts.last[known.key]
 		known.ticket = order.Admit(wr.run, try, wr.tip(known.key).Tip, known.lastBefore)
 		wr.noteLateness(known, r)

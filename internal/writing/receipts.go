@@ -61,6 +61,8 @@ type receipt struct {
 	lacksNames  bool           // it is overUnknown, and no commit here names all that the other disk had met
 	baseless    bool           // it was signed though nothing told it from a resent write, see mayBeResent
 	sawOver     bool           // it was signed as the successor of over
+	follows     bool           // it is a follow-up to an item that the device knew at its first try
+	followed    item.Version   // as this version
 	labels      Labels         // as it was signed
 	settles     []item.Version // the conflicts that the owner knew of when it met the write as new
 
@@ -275,7 +277,7 @@ func (r *receipt) flags() []*bool {
 
 // laterFlags share one byte.
 func (r *receipt) laterFlags() []*bool {
-	return []*bool{&r.late, &r.lacksNames, &r.baseless, &r.sawOver, &r.heldUp}
+	return []*bool{&r.late, &r.lacksNames, &r.baseless, &r.sawOver, &r.heldUp, &r.follows}
 }
 
 func (r *receipt) encode() (w wire.Writer) {
@@ -308,7 +310,9 @@ func (r *receipt) encode() (w wire.Writer) {
 		}
 	}
 	w.Byte(bits)
-	r.labels.write(&w)
+	if r.labels.write(&w); r.follows {
+		holding.WriteVersion(&w, r.followed)
+	}
 	for _, version := range r.settles {
 		holding.WriteVersion(&w, version)
 	}
@@ -335,7 +339,9 @@ func (r *receipt) decode(note []byte) (ok bool) {
 		for n, flag := range r.laterFlags() {
 			*flag = bits>>n&1 != 0
 		}
-		r.labels.read(&in)
+		if r.labels.read(&in); r.follows {
+			r.followed = holding.ReadVersion(&in)
+		}
 	}
 	for in.More() {
 		r.settles = append(r.settles, holding.ReadVersion(&in))

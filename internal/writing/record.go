@@ -1,6 +1,8 @@
 package writing
 
 import (
+	"cmp"
+
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -70,4 +72,15 @@ func (wr *Writer) restoredBounds(c, restores *item.Commit, over item.Version) it
 		return nil
 	}
 	return append(bounds, last, max(last, over))
+}
+
+// noteFollowed keeps what a follow-up's first try has found, since another record may have that name by its repeat.
+func (wr *Writer) noteFollowed(known *receipt, r Request) {
+	owner, name, isFollowUp := item.Followed(r.Name)
+	if !isFollowUp || known.follows || r.RepeatAfter > ageError {
+		return
+	}
+	if i, listed := wr.Store.Find(item.KeyOf(owner, name)); listed {
+		known.follows, known.followed = true, cmp.Or(item.SameAsOf(wr.Store.Type(i)).Version, wr.Store.Entry(i).Version)
+	}
 }
