@@ -85,7 +85,7 @@ func (j jam) play(t *testing.T, seed uint64) (lastOld, caughtUp time.Duration) {
 		}
 	}
 	s := story{simtest.Start(t, sc, sim.Options{Workers: 1})}
-	defer s.Sim.Close() // unchecked: bug 1134
+	defer s.Close() // now, since a test may play many meetings
 	s.Place(backup, mobility.Point{Y: 1})
 	s.RunFor(8 * time.Second)
 	var old uint64
