@@ -10,6 +10,9 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/wire"
 )
 
 // The seeded search found that backups can leave no room for the transfer that a read needs.
@@ -74,9 +77,15 @@ func TestNobodyKeepsSendingWhatCannotFit(t *testing.T) {
 	t.Parallel()
 	sc, photo := crowdedCrew()
 	sc.Movement[owner] = mobility.Path{{Point: camp}, {Point: hill, T: 0.1}} // before it can move a backup
-	s := begin(t, sc)
+	s := story{simtest.Start(t, sc, sim.Options{})}
+	// The others neither want copies nor move backups among themselves, so all data is for the backup.
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		wants := s.carriesKind(frame, wire.Wants) || s.carriesKind(frame, wire.Want)
+		return frame.From != backup && (wants || to != backup && s.carriesKind(frame, wire.Custody))
+	}
+	s.RunFor(10 * time.Second)
 	read, sent := s.ReadPatiently(backup, photo), 0
-	s.RunFor(10 * time.Second) // in which the others fetch what they want
+	s.RunFor(10 * time.Second) // in which it finds out that the photo does not fit
 	s.OnSend = func(_ int, frame core.Frame) {
 		if frame.Purpose == "data" {
 			sent += len(frame.Bytes)
@@ -87,6 +96,7 @@ func TestNobodyKeepsSendingWhatCannotFit(t *testing.T) {
 		t.Errorf("%d bytes were sent to a device that has no room for them", sent)
 	}
 
+	s.Drop = nil
 	s.walk(camp, owner)
 	s.RunFor(15 * time.Second)
 	s.Get(backup, photo)
