@@ -62,4 +62,4 @@ These were judged by reading.
 | Lead | Why not |
 | --- | --- |
 | picture.md's first example fails with no position | The command says to give `--place LAT,LON`, and now the manual does too |
-| R3.15: the catalog only grows, and the list ends at 80 names | The list now [takes several frames](bugs/1350-list-ends-at-80-names.md). The catalog has a stated bound, and refuses with its cause. A finder can reach that, which is [1285](bugs/1285-invented-names-outlast-revocation.md) |
+| R3.15: the catalog only grows, and the list ends at 80 names | The list now [takes several frames](bugs/1350-list-ends-at-80-names.md). The catalog has a stated bound, and refuses with its cause. A finder can reach that: see [1285](bugs/1285-invented-names-outlast-revocation.md) |

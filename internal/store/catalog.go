@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,17 +11,8 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// Limits of the catalog.
-const (
-	// MaxItems counts no deleted name, and no chunk. MaxEntries counts all.
-	MaxItems, MaxEntries = 500_000, 4_000_000
-	MaxOwners            = 1<<16 - 1
-	// rareType is the kind of an item whose type came when the table of types was full.
-	rareType = MaxOwners
-)
-
-// ErrCatalogFull means that one of those limits is reached.
-var ErrCatalogFull = errors.New("the catalog is full")
+// rareType is the kind of an item whose type came when the table of types was full.
+const rareType = MaxOwners
 
 // Index numbers items from 0, in the order in which this device learned of them.
 // It holds until the store is closed.
@@ -41,14 +31,21 @@ type Entry struct {
 
 	state     entryState
 	nameBytes uint8
-	nameAt    uint32
-	owner     uint16
+	owner     ownerNumber
 	kind      uint16
+	nameAt    uint32
 	held      slotNumber // of the Copy or Pinned body
 
 	Hallmark   item.Hallmark // of Version; it fills a gap here
 	measuredAt Guess         // the catalog's guessed, less this age's Guess
 }
+
+// ownerNumber takes the three bytes that an entry has left for it.
+type ownerNumber [3]byte
+
+func ownerNumberOf(n uint32) ownerNumber { return ownerNumber{byte(n), byte(n >> 8), byte(n >> 16)} }
+
+func (o ownerNumber) value() int { return int(o[0]) | int(o[1])<<8 | int(o[2])<<16 }
 
 // entryState keeps an entry small, since every device has one for every item.
 type entryState uint8
@@ -80,6 +77,7 @@ func (e *Entry) logged() bool { return !e.is(unlogged | logging) }
 // catalog has no pointer for each item, so the garbage collector passes it by.
 type catalog struct {
 	entries
+	limits    limits
 	count     int
 	deleted   int
 	largest   int
@@ -106,7 +104,7 @@ type catalog struct {
 
 func newCatalog() catalog {
 	c := catalog{
-		tables: []table{newTable(0)}, sums: map[item.DeviceID]uint32{},
+		limits: limitsAfter(0), tables: []table{newTable(0)}, sums: map[item.DeviceID]uint32{},
 		proofs: proofs{of: map[Index]string{}}, rareTypes: map[Index]string{}, extents: map[Index]item.Extent{},
 		chunkOf: map[Index]item.Key{}, chunked: map[item.Key]bool{},
 	}
@@ -127,7 +125,7 @@ func (c *catalog) LargestSize() int { return c.largest }
 func (c *catalog) Name(i Index) string { return c.names.of(c.Entry(i)) }
 
 // Owner returns the name of the item's owner.
-func (c *catalog) Owner(i Index) string { return c.owners.strings[c.Entry(i).owner] }
+func (c *catalog) Owner(i Index) string { return c.owners.strings[c.Entry(i).owner.value()] }
 
 // Owners yields every device that owns an item, with its name.
 func (c *catalog) Owners(yield func(item.DeviceID, string) bool) {
@@ -221,7 +219,7 @@ func (c *catalog) Learn(l Listing) (Index, error) {
 		c.refusal = fmt.Errorf("%s/%s has the same key as %s", l.Owner, l.Name, c.describe(i))
 		return 0, c.refusal
 	}
-	i, changed, err := c.merge(&row)
+	i, changed, err := c.merge(&row, c.limits)
 	if err != nil {
 		c.refusal = err
 	}
@@ -245,10 +243,10 @@ const (
 	inMore
 )
 
-func (c *catalog) merge(r *row) (i Index, changed difference, err error) {
+func (c *catalog) merge(r *row, most limits) (i Index, changed difference, err error) {
 	i, known := c.Find(r.key)
 	if !known {
-		if i, err = c.add(r); err != nil {
+		if i, err = c.add(r, most); err != nil {
 			return 0, inNothing, err
 		}
 	}
@@ -322,11 +320,11 @@ func (c *catalog) raise(i Index, version item.Version, hallmark item.Hallmark, s
 	return true
 }
 
-func (c *catalog) add(r *row) (Index, error) {
-	if c.count == MaxEntries || c.items() >= MaxItems && !r.deleted && !bytes.HasPrefix(r.name, []byte(item.ChunkMark)) {
+func (c *catalog) add(r *row, most limits) (Index, error) {
+	if c.count == MaxEntries || c.items() >= most.items && !r.deleted && !bytes.HasPrefix(r.name, []byte(item.ChunkMark)) {
 		return 0, ErrCatalogFull
 	}
-	owner, ok := c.owners.intern(r.owner)
+	owner, ok := c.owners.internBelow(most.owners, r.owner)
 	if !ok {
 		return 0, ErrCatalogFull
 	}
@@ -335,7 +333,7 @@ func (c *catalog) add(r *row) (Index, error) {
 	}
 	i := Index(c.count)
 	c.count++
-	c.append(Entry{Key: r.key, OwnerID: c.ownerIDs[owner], owner: owner, nameAt: c.names.add(r.name), nameBytes: uint8(len(r.name))})
+	c.append(Entry{Key: r.key, OwnerID: c.ownerIDs[owner], owner: ownerNumberOf(owner), nameAt: c.names.add(r.name), nameBytes: uint8(len(r.name))})
 	c.insert(i)
 	c.noteChunk(i)
 	return i, nil

@@ -108,7 +108,7 @@ func (s *Store) Problems() []string {
 	problems := slices.Concat(s.problems, s.strayProblems())
 	if errors.Is(s.refusal, ErrCatalogFull) {
 		problems = append(problems, fmt.Sprintf("No new item can be saved or listed here, because %v: it has %d items (the limit is %d) of %d owners (%d), and %d names with the deleted ones (%d).",
-			s.refusal, s.items(), MaxItems, len(s.ownerIDs), MaxOwners, s.count, MaxEntries))
+			s.refusal, s.items(), s.limits.items, len(s.ownerIDs), s.limits.owners, s.count, MaxEntries))
 	} else if s.refusal != nil {
 		problems = append(problems, fmt.Sprintf("an item is missing from the catalog: %v", s.refusal))
 	}

@@ -161,7 +161,7 @@ func (s *Store) replayRecord(r *wire.Reader, found *replay) {
 		}
 	case recordEntry, recordHallmarked, recordPacked:
 		if e := readRow(r, kind); r.OK() {
-			if _, _, err := s.merge(&e); err != nil {
+			if _, _, err := s.merge(&e, widest); err != nil {
 				r.Fail()
 			}
 		}

@@ -106,3 +106,34 @@ func BenchmarkTwoWeeks(b *testing.B) {
 		})
 	}
 }
+
+// Bug 1285.
+func TestARevocationGivesAFullCatalogRoomThatOutlastsAStart(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	d := newDisk(1)
+	s := open(t, d)
+	nth := func(n int) Listing { return Listing{Owner: fmt.Sprint(n % MaxOwners), Name: fmt.Sprint(n), Version: 1} }
+	for n := range MaxItems {
+		must(s.Learn(nth(n)))
+	}
+	real := Listing{Owner: "newcomer", Name: "note", Version: 1}
+	if _, err := s.Learn(real); !errors.Is(err, ErrCatalogFull) {
+		t.Fatalf("before a revocation, one too many got %v", err)
+	}
+	s.SetWitness(Witness{Keys: 1, Text: []byte("list")})
+	if must(s.Learn(real)); len(s.Problems()) > 0 {
+		t.Errorf("it still tells of %q", s.Problems())
+	}
+	ok(t, s.Close())
+	s = open(t, d)
+	if i, known := s.Find(item.KeyOf(real.Owner, real.Name)); !known || s.Owner(i) != real.Owner || len(s.Problems()) > 0 {
+		t.Fatalf("after a start the item is known: %v, with problems %q", known, s.Problems())
+	}
+	for n := range RoomPerRevokedKey - 1 {
+		must(s.Learn(nth(MaxItems + n)))
+	}
+	if _, err := s.Learn(nth(MaxEntries)); !errors.Is(err, ErrCatalogFull) {
+		t.Errorf("beyond that room, an item got %v", err)
+	}
+}

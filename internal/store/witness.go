@@ -43,6 +43,7 @@ func (s *Store) loadWitness(files []disk.File) {
 		}
 	}
 	if s.witness.Keys = s.named; s.named > 0 {
+		s.widen(s.named)
 		s.witness.Text, _ = s.fs.ReadFile(s.witness.name()) // its reader checks it
 	}
 }
@@ -53,6 +54,7 @@ func (s *Store) Witness() Witness { return s.witness }
 // SetWitness has the next Flush write one, and later batches for as long as the disk refuses.
 func (s *Store) SetWitness(w Witness) {
 	s.witness, s.witnessDue, s.outdated = w, true, append(s.outdated, w.name())
+	s.widen(w.Keys)
 }
 
 // Unwitnessed reports whether the disk has refused even the name of the latest.

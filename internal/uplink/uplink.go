@@ -110,6 +110,7 @@ type Uplinks struct {
 
 	callers    []*caller
 	handshakes int // that the driver is in
+	wariness   wariness
 }
 
 // link is one open connection.
@@ -130,6 +131,7 @@ type link struct {
 	mail     mail
 	asks     asks
 	requests requests
+	aside    []aside
 }
 
 // errand is a message that waits for the link.
@@ -140,7 +142,7 @@ type errand struct {
 
 // New returns a device's links, of which none is open.
 func New(c Config) *Uplinks {
-	u := &Uplinks{Config: c}
+	u := &Uplinks{Config: c, wariness: wariness{lasts: c.Guard.MayHaveLostList(), since: wire.Never}}
 	u.recallCallers()
 	return u
 }
@@ -149,6 +151,7 @@ func New(c Config) *Uplinks {
 func (u *Uplinks) Open(now time.Duration, c Connection) {
 	u.now = now
 	l := &link{Connection: c, pipe: newPipe(now, c.BitsPerSecond), id: item.IDOf(c.Peer.Device), openedAt: now, told: presence.Told{}}
+	u.wariness.since = min(u.wariness.since, now)
 	l.mail.pauses = map[string]time.Duration{}
 	if u.open = append(u.open, l); len(u.open) > MaxLinks {
 		u.refuse(l, "this device has too many links")
@@ -200,6 +203,9 @@ func (u *Uplinks) refuse(l *link, reason string) {
 func (u *Uplinks) drop(l *link) {
 	if u.open = without(u.open, l); l.far != nil {
 		u.News.Part(u.now, l.heardAt, l.far)
+	}
+	if len(u.takeAside(l)) > 0 {
+		l.backlog = nil // the far end counts those as told, so the two must compare anew
 	}
 	if b := l.backlog; b != nil && (b.compared || b.compare.rows != nil) {
 		for _, p := range slices.Backward(l.flying) {
@@ -264,7 +270,7 @@ func (u *Uplinks) Step(now time.Duration) (packets []Packet, wake time.Duration)
 		}
 	}
 	if u.Working() {
-		wake = u.stepAsking()
+		wake = min(u.stepWariness(), u.stepAsking())
 	}
 	u.dropStalePartials()
 	for _, l := range u.open {

@@ -1,19 +1,22 @@
 # 1285. Invented names fill every catalog for good
 
-**Open.** **Found** by a model reading the code (R1.19). It takes a changed program.
+**The refusals are fixed, but the names stay.** **Found** by a model reading the code (R1.19). It takes a changed program.
 
-**Showed** in the simulator. About 1,300 frames name 65,535 invented owners. After the revocation, a device that owned nothing yet cannot save an item, and its status says that the catalog is full.
+**Showed** in the simulator. About 1,300 frames name 65,535 invented owners. After the revocation, a device that owned nothing yet could not save an item, and its status said that the catalog was full.
 
 **Cause.** A new name needs no proof, and none is ever forgotten.
 
-One trial lifted the bound on owners, and the marked test then passed. It is not in, since it only moves the bar: by the code, 10,000 frames of invented names reach the bound on items instead. A story of that had not ended after 280 s. These were weighed on paper:
+**Fix.** Each revoked key gives the catalog room for 100,000 more items and owners (`store/limits.go`). The finder cannot fill that, since the room comes with the list that shuts it out. Devices that hear each other have the same list, so their catalogs can get level. A start takes back all that its log has, whatever the limits.
+
+**Cost.** Nothing without a revocation: an entry has the same size, and no frame or record changes. After one, a catalog may grow that much further.
+
+**Left.** The names are still listed. A true name whose holders are away looks the same, as [1284](1284-false-news-outlasts-revocation.md) shows, and forgetting it would let an older version be served.
+So the bound of 4,000,000 entries, which guards memory, can still be reached for good, as by that many signed deletions. A finder that fills two islands with different names can need more room than one key gives.
 
 | Option | Against |
 | --- | --- |
-| Forget unproven names at a revocation | It forgets true ones too, whose older versions could then be served, as in [1284](1284-false-news-outlasts-revocation.md) |
+| Lift the bound on owners for all | Tried. The finder fills whatever room there is before the revocation |
 | A certificate for each new owner, and a quota | The liar fills a real owner's quota instead |
 | Room beyond the limit for names that come with their commit | An island that is not full sends its names without one, so the catalogs would never get level |
 
-Signed notices would end both bugs.
-
-**Test.** `TestInventedOwnersKeepOutNoRealOneAfterARevocation`, marked, with `CAIRN_LONG=1`.
+**Tests.** `TestInventedOwnersKeepOutNoRealOneAfterARevocation`, with `CAIRN_LONG=1`, was marked. `TestARevocationGivesAFullCatalogRoomThatOutlastsAStart` has the bound on items, in the store alone. `TestAnInventedNameIsNotListedAfterARevocation` is marked.

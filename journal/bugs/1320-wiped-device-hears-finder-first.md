@@ -1,6 +1,6 @@
 # 1320. A wiped device takes a finder's deletion beside a neighbour that knows better
 
-**Fixed** by radio, and **open** over links. **Found** by a model reading the journal (R1.21).
+**Fixed** by radio, and **partly** over links. **Found** by a model reading the journal (R1.21).
 
 **Showed** in the simulator, with unchanged devices, on 41 of 60 seeds. A wiped device started between a lost one and a sound one. It had the list within a second, but the finder's deletion sooner, and brought that to everybody. It is flagged and erases nothing.
 
@@ -17,10 +17,13 @@ The shift also made case 24 of `FuzzMutatedFrames` break `not-saved-appeared`. T
 
 **Cost.** Such a device takes no backup in its first half second.
 
-**Left.** A finder that dials a wiped base before any sound van is still trusted, on all of 20 seeds: `TestAWipedBaseTakesNothingFromAFinderThatDialsItFirst`, marked.
+**Over links** a start already waits 5 s for others to connect, or 15 s for a handshake. On an empty or copied folder it now sets its far ends' news aside meanwhile, and takes it only from those that no list has shut out by then (`uplink/wary.go`). The comparison goes on, so the start takes no longer, and nothing more is sent. News crosses such a device that much later, it takes up to 64 MB, and a connection that breaks in that time compares anew.
+
+**Left.** The base still trusts a finder if the van connects after that wait, and it backs up the write of a finder with no radio at once. Until the van's hello, it has heard just what a new base hears from a sound caller where nobody is revoked. To hold back more would refuse reads and writes there, and no wait is long enough for every van.
+`TestAWipedBaseTakesNothingFromAFinderThatDialsItFirst` and `TestAWipedBaseBacksUpNoWriteOfAFinderThatDialsItFirst` are marked.
 As a trial, an empty listener hung up on every caller without a list for its first 15 s. That ended the bug, but every new base waits too, and four stories of links then had writes or reads refused. It is not in.
 By reading, a finder is also trusted beside a whole card's image, which looks like a restart, or if it drowns every offer.
 
 **The rest of R1.21.** A deletion from before the revocation is the owner's own to every device, as [53](53-finder-blocks-name.md) shows. A list from an older folder cannot name a spare that it does not know, and `import` exits 2 with that name. Both have their tests in `finder_test.go`.
 
-**Test.** `TestAWipedDeviceTakesNothingFromAFinderBesideANeighbourThatKnows` was marked.
+**Test.** `TestAWipedDeviceTakesNothingFromAFinderBesideANeighbourThatKnows` was marked. `TestAWipedBaseTakesNoNewsFromAFinderWhileItWaitsForItsVan` fails without the fix for links.
