@@ -186,6 +186,8 @@ func (n uplinkHost) Fetch(i store.Index, deadline time.Duration) {
 	}
 }
 
+func (n uplinkHost) NeedsNews() bool { return len(n.reads.list)+len(n.links.Neighbours()) > 0 }
+
 func (n uplinkHost) BesideLink() bool { return n.exchange.BesideLink() }
 
 func (n uplinkHost) Withholds(i store.Index) bool { return n.doubts(i) }

@@ -67,6 +67,8 @@ type Host interface {
 	Wants(pressing bool, yield func(Want) bool)
 	// Fetch seeks an item by radio for a far end: for a read that waits until the deadline, or if that has passed, for its Worth.
 	Fetch(i store.Index, deadline time.Duration)
+	// NeedsNews reports whether a read waits, or a neighbour is in reach.
+	NeedsNews() bool
 	// BesideLink reports whether a neighbour has a working link.
 	BesideLink() bool
 	// Withholds reports whether a copy may be outdated, and so must not be sent.

@@ -9,6 +9,7 @@ import (
 
 // A device with an empty disk may have lost a list of revoked devices, and a finder may connect before the far end that has it.
 // Its start waits for those links anyway. So their news is set aside, and taken only from those that no list has shut out by then.
+// That must refuse nothing where nobody is revoked, so it ends as soon as a read or another device could use the news.
 
 const (
 	// maxAsideBytes holds the news of a full catalog twice over.
@@ -53,7 +54,8 @@ func (u *Uplinks) takeAside(l *link) (taken []aside) {
 // stepWariness returns when to look again. Unlike the start's wait, this one is not drawn out by a link that flaps.
 func (u *Uplinks) stepWariness() time.Duration {
 	w := &u.wariness
-	if w.lasts = w.lasts && (u.Guard.Wary(u.now) || u.News.AwaitsLinks(u.now) && u.Connecting(u.now, w.since)); w.lasts {
+	w.lasts = w.lasts && u.News.AwaitsLinks(u.now) && u.Connecting(u.now, w.since) && len(u.FarEnds()) == 1 && !u.Host.NeedsNews()
+	if w.lasts {
 		return u.now + waryPoll
 	}
 	for _, l := range u.open {

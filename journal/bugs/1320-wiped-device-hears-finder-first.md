@@ -17,9 +17,10 @@ The shift also made case 24 of `FuzzMutatedFrames` break `not-saved-appeared`. T
 
 **Cost.** Such a device takes no backup in its first half second.
 
-**Over links** a start already waits 5 s for others to connect, or 15 s for a handshake. On an empty or copied folder it now sets its far ends' news aside meanwhile, and takes it only from those that no list has shut out by then (`uplink/wary.go`). The comparison goes on, so the start takes no longer, and nothing more is sent. News crosses such a device that much later, it takes up to 64 MB, and a connection that breaks in that time compares anew.
+**Over links** a start already waits 5 s for others to connect, or 15 s for a handshake. On an empty or copied folder it now sets its first far end's news aside meanwhile, and drops it if the second brings a list that shuts the first out (`uplink/wary.go`). The comparison goes on, so the start takes no longer, and nothing more is sent. A base begins to fill that much later, the news takes up to 64 MB, and a connection that breaks in that time compares anew.
+A first form held the news of all far ends for the whole wait. On real nodes with no revocation, a read at the start then took 5.7 s and not 5.1. So it now ends once a read waits, a neighbour is heard, or a second link works.
 
-**Left.** The base still trusts a finder if the van connects after that wait, and it backs up the write of a finder with no radio at once. Until the van's hello, it has heard just what a new base hears from a sound caller where nobody is revoked. To hold back more would refuse reads and writes there, and no wait is long enough for every van.
+**Left.** The base still trusts a finder if the van connects after that, and it backs up the write of a finder with no radio at once. Until the van's hello, it has heard just what a new base hears from a sound caller where nobody is revoked. To hold back more would refuse reads and writes there, and no wait is long enough for every van.
 `TestAWipedBaseTakesNothingFromAFinderThatDialsItFirst` and `TestAWipedBaseBacksUpNoWriteOfAFinderThatDialsItFirst` are marked.
 As a trial, an empty listener hung up on every caller without a list for its first 15 s. That ended the bug, but every new base waits too, and four stories of links then had writes or reads refused. It is not in.
 By reading, a finder is also trusted beside a whole card's image, which looks like a restart, or if it drowns every offer.
