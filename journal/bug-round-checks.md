@@ -102,4 +102,3 @@ Nobody has traced these.
 - After 1,600 stalled large reads, a node still took 425 MB 95 s later.
 - Conflicts that were settled before an upgrade may never get a signature.
 - `TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile` missed its minute on one of seeds 7 to 9.
-- `TestNobodyKeepsSendingWhatCannotFit` fails on 17 of 100 seeds. In the two that we read, it counted a transfer to another device.

@@ -30,3 +30,13 @@ These scenarios have no low battery, lost disk or link, so they say nothing of t
 | copies refreshed | 99.0 | 94.4 |
 
 Neither run broke a promise, or listed any miss as `catching-up`.
+
+0f21b032 and 14b01701 were played alternately. The latter has the fixes up to bug 1396, among them the room for repairs (1277).
+
+| %, old and new | `harbor` | `waypoint` | `storms` |
+| --- | --- | --- | --- |
+| miss | 18.20, 18.07 | 29.27, 29.27 | 32.17, 32.31 |
+| writes saved in 5 s | 99.9, 99.8 | 99.8, 99.9 | 99.2, 99.7 |
+| copies refreshed | 99.0, 99.2 | 93.8, 94.8 | |
+
+No run broke a promise, and `catching-up` was 0.00 in each. `storms` converged in 17 s, where it had taken 10.

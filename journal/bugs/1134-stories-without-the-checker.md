@@ -9,6 +9,8 @@ This is one part of that bug; [the planted acknowledgement](1134-planted-early-a
 
 About thirty stories then failed. One shows a new bug, [1327](1327-late-repair-over-twenty-hops.md). In the story of open bug 1321 the checker finds that bug too, so its ending is marked.
 
+The 1,000 meetings of `jam.play` now end in the checker too, and pass. CI plays the three plans of `TestLinkedSites`, and 300 wide seeds.
+
 ## Stories that went round the recorder
 
 | What the checker did not see | Now |
@@ -36,7 +38,6 @@ About thirty stories then failed. One shows a new bug, [1327](1327-late-repair-o
 
 ## What is left
 
-- `jam.play` is unchecked: only a few of the 1,000 long rounds of `TestNoOutdatedCopyOutlastsAMinuteBesideHiddenSenders` were played with the checker.
 - Revocations, discards, imports and the mark of a guessed age are within the promises, but not in the records. Those stories therefore name a rule where the checker should know better.
 - `MayBreak` does not fail when its rule holds, since some depend on the seed.
 - A script that has failed or was skipped is not checked. A fatal symptom under `knownbug` skips it.

@@ -34,7 +34,7 @@ func TestWideSeedsBreakNoPromise(t *testing.T) {
 	longtest.Slow(t)
 	search := Search{First: 1, Seeds: 10}
 	if longtest.Wanted() {
-		search.Seeds = 100
+		search.Seeds = 300
 	}
 	searchWidely(t, search)
 }
