@@ -37,7 +37,7 @@ These were read against 0f21b032.
 | Change | Verdict |
 | --- | --- |
 | `mayHaveLainAside` | It is gone |
-| `wasOnImage`, narrowed | It fits its reason, and is counted. Still **looser**: it does not ask that a later write knowingly replaced the pending body |
+| `wasOnImage`, narrowed | It fits its reason, and is counted. Still **looser**: it does not ask that a later write knowingly replaced the pending body. It has since been narrowed to that: the same disk must sign a successor while it has the body, and pin it |
 | `receipt-lost`, in the search | Slightly **looser**, with reason: it ignores a receipt that is older than the queued write's ticket |
 | The new rule `level-too-soon` | It weakens nothing. It does not judge a device that becomes level 4.4 s or more after its first answer. Three [seeds that break it](search-of-order.md) are not traced |
 | `TestABaseGoesOnAndSavesBehindItsOnlyLinksBacklog` (1292) | **Looser.** It passed and is now marked. It then asks that the write is listed, which does not show that it is saved. The strict form fails on seed 6 |
@@ -96,7 +96,6 @@ Nobody has traced these.
 - The device that stopped answering status under load did not do so again in 16 runs.
 - `rm` of a second gateway's identical TAK marker leaves it on the map.
 - A repeat that fails its guard keeps advising another repeat.
-- A held-up `If-None-Match: *` once undid a later creation and deletion, unflagged.
 - Export, `put --urgent`, `mark`, `rm` and `restore` list one victim twice.
 - A killed owner's export once lacked 7 of its own items. It named them, but exited 0.
 - After 1,600 stalled large reads, a node still took 425 MB 95 s later.

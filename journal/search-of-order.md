@@ -45,7 +45,7 @@ Each run was on a later tree than the one before, and later changes redraw its s
 | 64013052, 64014223 | `not-erased` | [Bug 1133](bugs/1133-excuse-for-bytes-under-a-deletion.md), open |
 | 63003253 | `displaced-lost` | The checker's, which is left as it is. A wiped owner had signed a repeat of the write, and a deletion replaced that knowingly. No report shows a pending body. `TestADeletionErasesAForgottenWriteWhoseRepeatWaits` plays it |
 | 64004388 | `receipt-lost` | The search's, and mended. A slow card still showed a receipt that had gone before the write was queued |
-| 65018015 | `acknowledged-early` | **Open.** The owner had pinned a queued write, and lost power. Its file was damaged after the start, and the outbox was then answered from the receipt. It had the file back in 0.3 s |
+| 65018015 | `acknowledged-early` | The product's: [bug 1413](bugs/1413-repeat-called-saved-on-damaged-file.md) |
 | 64012879 | `one-holder-at-end` | **Not traced.** A device adopted a lost owner's copy, and had no partner 115 s later |
 | 65004572, 65007288, 65012572 | `level-too-soon` | **Not traced here** |
-| 65018843 | `unreported-copy` | **Not traced.** A device that was paused at its start answered a spot check with the version below its backup, as it resumed |
+| 65018843 | `unreported-copy` | The product's: [bug 1414](bugs/1414-read-before-first-step.md) |

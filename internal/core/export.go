@@ -31,9 +31,6 @@ func (n *Node) Witnesses(s *item.Sealed) []byte { return n.keeper.Shelf.ExportWi
 // TakeWitnesses follows the import of that version.
 func (n *Node) TakeWitnesses(witnesses []byte) { n.keeper.Shelf.ImportWitnesses(witnesses) }
 
-// PinPending lets a node that is never stepped export the writes that it had confirmed when it crashed.
-func (n *Node) PinPending(clock Clock) { n.keeper.PinPending(n.at(clock)) }
-
 // Damage describes what has been found wrong with the folder since the start.
 func (n *Node) Damage() []string { return n.store.Problems() }
 

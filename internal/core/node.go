@@ -157,6 +157,7 @@ func Start(c Config, clock Clock) (*Node, error) {
 	n.loadPlans()
 	n.noteNewItems()
 	n.watchHoldings()
+	n.keeper.PinPending(n.now) // a read or an export may come before the first step
 	return n, nil
 }
 

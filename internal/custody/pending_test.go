@@ -7,7 +7,6 @@ import (
 
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/holding/life"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
@@ -80,10 +79,9 @@ func loseLogUnder(t *testing.T, meanwhile func(owner *member)) *crew {
 	return c
 }
 
-func TestASignedWriteOutlastsTheLossOfTheLog(t *testing.T) {
-	judge := knownbug.Always(t, 1379, "^it is never saved$")
+func TestASignedWriteOutlastsTheLossOfTheLog(t *testing.T) { // bug 1379
 	if len(loseLogUnder(t, func(*member) {}).holders(store.Pinned, "all clear")) < 2 {
-		judge.Error("it is never saved")
+		t.Error("it is never saved")
 	}
 }
 

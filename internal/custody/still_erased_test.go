@@ -124,11 +124,15 @@ func TestAClockThatJumpsMakesNoConflictOfATimelyRepeat(t *testing.T) {
 
 // forgetRefusals has an owner refuse two writes, and so many more that no commit names those. It then loses its disk.
 func forgetRefusals(t *testing.T) (c *crew, first, second writing.Request) {
+	return forgetManyRefusals(t, item.MaxOvertaken)
+}
+
+func forgetManyRefusals(t *testing.T, more int) (c *crew, first, second writing.Request) {
 	c, first, second = newCrew(t, 1, 2), firstTry("empty", "first"), firstTry("clear", "second")
 	owner := c.devices[0]
 	owner.refuse(first)
 	owner.refuse(second)
-	for n := range item.MaxOvertaken {
+	for n := range more {
 		owner.refuse(firstTry("locked", fmt.Sprint(n)))
 	}
 	owner.save("note", "1 trapped")
@@ -172,8 +176,16 @@ func TestWritesAfterForgottenRefusalsPileUpNoConflicts(t *testing.T) {
 }
 
 func TestAResentFirstTryThatNoCommitNamesErasesNoEditWithoutABase(t *testing.T) {
-	c, first, _ := forgetRefusals(t)
-	owner, judge := c.devices[0], knownbug.Always(t, 1215, "^the latest edit is erased$")
+	resendOverAnEditWithoutABase(t, t, item.MaxOvertaken)
+}
+
+func TestAResentFirstTryThatNoFilterTellsErasesNoEditWithoutABase(t *testing.T) {
+	resendOverAnEditWithoutABase(t, knownbug.Always(t, 1215, "^the latest edit is erased$"), 100)
+}
+
+func resendOverAnEditWithoutABase(t *testing.T, judge testing.TB, refusals int) {
+	c, first, _ := forgetManyRefusals(t, refusals)
+	owner := c.devices[0]
 	latest := owner.expect(writing.Saved, firstTry("2 trapped", "latest")).Version
 	owner.expect(writing.Saved, first)
 	c.run(time.Minute)

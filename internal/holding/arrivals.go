@@ -186,8 +186,7 @@ func (h *Holder) holdsDeleted(i store.Index) bool {
 	return holds && h.Store.WasDeleted(i, held.Version)
 }
 
-// PinPending does for a device that will not be stepped what its first step would: it pins
-// the other owners' writes that a crash has left pending, since those may have been confirmed.
+// PinPending is for a start. It pins the other owners' writes that a crash has left pending, since those may have been confirmed.
 func (h *Holder) PinPending(now time.Duration) {
 	h.Now = now
 	for _, b := range h.Shelf.Bodies() {

@@ -23,7 +23,9 @@ const (
 	// TagFromMemory has no value. It says that the owner had no disk, so that the sight of the version does not show it to be on two.
 	TagFromMemory Tag = 6
 	// TagDrawn has no value. It says that no clock gave the version its number, so another disk of its owner may have drawn the same.
-	TagDrawn Tag = 7
+	TagDrawn     Tag = 7
+	tagDeletions Tag = 8
+	tagRefused   Tag = 9
 )
 
 // With returns e with one more field.
@@ -61,5 +63,5 @@ func (e Extra) isWhole() bool {
 		f.number(1)
 		f.text()
 	}
-	return !f.short && len(e) <= maxExtraBytes
+	return !f.short
 }

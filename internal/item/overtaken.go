@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// MaxOvertaken leaves a third of Extra to later releases.
+// MaxOvertaken leaves room in Extra for all other fields.
 const MaxOvertaken = 8
 
 // Overtaken returns the low bits of the marks of writes that were sent before the commit's own, newest first.

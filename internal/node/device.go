@@ -131,11 +131,7 @@ func OpenStopped(id *identity.Identity, dataDir string) (*Device, error) {
 func Inspect(id *identity.Identity, dataDir string, clockStops bool) (*Device, error) {
 	config := stoppedConfig(id, dataDir)
 	config.ClockStops = clockStops
-	d, err := open(config, bootID(), disk.Draft)
-	if err == nil {
-		d.do(d.core.PinPending)
-	}
-	return d, err
+	return open(config, bootID(), disk.Draft)
 }
 
 func stoppedConfig(id *identity.Identity, dataDir string) Config {

@@ -24,14 +24,15 @@ const (
 
 // health is what is known of the disk's state.
 type health struct {
-	space       disk.Space
-	failure     error // of the last write, if none has succeeded since
-	refusing    bool  // it has failed, and no probe has succeeded since
-	logLacks    int   // the bytes that a full disk last refused the log
-	problems    []string
-	damaged     int // bodies
-	inspectedAt time.Duration
-	inspectDue  bool
+	space        disk.Space
+	failure      error // of the last write, if none has succeeded since
+	refusing     bool  // it has failed, and no probe has succeeded since
+	logLacks     int   // the bytes that a full disk last refused the log
+	logWasHarmed bool
+	problems     []string
+	damaged      int // bodies
+	inspectedAt  time.Duration
+	inspectDue   bool
 }
 
 // Room returns about how many more bytes of bodies the disk will take. It is 0

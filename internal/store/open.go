@@ -138,12 +138,15 @@ func (s *Store) reportUnreadable(files []disk.File) {
 	}
 }
 
+// LogWasHarmed reports whether Open found the log missing or damaged, so that a body's lack of a partner shows nothing.
+func (s *Store) LogWasHarmed() bool { return s.logWasHarmed }
+
 // judgeLog tells a torn tail, which any crash may leave, from damage.
 func (s *Store) judgeLog(log []byte, found *replay, isNew bool) {
 	s.log = logFile{bytes: found.end, raggedTail: found.end < found.bytes}
 	s.log.mustRewrite = !found.isSound()
-	switch {
-	case isNew || !s.log.mustRewrite:
+	switch s.logWasHarmed = !isNew && s.log.mustRewrite; {
+	case !s.logWasHarmed:
 	case found.cutShort:
 		s.log.unreadable = true
 		s.report("the disk could not read the log beyond %d bytes: later notes and partners are forgotten", found.bytes)

@@ -192,7 +192,7 @@ func (a *arbiter) decide(d *dispute) {
 	d.decideAt = a.Now + holding.ReviewEvery
 	saved := a.atHand(d)
 	a.followRumour(d, saved)
-	if len(saved) == 0 || a.Host.Twin() || a.writer.underWay(key) != nil || a.awaitsWitness(d) {
+	if len(saved) == 0 || a.Host.Twin() || a.writer.isAboutToSave(key) || a.awaitsWitness(d) {
 		return
 	}
 	a.askLists(d)

@@ -94,7 +94,16 @@ func (wr *Writer) awaitsKeeper(w *write) bool {
 
 // mayPlace leaves half of the places to small writes.
 func (wr *Writer) mayPlace(w *write) bool {
-	return wr.placing() < maxPlacedAtOnce && (w.LargeBytes == 0 || len(wr.Uploads()) < maxPlacedAtOnce/2) && !wr.awaitsCompany(w)
+	return wr.placing() < maxPlacedAtOnce && (w.LargeBytes == 0 || wr.placingLarge() < maxPlacedAtOnce/2) && !wr.awaitsCompany(w)
+}
+
+func (wr *Writer) placingLarge() (count int) {
+	for _, w := range wr.writes {
+		if w.LargeBytes > 0 && w.takesAir() {
+			count++
+		}
+	}
+	return count
 }
 
 // Upload is a large write that is on its way to a second device.

@@ -53,7 +53,7 @@ func (wr *Writer) Note(r Request) {
 	}
 	key, known := wr.keyOfName(r.Name), wr.receiptOf(hashKey(r.IdempotencyKey))
 	if known == nil && !r.needsDate() {
-		known = &receipt{name: hashKey(r.IdempotencyKey), at: wr.Now, key: key}
+		known = &receipt{name: hashKey(r.IdempotencyKey), at: wr.Now, key: key, isEdit: !r.Delete}
 	}
 	if known != nil && known.key == key && known.ending == open {
 		wr.ticket(known, r)
@@ -75,13 +75,13 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 	if r.Delete {
 		r.Body = nil
 	}
-	fresh := &receipt{name: hashKey(r.IdempotencyKey), at: wr.Now, key: wr.keyOfName(r.Name)}
+	fresh := &receipt{name: hashKey(r.IdempotencyKey), at: wr.Now, key: wr.keyOfName(r.Name), isEdit: !r.Delete}
 	if fresh.request = identity(fresh.key, r.Delete, r.Body, r.List()); r.IdempotencyKey == "" {
 		binary.BigEndian.PutUint64(fresh.name[:], wr.NewToken())
 	}
 	known, w := wr.receiptOf(fresh.name), wr.byName[fresh.name]
 	if known != nil && known.request == 0 && (known.key == fresh.key || known.ending == takenBack) {
-		if known.request = fresh.request; known.ticket.Run == wr.run && known.ticket.Latest == r.Arrived { // its own head has only held its place
+		if known.request, known.isEdit = fresh.request, fresh.isEdit; known.ticket.Run == wr.run && known.ticket.Latest == r.Arrived { // its own head has only held its place
 			wr.receipts.withdrawTicket(known)
 		}
 	}
@@ -94,8 +94,10 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 			return nil, Result{Outcome: NeedsDate}
 		}
 		known = fresh
+	case known.ending == saved && wr.hasLost(known): // its client may never have been told, so it waits until that is back
+		return cmp.Or(w, &write{Request: r, receipt: known, timing: wr.timingOf(r), escaped: true}), Result{}
 	case known.ending == saved:
-		return nil, Result{Outcome: Saved, Version: known.version, Created: known.created, Labels: known.labels}
+		return nil, known.asSaved()
 	case known.ending == emptied:
 		return nil, Result{Outcome: Emptied}
 	case known.ending == takenBack:
@@ -112,6 +114,21 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 		w.since = max(w.since, wr.tryOf(r).Since())
 	}
 	return w, Result{}
+}
+
+func (r *receipt) asSaved() Result {
+	return Result{Outcome: Saved, Version: r.version, Created: r.created, Labels: r.labels}
+}
+
+// hasLost reports whether a saved write is still its item's version, and this disk no longer has its body.
+func (wr *Writer) hasLost(r *receipt) bool {
+	if t := wr.tip(r.key); t.Version != r.version || t.Deleted {
+		return false
+	}
+	if held := wr.HeldOf(r.key); held.Version == r.version {
+		wr.shelf.Read(held) // which drops it if it is damaged
+	}
+	return wr.LacksHighest(r.key)
 }
 
 // ticket gives a write its ticket, or corrects that by one more request.

@@ -12,22 +12,33 @@ import (
 // A write that was refused keeps its place only on its owner's disk. So the commits that overtake it name it,
 // and its repeat stays below them after that disk is lost.
 
-// nameOvertaken names in c the unsaved writes that were sent before its own, then those that its parents name.
+// nameOvertaken names in c the unsaved writes that were sent before its own, then those that its parents name. It sums up the rest.
 func (wr *Writer) nameOvertaken(t turn, c *item.Commit, parents []*item.Commit) {
 	// A repeat that names the version which overtook it is made anew. It says so by naming itself.
 	if t.namesTip && !t.ticket.IsNewIn(wr.run) && t.tip.Commit == nil || slices.ContainsFunc(parents, func(p *item.Commit) bool { return p.Overtakes(c.Mark) }) {
 		c.Overtake(c.Mark)
 	}
+	past := item.NoPast()
+	if t.tip.Commit != nil { // even if it goes beside that
+		past = past.Through(t.tip.Commit)
+	} else if t.tip.Version != 0 {
+		past = item.Past{}
+	}
 	for _, r := range slices.Backward(wr.receipts.recent) {
 		if r.key == t.key && r.version == 0 && r.ending != found && wr.byName[r.name] == nil && r.ticket.Before(t.ticket) {
 			c.Overtake(r.mark())
+			if past.Refused = past.Refused.With(r.mark()); !r.isEdit {
+				past.Deletions = past.Deletions.With(r.mark())
+			}
 		}
 	}
 	for _, p := range parents {
 		for _, mark := range p.Overtaken() {
 			c.Overtake(mark)
 		}
+		past = past.Through(p)
 	}
+	c.SetPast(past)
 }
 
 // isOvertaken reports whether a commit, which may be nil, shows that a write was sent before its own.
@@ -45,6 +56,15 @@ func (wr *Writer) isBeforeOutranked(w *write, over tip) bool {
 		r := wr.receipts.byVersion[holding.VersionID{Key: w.key, Version: b.Version}]
 		return r != nil && r != w.receipt && order.Judge(wr.run, w.forOrder(), order.Tip{Version: b.Version, Ticket: &r.ticket, Guess: -order.Unknown}) == order.Superseded
 	})
+}
+
+// isBeforeBase reports whether a tip was made over an edit that this disk signed only after it had met a write.
+func (wr *Writer) isBeforeBase(w *write, over tip) bool {
+	if over.Ticket == nil {
+		return false
+	}
+	base := wr.receipts.byVersion[holding.VersionID{Key: w.key, Version: over.Ticket.Base}]
+	return base != nil && base.isEdit && over.Ticket.Kind == order.Undated && w.ticket.Seq < base.ticket.Seq
 }
 
 // withListed returns a commit as if it named the writes that a holder has found below it in an earlier release's list.

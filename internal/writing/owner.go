@@ -24,6 +24,12 @@ func (wr *Writer) underWay(key item.Key) *write {
 	return cmp.Or(holding.First(queue, func(w *write) bool { return w.placement != nil }), holding.First(queue, (*write).isDriven))
 }
 
+// isAboutToSave is false for a write that has been overtaken and finds no room to be signed anew, which may last for good.
+func (wr *Writer) isAboutToSave(key item.Key) bool {
+	w := wr.underWay(key)
+	return w != nil && (w != wr.queues[key][0] || !w.roomless || w.sealed != nil || w.again != nil || w.placement == nil || w.placement.Ticket != 0)
+}
+
 // UnderWay reports whether an item is being written, and whether that write has been signed.
 func (wr *Writer) UnderWay(key item.Key) (written, signed bool) {
 	w := wr.underWay(key)

@@ -20,7 +20,7 @@ func (wr *Writer) placing() int {
 	small, others := 0, 0
 	for _, w := range wr.writes {
 		switch p := w.placement; {
-		case p == nil || p.Ticket == 0 && len(w.waiters) == 0:
+		case !w.takesAir():
 		case holding.IsSmall(p.Size):
 			small++
 		default:
@@ -28,6 +28,11 @@ func (wr *Writer) placing() int {
 		}
 	}
 	return others + small/smallAsOne
+}
+
+// takesAir is false for a write that has neither a taker nor a client, as it may for good.
+func (w *write) takesAir() bool {
+	return w.placement != nil && (w.placement.Ticket != 0 || len(w.waiters) > 0)
 }
 
 // awaitsCompany has the small writes of a burst begin together, so that they share their frames and syncs.
@@ -108,7 +113,7 @@ func (wr *Writer) stepPlacing(t turn) {
 		}
 		return
 	}
-	if w.roomless = w.sealed != nil && (w.roomless || p.Refused); wr.placer.Advance(p) {
+	if w.roomless = w.escaped && (w.roomless || p.Refused); wr.placer.Advance(p) {
 		return
 	}
 	if refusedByAll := p.Refusals > 0 && p.Silences == 0; refusedByAll && !w.escaped && w.again == nil {
@@ -175,7 +180,7 @@ func (wr *Writer) overtake(w *write) {
 		wr.answer(w, Result{Outcome: Unconfirmed, Reason: InProgress})
 	}
 	wr.stopPlacing(w)
-	w.sealed, w.recoverBy = nil, wr.Now+recoverFirst
+	w.sealed, w.roomless, w.recoverBy = nil, false, wr.Now+recoverFirst
 	wr.WakeBy(wr.Now)
 }
 

@@ -55,6 +55,9 @@ func (wr *Writer) isBoundToFail(w *write) bool {
 }
 
 func (wr *Writer) accept(r Request) (*write, Result) {
+	if r.Inherited || r.Ticket.Seq != 0 && r.Ticket.Run != wr.run {
+		wr.yieldToOutbox(wr.keyOfName(r.Name))
+	}
 	w, result := wr.meet(r)
 	if w == nil || w.queued {
 		return w, result

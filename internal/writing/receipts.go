@@ -58,7 +58,9 @@ type receipt struct {
 	undoesSent  bool           // one of those may have left the device
 	late        bool           // it may have been held up past another write
 	heldUp      bool           // it has been held up, past any write or none
+	isEdit      bool           // it is known to be no deletion
 	lacksNames  bool           // it is overUnknown, and no commit here names all that the other disk had met
+	overSummed  bool           // it is overUnknown, and only a filter has some of the writes that the other disk refused
 	baseless    bool           // it was signed though nothing told it from a resent write, see mayBeResent
 	sawOver     bool           // it was signed as the successor of over
 	follows     bool           // it is a follow-up to an item that the device knew at its first try
@@ -277,7 +279,7 @@ func (r *receipt) flags() []*bool {
 
 // laterFlags share one byte.
 func (r *receipt) laterFlags() []*bool {
-	return []*bool{&r.late, &r.lacksNames, &r.baseless, &r.sawOver, &r.heldUp, &r.follows}
+	return []*bool{&r.late, &r.lacksNames, &r.baseless, &r.sawOver, &r.heldUp, &r.follows, &r.isEdit, &r.overSummed}
 }
 
 func (r *receipt) encode() (w wire.Writer) {

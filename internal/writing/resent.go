@@ -19,12 +19,22 @@ func (wr *Writer) mayBeResent(w *write, over tip) bool {
 	if over.Commit == nil || !w.namesNoBase(over) {
 		return false
 	}
-	forgot := wr.forgotLately(w.key)
-	// One such write goes over another, or a sensor's readings would all be kept, and fill the crew's disks.
-	if forgot != nil && forgot.lacksNames && w.SentOver < forgot.over && (over.receipt == nil || !over.receipt.baseless) {
-		return true
+	past, forgot := over.Commit.Past(), wr.forgotLately(w.key)
+	if w.Delete && !w.mayBeIn(past.Deletions) {
+		return wr.mayBeListed(w.key, over)
+	}
+	if forgot != nil && w.SentOver < forgot.over {
+		// Without a sign against it, one such write goes over another. Or a sensor's readings would all be kept, and fill the crew's disks.
+		overBaseless := over.receipt != nil && over.receipt.baseless
+		if forgot.lacksNames && !overBaseless || forgot.overSummed && w.mayBeIn(past.Refused) && (!overBaseless || past.Refused.IsSharp()) {
+			return true
+		}
 	}
 	return (over.Ticket == nil || forgot != nil) && wr.mayBeUnnamed(w, over) || wr.mayBeListed(w.key, over)
+}
+
+func (w *write) mayBeIn(f item.Filter) bool {
+	return f.MayHave(w.mark()) || f.MayHave(markOf(w.name, 0)) // the second is of a request that was cut off
 }
 
 func (w *write) namesNoBase(over tip) bool {
@@ -34,14 +44,22 @@ func (w *write) namesNoBase(over tip) bool {
 // noteLackOfNames follows the signing of a write whose commit will no longer show that a lost disk's writes are left out.
 func (wr *Writer) noteLackOfNames(t turn) {
 	forgot := wr.forgotLately(t.key)
-	if forgot != nil && !forgot.lacksNames && (t.verdict == order.Beside && !wr.shelf.NamesAllWrites(t.key) || wr.leavesRefusedOut(t.tip)) {
-		forgot.lacksNames = true
+	if forgot == nil {
+		return
+	}
+	lacksNames := forgot.lacksNames || t.verdict == order.Beside && !wr.shelf.NamesAllWrites(t.key) || wr.leavesRefusedOut(t.tip)
+	if summed := forgot.overSummed || wr.sumsUpRefused(t.tip); lacksNames != forgot.lacksNames || summed != forgot.overSummed {
+		forgot.lacksNames, forgot.overSummed = lacksNames, summed
 		wr.receipts.put(forgot)
 	}
 }
 
 func (wr *Writer) leavesRefusedOut(over tip) bool {
-	return over.Commit != nil && wr.isByLostDisk(over) && len(over.Commit.Overtaken()) == item.MaxOvertaken
+	return over.Commit != nil && wr.isByLostDisk(over) && over.Commit.Past().Refused == nil
+}
+
+func (wr *Writer) sumsUpRefused(over tip) bool {
+	return over.Commit != nil && wr.isByLostDisk(over) && over.Commit.SumsUpRefused()
 }
 
 // isByLostDisk goes by the time too, since an earlier release kept no receipt for long.
@@ -53,7 +71,8 @@ func (wr *Writer) isByLostDisk(over tip) bool {
 // or refused, and a deletion names nothing that its signer had not heard of.
 func (wr *Writer) mayBeUnnamed(w *write, over tip) bool {
 	undoesDeletion := w.ticket.Kind == order.Undated && w.IfAbsent && over.Deleted
-	return !wr.shelf.NamesAllWrites(w.key) || wr.isByLostDisk(over) && undoesDeletion || wr.leavesRefusedOut(over)
+	return !wr.shelf.NamesAllWrites(w.key) || wr.isByLostDisk(over) && undoesDeletion || wr.leavesRefusedOut(over) ||
+		wr.sumsUpRefused(over) && w.mayBeIn(over.Commit.Past().Refused)
 }
 
 // forgotLately returns the last write that went over a version which this disk had not signed, while what that replaced may be repeated.

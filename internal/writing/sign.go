@@ -53,7 +53,7 @@ func (wr *Writer) sign(t turn) {
 	err = wr.shelf.Move(b, life.Sign, s)
 	wr.shelf.Date(b, w.timing)
 	wr.signed[w.key] = item.Ancestor{Line: c.Line, Last: c.Version}
-	w.sealed, w.body, w.escaped, w.flushing, w.beside = s, b, true, true, t.verdict == order.Beside
+	w.sealed, w.body, w.escaped, w.flushing, w.roomless, w.beside = s, b, true, true, false, t.verdict == order.Beside
 	wr.AfterFlush(func(flushErr error) {
 		if err == nil && flushErr == nil {
 			w.flushing = false
@@ -123,6 +123,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		at, replaces := wr.tookOver()
 		c.Supplants = replaces && (w.timing.At >= at || t.verdict == order.Over && t.tip.Commit != nil && t.tip.Commit.Supplants && wr.Identity.Signed(t.tip.Commit))
 		restored = wr.markRestored(w, &c, s.Highest)
+		c.Name = w.Name
 		wr.nameOvertaken(t, &c, parents)
 		if t := w.ticket; t.IsNewIn(t.Run) && t.Run.ID != 0 && !t.Restore || slices.ContainsFunc(parents, wr.isAfterUnmarked) {
 			c.Extra = c.Extra.With(item.TagAfterUnmarked, "")

@@ -36,7 +36,9 @@ func (t turn) goes() bool { return t.holds && (t.verdict == order.Over || t.verd
 func (wr *Writer) judge(w *write, over tip) turn {
 	t := turn{write: w, tip: over, verdict: order.Over, holds: true}
 	switch {
-	case w.sealed != nil && over.Version == w.sealed.Version:
+	case w.sealed == nil && w.ending == saved && over.Version == w.version && wr.LacksHighest(w.key):
+		t.verdict = order.AwaitTip
+	case w.sealed == nil && w.ending == saved, w.sealed != nil && over.Version == w.sealed.Version:
 		t.verdict = order.IsTip
 	case w.sealed != nil && over.Version > w.sealed.Version, w.again != nil && over.Version > w.over:
 		t.verdict = order.Superseded
@@ -44,9 +46,13 @@ func (wr *Writer) judge(w *write, over tip) turn {
 		judged := w.forOrder()
 		judged.Follows = wr.unsavedBase(w, over)
 		t.holds, judged.Names = wr.meets(w, over)
+		judged.Names = judged.Names || wr.followsUnlogged(w, over)
 		t.namesTip = judged.Names || w.SentOver != 0 && w.SentOver == over.Version
 		judged.Replaced = wr.isPassed(w) || !t.namesTip && wr.isOvertaken(w, over.Commit) || !judged.Names && wr.isBeforeOutranked(w, over)
 		t.verdict = order.Judge(wr.run, judged, over.Tip)
+		if t.verdict == order.Unordered && wr.isBeforeBase(w, over) {
+			t.verdict = order.Superseded
+		}
 		if t.unchecked = t.verdict == order.Over && t.holds && wr.mayBeResent(w, over); t.unchecked {
 			t.verdict = order.Beside
 		}
@@ -241,6 +247,8 @@ func (wr *Writer) conclude(t turn) bool {
 	mayExist := w.cancels || len(t.passed) > 0 || w.SentOver != 0
 	failsAsNew := wr.failsAsNew(t)
 	switch {
+	case w.ending == saved:
+		result = w.asSaved()
 	case t.verdict == order.IsTip:
 		result = wr.foundAsTip(w, t.tip)
 	case t.verdict == order.Superseded && !failsAsNew, w.escaped && !t.holds:

@@ -39,6 +39,7 @@ type Writer struct {
 	results    []Result
 	signed     map[item.Key]item.Ancestor // the last version that this run has signed
 	unread     []store.Body               // pending at the start, and unreadable so far
+	unlogged   []store.Body               // pending at the start, and not named by the log
 	readAt     time.Duration
 	firstBegan time.Duration // see noteStart
 	begunAt    time.Duration // when small writes last began to be placed
@@ -74,7 +75,7 @@ type write struct {
 	follows   item.Version // the held version that it has replaced as its descendant. A commit of format 1 names none
 	beside    bool         // it was signed without proof that it is the later
 	escaped   bool         // a commit was signed for it, so it can never be called not saved
-	roomless  bool         // a neighbour has refused it since it was signed
+	roomless  bool         // a neighbour has refused it since it was last signed or overtaken
 	flushing  bool
 	ended     bool
 	notBefore time.Duration // after a disk error
@@ -92,6 +93,8 @@ func New(h *holding.Holder) *Writer {
 	for _, b := range h.Shelf.Bodies() {
 		switch {
 		case !wr.Owns(b.Index) || b.Role != store.Pending:
+		case b.Partner != wr.Self && h.Store.LogWasHarmed():
+			wr.unread = append(wr.unread, wr.keepUnlogged(b))
 		case b.Partner != wr.Self: // it was never synced, and its client may have been told so
 			h.Shelf.Drop(b, life.Unsign)
 		default:

@@ -1,15 +1,24 @@
-# 1133. The checker excused bytes that a deletion had left
+# 1133. After a lost disk, a deletion with no base leaves the last body
 
-**The excuse is gone; one case is open.** **Found** by a model reading the checks. After seed 1890 had failed, `not-erased` let a body stay under a deletion that named no base, on an owner that had lost its disk, if 15 writes came before it.
+**Fixed for deletions, and in part for edits.** **Found** by a model reading the checks: `not-erased` had been given an excuse for this, after seed 1890 had failed. That excuse is gone.
 
-**Fix.** The rule is as it was before. The first 2,000 seeds of the search pass without the excuse, 1890 among them. So does `TestAWipedOwnersDeletionWithNoBaseErasesAMuchEditedNote`, with 20 and 200 edits, as it does at b5f928ba: the owner fetches the names of its earlier writes from its backup.
+**Showed** when an owner that had lost its disk got a first try with its own key and no base. That was saved as a conflict, so the last body stayed and readers were told.
 
-**Open.** It fetches only about a thousand. With more, or with those names out of reach, a deletion with its own key, `Cairn-Repeat-After-Ms: 0` and no base is saved as a conflict. The last body then stays, readers are told, and `cairn displaced` discards it.
+**Cause.** Such a request may be a resent one from before the last edit, and then [erasing would lose that edit](1215-overflow-of-names-passes-for-new.md). A commit names only 15 saved writes and 8 refused ones. The owner fetches about a thousand more saved ones from its backup.
+In seed 1890 the owner was off and the backup had become its spare, so nobody had those. The fix of bug 1282 had only redrawn that seed. Most other seeds had over eight refused writes.
 
-The same holds if the lost disk had refused eight writes of the item, which is what the searches mostly find: `--chain` seeds 54202008, 54203465, 54300242 and 54303174, and `--order` seed 64014223.
+**Fix.** A commit now sums up its item's past in two Bloom filters, and a write that is in neither is new.
 
-Seed 1890 fails again since the fix of bug 1282 (8c4e724e), and is marked in `TestSeedsBreakNoPromise`. A spare gets such a deletion 1.8 s after its start, cannot check it, and keeps both. Whether that fix delays the names or has only redrawn the seed was not traced.
+| Filter | Has | Takes |
+| --- | --- | --- |
+| Deletions | Every earlier deletion, saved or refused | 2 bytes in each edit, or 14 once there has been one |
+| Refused | Every refused write | 98 bytes, from the ninth until about the 350th, if the item's name has at most 97 |
 
-**Why it stays.** Such a request may be a resent one from before the last edit, and then [erasing would lose that edit](1215-overflow-of-names-passes-for-new.md). Nothing in it tells the two apart. Fetching every name would mend the first case at about 25 bytes a write for good, and was not tried. It cannot mend the others. Refusing the deletion would leave the bytes too.
+Seeds 1890 and `--chain` 54202008 pass with this change at f04b7324. The first filter alone left the second failing.
 
-**Test.** `TestADeletionThatMayHaveBeenResentMustEraseToo` fails with the excuse. `TestAWipedOwnersDeletionWithNoBaseErasesANoteOfOverAThousandEdits` is marked.
+**Left.** An edit is still a conflict if the names of the saved writes are out of reach or too many, as in `--chain` seed 54405092 at f04b7324. So is a write that a full filter seems to have, and a deletion of an item that an earlier release has edited.
+No record of bounded size can tell every old write from a new one. A filter of all saved edits would lengthen every commit of a busy item, and be full after a few hundred.
+
+**Cost.** Those bytes. An earlier release refuses a commit with the second filter.
+
+**Tests.** `TestAWipedOwnersDeletionWithNoBaseErasesANoteOfOverAThousandEdits` in `internal/lab/stories`, `past_test.go` in `internal/custody` and `internal/item`, and `TestSeedsThatOnceFailed`. `TestAWipedOwnersEditWithNoBaseIsNoConflictWhileNamesAreOutOfReach` is marked for what is left.

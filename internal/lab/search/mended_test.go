@@ -17,6 +17,11 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{First: 54200246, Chain: true}, // a deletion replaces a write that is pending on an image
 		{First: 54200363, Chain: true}, // bug 1333
 		{First: 54200757, Chain: true}, // bug 1333
+		{First: 1890},                  // bug 1133
+		{First: 54202008, Chain: true}, // bug 1133
+		{First: 54407741, Chain: true}, // bug 1412
+		{First: 65018015, Order: true}, // bug 1413
+		{First: 65018843, Order: true}, // bug 1414
 	} {
 		s.Seeds = 1
 		expectNoFailure(t, s)

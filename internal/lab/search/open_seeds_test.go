@@ -18,14 +18,10 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		bug  int
 		rule string
 	}{
-		{chain, 54202008, 1133, "converged/not-erased"},
-		{chain, 54407741, 1411, "survives/latest-not-on-top"},
 		{chain, 54402820, 1411, "converged/unreadable-at-end"},
 		{chain, 54406194, 1411, "converged/unreadable-at-end"},
-		{chain, 54405092, 1411, "converged/not-erased"},
+		{chain, 54405092, 1133, "converged/not-erased"},
 		{chain, 54409125, 1411, "survives/needless-conflict"},
-		{order, 65018015, 1411, "saved/acknowledged-early"},
-		{order, 65018843, 1411, "true-holdings/unreported-copy"},
 		{order, 65004572, 1411, "never-backwards/level-too-soon"},
 		{order, 65007288, 1411, "never-backwards/level-too-soon"},
 		{order, 65012572, 1411, "never-backwards/level-too-soon"},

@@ -16,6 +16,7 @@ import (
 	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/store"
 )
 
 // Play runs a plan and checks it. Its records go to dir, unless that is empty.
@@ -63,7 +64,8 @@ type game struct {
 	toldOfDisplaced map[int]bool // by item: its last final read was
 	watch           *watch       // nil unless the plan is for that
 	rotten          []int        // devices on which a chunk was damaged
-	images          []image      // oldest first
+	onImages        []*onImage
+	replaced        []store.BodyFile // see followImages
 	levels          *levels
 	findings        []check.Finding
 }
@@ -85,6 +87,7 @@ func (g *game) when(call *sim.Call, then func()) { g.awaited = append(g.awaited,
 func (g *game) runTo(at time.Duration) {
 	g.RunUntil(at-g.Now(), func() bool {
 		g.checkOrder()
+		g.followImages()
 		g.levels.check()
 		g.awaited = slices.DeleteFunc(g.awaited, func(a awaited) bool {
 			if a.call.Done {

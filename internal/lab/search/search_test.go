@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"testing"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/longtest"
 )
 
@@ -17,12 +16,8 @@ func TestSeedsBreakNoPromise(t *testing.T) {
 	}
 	totals := Search{First: 1, Seeds: seeds, Workers: runtime.GOMAXPROCS(0)}.Run(t.Context())
 	for _, f := range totals.Failures {
-		var judge testing.TB = t
-		if f.Seed == 1890 { // a spare's deletion with no base, before the names of the item's writes have come
-			judge = knownbug.Expect(t, 1133, `\nconverged/not-erased at [0-9.]+ s, device [01], item 0:`)
-		}
 		for _, finding := range f.Findings {
-			judge.Errorf("cairn lab search --first %d --seeds 1\n%s", f.Seed, finding)
+			t.Errorf("cairn lab search --first %d --seeds 1\n%s", f.Seed, finding)
 		}
 	}
 	if totals.Seeds != seeds || totals.Reads == 0 || totals.Writes == 0 {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/longtest"
@@ -26,7 +25,7 @@ func deleteAfterWipe(t *testing.T, edits int, after time.Duration) (s story, era
 	return s, s.Expect(s.Read(colleague, colleague, note), record.Deleted).Told == 0
 }
 
-// The last commit names only 15 writes, so the owner needs its backup's witnesses to know that the deletion is new.
+// The last commit names only 15 writes, so it may seem to leave the deletion out.
 func TestAWipedOwnersDeletionWithNoBaseErasesAMuchEditedNote(t *testing.T) {
 	t.Parallel()
 	for _, after := range []time.Duration{0, 3 * time.Second, time.Minute} {
@@ -43,14 +42,13 @@ func TestAWipedOwnersDeletionWithNoBaseErasesAMuchEditedNote(t *testing.T) {
 	}
 }
 
-// The owner fetches the names of only about a thousand writes, and the deletion may be a resent one from before those.
-func TestAWipedOwnersDeletionWithNoBaseErasesANoteOfOverAThousandEdits(t *testing.T) {
+// The owner fetches the names of only about a thousand writes, so only the filter of deletions shows that this one is new.
+func TestAWipedOwnersDeletionWithNoBaseErasesANoteOfOverAThousandEdits(t *testing.T) { // bug 1133
 	longtest.Slow(t)
 	t.Parallel()
 	s, erased := deleteAfterWipe(t, 1200, time.Minute)
-	if judge := knownbug.Always(t, 1133, "^the note is kept"); !erased {
-		judge.Error("the note is kept beside its deletion")
+	if !erased {
+		t.Error("the note is kept beside its deletion")
 	}
-	s.T = knownbug.Expect(t, 1133, `^violations: \d, converged/not-erased \d\n`)
 	s.EndTogether()
 }
