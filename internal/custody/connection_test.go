@@ -72,3 +72,25 @@ func TestAQueuedCorrectionWhoseRepeatCameFirstStaysBehindItsEdit(t *testing.T) {
 	c.run(time.Minute)
 	c.expectOnTop("gas leak")
 }
+
+func TestARepeatOnAnotherConnectionLetsNoPipelinedEditPassItsForerunner(t *testing.T) { // bug 1429
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	c.run(time.Minute)
+	pausedAt := owner.clock() - 10*time.Second
+	fromPause := func(text string, connection uint64, arrived, unseen time.Duration) writing.Request {
+		r := firstTry(text, text)
+		r.Connection, r.Arrived, r.Unseen = connection, pausedAt+arrived, unseen
+		owner.begin(r)
+		return r
+	}
+	other := fromPause("empty", 1, 8*time.Second, 8*time.Second) // which came in pieces, and so seems the earliest
+	fromPause("still empty", 1, 8*time.Second+1, 8*time.Second)
+	fromPause("1 trapped", 2, 4*time.Second, 0)
+	other.First, other.Connection, other.Arrived, other.Unseen, other.RepeatAfter = false, 0, 0, 0, 2*time.Second
+	owner.begin(other)
+	fromPause("2 trapped", 2, 4*time.Second+1, 0)
+	if first, second := c.await(c.lastID-2), c.await(c.lastID); first.Version == 0 || second.Version < first.Version {
+		t.Errorf("the first edit has version %d, and the second %d", first.Version, second.Version)
+	}
+}

@@ -172,7 +172,7 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 	}
 	if w := wr.byName[known.name]; w != nil && w.sealed == nil && known.ticket != before {
 		rest := slices.DeleteFunc(slices.Clone(wr.queues[w.key]), func(other *write) bool { return other == w })
-		wr.queues[w.key], wr.changed = slices.Insert(rest, placeIn(rest, w), w), true
+		wr.queues[w.key], wr.changed = inOrder(rest, w), true
 	}
 }
 
@@ -260,7 +260,25 @@ func (wr *Writer) hasRoomFor(w *write) bool {
 	return count < wr.Rows(MaxWrites) && bytes <= maxWriteBytes
 }
 
-func (wr *Writer) enterInOrder(w *write) { wr.enter(w, placeIn(wr.queues[w.key], w)) }
+func (wr *Writer) enterInOrder(w *write) {
+	queue := inOrder(wr.queues[w.key], w)
+	wr.enter(w, 0)
+	wr.queues[w.key] = queue
+}
+
+// inOrder returns a queue with one more write. If that goes ahead of others, it takes along those that are proven earlier still.
+func inOrder(queue []*write, w *write) []*write {
+	at, ahead := placeIn(queue, w), []*write{w}
+	var behind []*write
+	for _, other := range slices.Backward(queue[at:]) {
+		if !w.ticket.Before(other.ticket) && slices.ContainsFunc(ahead, func(a *write) bool { return other.ticket.Before(a.ticket) }) {
+			ahead = slices.Insert(ahead, 0, other)
+		} else {
+			behind = slices.Insert(behind, 0, other)
+		}
+	}
+	return slices.Concat(queue[:at], ahead, behind)
+}
 
 // placeIn returns a write's position in a queue: the last, but ahead of those that are proven later and still can wait for it.
 // A signed deletion cannot wait, but drops the queued edits ahead of it.

@@ -55,12 +55,14 @@ func (wr *Writer) isBoundToFail(w *write) bool {
 }
 
 func (wr *Writer) accept(r Request) (*write, Result) {
-	if r.Inherited || r.Ticket.Seq != 0 && r.Ticket.Run != wr.run {
-		wr.yieldToOutbox(wr.keyOfName(r.Name))
-	}
+	yielded := (r.Inherited || r.Ticket.Seq != 0 && r.Ticket.Run != wr.run) && wr.yieldToOutbox(wr.keyOfName(r.Name))
 	w, result := wr.meet(r)
 	if w == nil || w.queued {
 		return w, result
+	}
+	if yielded && w.Delete { // a neighbour may have that one
+		w.cancels, w.undoesSent = true, true
+		wr.receipts.put(w.receipt)
 	}
 	if subject := wr.subjectOf(r); subject != nil && w.about == (keyHash{}) && !w.escaped {
 		w.about = subject.name

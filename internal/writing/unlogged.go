@@ -32,14 +32,16 @@ func (wr *Writer) followsUnlogged(w *write, over tip) bool {
 }
 
 // yieldToOutbox gives such a write up while it is unsaved, if the outbox has the same or its correction. A further start could not tell their order.
-func (wr *Writer) yieldToOutbox(key item.Key) {
+func (wr *Writer) yieldToOutbox(key item.Key) (yielded bool) {
 	for _, b := range wr.unlogged {
 		if wr.KeyOf(b.Index) != key || wr.shelf.StateOf(b.Index, b.Version) != life.Pending {
 			continue
 		}
 		wr.shelf.Drop(b, life.Unsign)
+		yielded = true
 		if w := holding.First(wr.queues[key], func(w *write) bool { return w.version == b.Version }); w != nil {
 			wr.finish(w, Result{Outcome: Unconfirmed, Reason: Superseded})
 		}
 	}
+	return yielded
 }

@@ -143,10 +143,15 @@ func (g *game) isKeptUnnamed(f check.Finding) bool {
 		return false
 	}
 	writes := slices.DeleteFunc(slices.Clone(g.followed), func(w *followed) bool { return w.Item != f.Item })
-	refused := 0
+	const fewRefused, fewDeletions = 40, 5 // among which a commit's filters tell a new write
+	refused, deletions := 0, 0
 	for n, w := range writes {
-		if overflowed := g.plan.TableRows != 0 && n >= item.MaxPassed || refused >= item.MaxOvertaken; overflowed && w.WriteRequest.SentOver == 0 {
+		overflowed := g.plan.TableRows != 0 && n >= item.MaxPassed || refused > fewRefused
+		if overflowed && w.WriteRequest.SentOver == 0 && (!w.WriteRequest.Delete || deletions > fewDeletions) {
 			return g.toldOfDisplaced[int(f.Item)]
+		}
+		if w.WriteRequest.Delete {
+			deletions++
 		}
 		if w.Outcome == record.NotSaved {
 			refused++
