@@ -43,21 +43,22 @@ const (
 
 // The API's answers. A device describes their fields at /v1/openapi.yaml.
 type (
-	Place       = schema.Place
-	Extent      = schema.Extent
-	Item        = schema.Item
-	Listing     = schema.Listing
-	Plan        = schema.Plan
-	Kept        = schema.Plan
-	Readiness   = schema.Readiness
-	Device      = schema.Device
-	QueuedWrite = schema.QueuedWrite
-	Imported    = schema.Imported
-	Handover    = schema.Handover
-	Status      = schema.Status
-	Neighbour   = schema.Neighbour
-	Revoked     = schema.Revoked
-	Link        = schema.Link
+	Place            = schema.Place
+	Extent           = schema.Extent
+	Item             = schema.Item
+	Listing          = schema.Listing
+	Plan             = schema.Plan
+	Kept             = schema.Plan
+	Readiness        = schema.Readiness
+	Device           = schema.Device
+	QueuedWrite      = schema.QueuedWrite
+	UnconfirmedWrite = schema.UnconfirmedWrite
+	Imported         = schema.Imported
+	Handover         = schema.Handover
+	Status           = schema.Status
+	Neighbour        = schema.Neighbour
+	Revoked          = schema.Revoked
+	Link             = schema.Link
 )
 
 // Config describes a client. Its zero value asks the device on this machine.

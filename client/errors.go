@@ -47,7 +47,7 @@ func (e *Error) Error() string {
 
 // IsFinal reports whether no repeat can settle an unconfirmed write, since the item has changed or may have. Read it, and write anew if need be.
 func (e *Error) IsFinal() bool {
-	return e.Reason == "superseded" || e.Reason == schema.ReasonOrderUnknown
+	return e.Reason == "superseded" || e.Reason == schema.ReasonOrderUnknown || e.Reason == schema.ConditionFailed
 }
 
 func (e *Error) Unwrap() error { return e.Kind }

@@ -73,6 +73,13 @@ func (c *Client) Entry(ctx context.Context, owner, name string) (Item, error) {
 	return page.Items[0], err
 }
 
+// Unconfirmed describes the last write of an own item if the device has signed it, and has yet to confirm it. Otherwise it is nil.
+func (c *Client) Unconfirmed(ctx context.Context, name string) (*UnconfirmedWrite, error) {
+	var page Listing
+	err := c.call(ctx, http.MethodGet, "/v1/items", url.Values{"owner": {Me}, "name": {name}}, &page)
+	return page.Unconfirmed, err
+}
+
 // List gives the catalog page by page, by name and then owner. There is at least one page.
 // If a page is Behind, the catalog may lack news, and an empty list does not mean that there is nothing.
 // Items below the client's floors are left out, and named in Outdated.

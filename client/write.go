@@ -211,6 +211,9 @@ func (c *Client) settle(ctx context.Context, r request, body []byte, options Wri
 			doubt.Reason, doubt.Detail = refusal.Reason, refusal.Detail
 			return a, doubt
 		}
+		if errors.Is(err, ErrConditionFailed) {
+			doubt.Reason = schema.ConditionFailed
+		}
 		if !errors.Is(err, ErrUnconfirmed) {
 			doubt.Detail += fmt.Sprintf(" Its last try ended in: %v", err)
 		}

@@ -67,6 +67,8 @@ func scriptDevice(ts *testscript.TestScript, _ bool, args []string) {
 		d.MoveTo(scriptNumber(ts, args[2]))
 	case "leaves-while-sending":
 		d.MoveWhileSending(scriptNumber(ts, args[2]))
+	case "stands":
+		d.StandAt(0, float64(scriptNumber(ts, args[2])))
 	case "token":
 		d.Access.Token = args[2]
 	case "learns":

@@ -16,18 +16,20 @@ import (
 	"example.com/cairn/internal/item"
 )
 
-// firstTry is what a follow-up took from its user's reading. A repeat is dated as its first try, so it must not claim what has been read since.
+// firstTry is what a follow-up took from its user's reading, or a write from its device's position. A repeat is dated as its first try, so it must take neither anew.
 type firstTry struct {
 	Type, Place string
 
-	command string // what the user asked for; empty if that is no follow-up
-	known   bool
-	unknown bool // it is a repeat, but its first try has left no note here
+	command    string // what the user asked for; empty if it has taken nothing
+	key        string // under which this command has kept it
+	known      bool
+	isFollowUp bool
+	unknown    bool // it is a repeat, but its first try has left no note here
 }
 
 // firstTryOf returns one that is known if this user has sent the same follow-up with the same key.
 func (o *putOptions) firstTryOf(s *session, name string) (first firstTry, _ error) {
-	if _, _, isFollowUp := item.Followed(name); !isFollowUp {
+	if _, _, first.isFollowUp = item.Followed(name); !first.isFollowUp && o.place != "here" {
 		return first, nil
 	}
 	id, err := s.itemID(s.ctx, client.Me, name)
@@ -39,7 +41,7 @@ func (o *putOptions) firstTryOf(s *session, name string) (first firstTry, _ erro
 		kept, err := os.ReadFile(path)
 		first.known = err == nil && json.Unmarshal(kept, &first) == nil
 	}
-	first.unknown = o.isRepeat() && !first.known
+	first.unknown = first.isFollowUp && o.isRepeat() && !first.known
 	return first, nil
 }
 
@@ -64,8 +66,15 @@ func (f firstTry) keep(key string) error {
 	return err
 }
 
+// forget is for a write that needs no repeat, or a feed of positions would leave a file for each.
+func (f firstTry) forget() {
+	if path, err := f.path(f.key); err == nil && f.key != "" && !f.isFollowUp {
+		_ = os.Remove(path) // it only takes room
+	}
+}
+
 // bind gives a repeat its first try's type, or else one that claims no reading. Any other follow-up is noted before it is sent.
-func (o *putOptions) bind(s *session, d *draft, f firstTry) {
+func (o *putOptions) bind(s *session, d *draft, f *firstTry) {
 	switch {
 	case f.known:
 		d.options.Type = f.Type
@@ -75,7 +84,12 @@ func (o *putOptions) bind(s *session, d *draft, f firstTry) {
 	case f.unknown:
 		d.options.Type = cmp.Or(o.Type, item.WithoutAbout(d.options.Type))
 	case f.command != "":
-		f.Type, f.Place = d.options.Type, o.place
-		d.options.Sending = func(key string) { s.floors.note(f.keep(key)) }
+		if f.Type, f.Place = d.options.Type, o.place; o.place == "here" {
+			f.Place = o.Place.String()
+		}
+		d.options.Sending = func(key string) {
+			f.key = key
+			s.floors.note(f.keep(key))
+		}
 	}
 }

@@ -26,7 +26,9 @@ func (w *writeFlags) writeOverSeen(s *session, name string, next content, option
 		if bad, ok := errors.AsType[*client.Error](refusal); ok && strings.Contains(bad.Detail, `no parameter "seen"`) {
 			return written, fmt.Errorf("%w\nThe device runs an earlier release, which cannot guard others' edits. Start it with this one, or give --overwrite", refusal)
 		}
-		if options.Seen == nil || !errors.Is(refusal, client.ErrConditionFailed) {
+		doubt, _ := errors.AsType[*client.Error](refusal)
+		inDoubt := errors.Is(refusal, client.ErrUnconfirmed) && doubt.Reason == schema.ConditionFailed
+		if options.Seen == nil || !errors.Is(refusal, client.ErrConditionFailed) && !(inDoubt && w.isRepeat()) {
 			return written, refusal
 		}
 		last, err := s.lastChange(id)
@@ -34,9 +36,12 @@ func (w *writeFlags) writeOverSeen(s *session, name string, next content, option
 			return written, refusal
 		}
 		if last.isIn(*options.Seen) {
-			last = change{told: "another write of it has been sent, and is unconfirmed"}
+			last = s.unconfirmedChange(id)
 		}
 		if tries == maxGuardedTries || !widen(options.Seen, id, last, repeats(last) || w.startsAfresh && len(last.body) == 0) {
+			if inDoubt {
+				return written, refusal
+			}
 			return written, &client.Error{
 				Kind: client.ErrConditionFailed, Reason: "changed-unseen",
 				Detail: "Not written. Since you last read or wrote it, " + last.told + ". --overwrite writes over that.",
@@ -75,9 +80,13 @@ func (w *writeFlags) condition(id client.ItemID) *client.Seen {
 // widen adds to a condition what the user cannot have missed, and reports whether there was any:
 // a write that theirs repeats, or one that another of their commands has sent meanwhile.
 func widen(seen *client.Seen, id client.ItemID, last change, repeated bool) (widened bool) {
-	sentAt, _ := userFloors{}.Raise(sentOver(id, last.content), 0)
+	note := sentOver(id, last.content)
+	if last.digest != "" && !last.deleted {
+		note = sentWithDigest(id, last.digest)
+	}
+	sentAt, _ := userFloors{}.Raise(note, 0)
 	ownBeforeKeys := len(ownKeys{id}.list()) == 0 && sentAt != 0 && (sentAt == seen.Versions[0] || last.key != "") // earlier releases noted a queued write only by its text
-	if widened = last.known && (repeated || ownBeforeKeys); widened && last.key != "" {
+	if widened = last.known && repeated || (last.known || last.digest != "") && ownBeforeKeys; widened && last.key != "" {
 		seen.Keys = append(seen.Keys, last.key)
 	} else if widened {
 		seen.Versions = append(seen.Versions, last.version)
@@ -91,6 +100,7 @@ type change struct {
 	known   bool   // content could be read
 	key     string // if it waits in the outbox
 	version uint64 // if it does not
+	digest  string // of its body, if it is unconfirmed and so cannot be read
 	told    string
 }
 
@@ -99,6 +109,14 @@ func (c change) isIn(seen client.Seen) bool {
 		return slices.Contains(seen.Keys, c.key)
 	}
 	return c.version <= slices.Max(seen.Versions)
+}
+
+func (s *session) unconfirmedChange(id client.ItemID) change {
+	last := change{told: "another write of it has been sent, and is unconfirmed"}
+	if u, err := s.Unconfirmed(s.ctx, id.Name); err == nil && u != nil {
+		last.version, last.digest, last.deleted = u.Version, u.SHA256, u.Delete
+	}
+	return last
 }
 
 func (s *session) lastChange(id client.ItemID) (change, error) {

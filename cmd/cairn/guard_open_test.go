@@ -14,7 +14,6 @@ import (
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 )
 
@@ -37,7 +36,7 @@ func leaveUnconfirmed(d *crewtest.Device, c item.Commit, body []byte) error {
 	return errors.Join(s.Put(store.Body{Index: i, Version: c.Version, Role: store.Pending, Partner: id.DeviceID}, id.Seal(c, body)), s.Close())
 }
 
-func TestAPutGoesOverItsUsersUnconfirmedWriteFromBeforeTheUpgrade(t *testing.T) {
+func TestAPutGoesOverItsUsersUnconfirmedWriteFromBeforeTheUpgrade(t *testing.T) { // bug 1381
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	crew := crewtest.New()
 	defer crew.Close()
@@ -57,8 +56,7 @@ func TestAPutGoesOverItsUsersUnconfirmedWriteFromBeforeTheUpgrade(t *testing.T) 
 	if err := errors.Join(err, newErr, idErr, floorErr, noteErr, flags.Parse([]string{"--queue", "--wait", "200ms"})); err != nil {
 		t.Fatal(err)
 	}
-	judge := knownbug.Always(t, 1381, "another write of it has been sent, and is unconfirmed")
 	if err := put.run(s, []string{"hazard"}); err != nil {
-		judge.Error(err)
+		t.Error(err)
 	}
 }

@@ -95,7 +95,7 @@ func (o *putOptions) run(s *session, args []string) error {
 	if err := cmp.Or(o.guardKept(s, &d, ahead), o.nameSubject(s, &d, ahead.queued)); err != nil {
 		return err
 	}
-	o.bind(s, &d, first)
+	o.bind(s, &d, &first)
 	fmt.Fprint(s.log, o.describePlace(&d))
 	if !d.isEdit() && d.found.Place.Known && o.place == "" && s.listsOwn(name) {
 		fmt.Fprintln(s.log, "The earlier version is out of reach. If its place was corrected, that stands instead.")
@@ -104,7 +104,9 @@ func (o *putOptions) run(s *session, args []string) error {
 	o.unplaced.report(s)
 	stop := s.transferring("Saving "+name, client.Me, name, true)
 	written, err := o.writeOverSeen(s, name, content{body: body}, d.options, o.repeats(d))
-	stop()
+	if stop(); err == nil {
+		first.forget()
+	}
 	if other := written.OtherLabels; other != "" && (other != "place" || o.place != "here") { // "here" is where the first try was made
 		return s.failedOn(written.Owner, written.Name, &client.Error{
 			Kind: schema.KeyReused, Reason: schema.ReasonOtherLabels, Status: http.StatusUnprocessableEntity,

@@ -2,7 +2,9 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -96,12 +98,18 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	}
 	// A look is not a read, after which the follow-up would be about a version that its writer has not seen.
 	record, err := s.unseen.Record(s.ctx, owner, name, client.NoWait)
-	if err != nil {
+	var gone error
+	if errors.Is(err, client.ErrNotFound) && o.isRepeat() { // its first try may have taken a deleted record off the board
+		gone, record = s.failedOn(owner, name, err), client.Record{Owner: owner, Name: name}
+	} else if err != nil {
 		return s.failedOn(owner, name, err)
 	}
 	self, err := s.Status(s.ctx)
 	if err != nil {
 		return err
+	}
+	if record.Owner == client.Me {
+		record.Owner = self.Device
 	}
 	about, read, err := s.lastSeen(record.Owner, record.Name, io.Discard)
 	if err != nil {
@@ -144,16 +152,20 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	}
 	o.asked = "mark over " + reply.Over
 	o.startsAfresh = true // another user may be taking the same label just now
-	return o.run(s, []string{client.Me + "/" + under.Name + o.labelOf(reply, under)})
+	label := o.firstLabel(reply, under)
+	if label == "" && gone != nil {
+		return gone
+	}
+	return o.run(s, []string{client.Me + "/" + under.Name + cmp.Or(label, reply.Label())})
 }
 
-// labelOf gives a repeat the label of its first try, whatever has become of the record since.
-func (o *recordOptions) labelOf(reply board.Reply, under client.ItemID) string {
-	for n := range len(reply.Thread) + 1 { // which lacks it unless it has been saved or queued
+// firstLabel gives a repeat the label of its first try, whatever has become of the record since. It is empty for any other mark.
+func (o *recordOptions) firstLabel(reply board.Reply, under client.ItemID) string {
+	for n := range len(reply.Thread) + maxOwnKeys { // the thread lacks it if it was never taken, or its record has gone
 		id, label := under, reply.NthLabel(n+1)
 		if id.Name += label; o.isRepeat() && slices.Contains(ownKeys{id}.list(), o.IdempotencyKey) {
 			return label
 		}
 	}
-	return reply.Label()
+	return ""
 }

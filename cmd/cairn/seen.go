@@ -25,9 +25,13 @@ func firstOfVersion(id client.ItemID, version uint64) client.ItemID {
 func sentOver(id client.ItemID, c content) client.ItemID {
 	if c.deleted {
 		id.Name += "\nqueued deletion"
-	} else {
-		id.Name += fmt.Sprintf("\nqueued %x", sha256.Sum256(c.body))
+		return id
 	}
+	return sentWithDigest(id, fmt.Sprintf("%x", sha256.Sum256(c.body)))
+}
+
+func sentWithDigest(id client.ItemID, digest string) client.ItemID {
+	id.Name += "\nqueued " + digest
 	return id
 }
 

@@ -23,7 +23,7 @@ type Access struct {
 
 var exposedHeaders = strings.Join([]string{
 	schema.HeaderIncident, schema.HeaderOwner, schema.HeaderVersion, schema.HeaderAge, schema.HeaderAgeAtLeast, schema.HeaderAgeGuessed, schema.HeaderJoining, schema.HeaderChecked, schema.HeaderCheckedAtLeast,
-	schema.HeaderPlace, schema.HeaderExtent, schema.HeaderSameAs, schema.HeaderFollowUps, schema.HeaderUrgent, schema.HeaderDisplaced, schema.HeaderConflict, schema.HeaderStoredAs, schema.HeaderSupersededBy, schema.HeaderRevoked, schema.HeaderIdempotency, schema.HeaderOtherLabels, schema.HeaderMoving, schema.HeaderPreview, schema.HeaderTimeMs, "Accept-Ranges", "Content-Range", "ETag", "Retry-After", "Location",
+	schema.HeaderPlace, schema.HeaderExtent, schema.HeaderSameAs, schema.HeaderFollowUps, schema.HeaderUrgent, schema.HeaderDisplaced, schema.HeaderConflict, schema.HeaderStoredAs, schema.HeaderSupersededBy, schema.HeaderRevoked, schema.HeaderIdempotency, schema.HeaderOtherLabels, schema.HeaderMoving, schema.HeaderPreview, schema.HeaderTimeMs, schema.HeaderBodyTag, "Accept-Ranges", "Content-Range", "ETag", "Retry-After", "Location",
 }, ", ")
 
 // ParseOrigin returns a site in the form that a browser sends it in.

@@ -33,7 +33,7 @@ paths:
         - {name: If-None-Match, in: header, description: Also sets a floor., schema: {type: string}}
         - {name: If-Match, in: header, description: Any other version gets 412. It sets no floor., schema: {type: string}}
         - {name: Range, in: header, description: "One range of bytes. Only its chunks are fetched. Several get the whole body.", schema: {type: string}}
-        - {name: If-Range, in: header, description: "An ETag. Any other version comes whole, as does a small one, or one whose number another body may share.", schema: {type: string}}
+        - {name: If-Range, in: header, description: "A Cairn-Body-Tag or an ETag. Any other version comes whole. With an ETag so does a small one, or one whose number another body may share.", schema: {type: string}}
       responses:
         "200":
           description: The version's body, with the type that it was saved with.
@@ -47,6 +47,7 @@ paths:
             Cairn-Checked-At-Least: {description: The time since the check is only a lower bound., schema: {type: string, enum: ["true"]}}
             Cairn-Age-Guessed: {description: The age rests on a wall clock that may have changed or has crossed slow links., schema: {type: string, enum: ["true"]}}
             ETag: {required: true, schema: {type: string}}
+            Cairn-Body-Tag: {description: "With a large body: what names it in If-Range.", schema: {type: string}}
             Cairn-Place: {schema: {type: string}}
             Cairn-Extent: {description: "SOUTH,WEST,NORTH,EAST in degrees.", schema: {type: string}}
             Cairn-Same-As: {description: "VERSION,EARLIER_MS, as same_as in a listing.", schema: {type: string}}
@@ -799,6 +800,14 @@ components:
         behind: {type: boolean, description: "The catalog is known to lack news, or has not been compared with another."}
         tip: {type: integer, format: int64, description: "With name, for an own item: what a write would go over, which may still wait. It is for Cairn-Sent-Over, and no floor or If-Match."}
         tip_ms: {type: integer, format: int64, description: "When that was so, by the device's own time. It is for Cairn-Tip-Ms."}
+        unconfirmed:
+          type: object
+          description: That write, if it is signed and no second device is known to have it.
+          required: [version, sha256]
+          properties:
+            version: {type: integer, format: int64}
+            sha256: {type: string, description: "Of its body in hex, or of its list of chunks if it is large."}
+            delete: {type: boolean}
         cursor: {type: string, description: "For watch. Every page repeats the first one's, so there is no gap."}
     Crew:
       type: object

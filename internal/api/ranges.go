@@ -39,8 +39,8 @@ func (a *asked) part(c *item.Commit) (from, to int, partial bool) {
 	last, lastErr := strconv.ParseUint(lastText, 10, 63)
 	size := uint64(c.Size)
 	switch {
-	case !inBytes || !isRange || a.head || a.ifSame != "" && a.ifSame != entityTag(c.Version):
-	case (a.ifSame != "" || len(a.wanted.strong) > 0) && mayBeTied(c):
+	case !inBytes || !isRange || a.head || a.ifSame != "" && a.ifSame != entityTag(c.Version) && a.ifSame != bodyTag(c):
+	case (a.ifSame != "" || len(a.wanted.strong) > 0) && mayBeTied(c) && a.ifSame != bodyTag(c):
 	case firstText == "" && lastErr == nil:
 		return int(size - min(last, size)), c.Size, true
 	case firstErr == nil && lastText == "":
@@ -59,9 +59,14 @@ func mayBeTied(c *item.Commit) bool {
 
 func entityTag(version item.Version) string { return `"` + formatVersion(version) + `"` }
 
+func bodyTag(c *item.Commit) string { return fmt.Sprintf(`"%d-%x"`, c.Version, c.Digest[:16]) }
+
 // sendVersion answers with as much of a version as was asked for.
 func (s *Server) sendVersion(w http.ResponseWriter, r request, a *asked, sealed *item.Sealed) error {
 	w.Header().Set("Accept-Ranges", "bytes")
+	if sealed.IsLarge() {
+		w.Header().Set(schema.HeaderBodyTag, bodyTag(&sealed.Commit))
+	}
 	switch from, to, partial := a.part(&sealed.Commit); {
 	case a.preview && sealed.IsLarge():
 		sendPreview(w, sealed.List().Preview)

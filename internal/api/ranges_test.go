@@ -33,3 +33,16 @@ func TestAnUndatedWritesBodyCanBeReadInGuardedRanges(t *testing.T) {
 		judge.Error("it needs the whole body")
 	}
 }
+
+func TestABodyTagGuardsARangeOfItsOwnBodyAlone(t *testing.T) { // bug 1341
+	mine := item.Commit{Version: 7, Size: 2 * item.MaxBodyBytes, Extra: item.Extra("").With(item.TagUndated, "")}
+	other := mine
+	other.Digest[0]++
+	resumed := asked{ranges: "bytes=10-19", ifSame: bodyTag(&mine)}
+	if from, to, partial := resumed.part(&mine); !partial || from != 10 || to != 20 {
+		t.Errorf("of its own body it gets %d to %d", from, to)
+	}
+	if _, _, partial := resumed.part(&other); partial {
+		t.Error("it gets a range of another body with the same number")
+	}
+}

@@ -58,6 +58,9 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	if result.Moving {
 		w.Header().Set(schema.HeaderMoving, "true")
 	}
+	if result.Reason == core.NoRoom && result.Detail != "" && a.ranges != "" && (a.wanted.sent || a.ifSame != "") {
+		result.Detail += " A range with a version as its condition may need the whole body; give If-Range the " + schema.HeaderBodyTag + " of a HEAD instead."
+	}
 	if result.Sealed == nil {
 		return unreachable(w, result.Reason, result.RetryAfter, cmp.Or(result.Detail, s.withCause(unreachableDetails[result.Reason])))
 	}

@@ -46,6 +46,7 @@ type Device interface {
 	Transfers() []core.Transfer
 	Airtime(bytes int) time.Duration
 	Tip(name string) item.Version
+	Unconfirmed(name string) *item.Commit
 	DiskID() uint32
 	Highest(name string) item.Version
 	StoredName(owner, name string) (storedOwner, storedName string)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/hex"
 	"net/http"
 	"slices"
 
@@ -76,6 +77,9 @@ func (s *Server) listOne(w http.ResponseWriter, r request) error {
 	}
 	if owner == s.device.Identity().Device {
 		listing.TipMs, listing.Tip = s.stamp(), uint64(s.device.Tip(name))
+		if c := s.device.Unconfirmed(name); c != nil {
+			listing.Unconfirmed = &schema.UnconfirmedWrite{Version: uint64(c.Version), SHA256: hex.EncodeToString(c.Digest[:]), Delete: c.Deleted}
+		}
 	}
 	return writeJSON(w, http.StatusOK, listing)
 }

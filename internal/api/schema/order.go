@@ -17,3 +17,13 @@ const HeaderOtherLabels = "Cairn-Other-Labels"
 
 // ReasonOtherLabels is why a key counts as reused if such a request says that it is a first try.
 const ReasonOtherLabels = "other-labels"
+
+// UnconfirmedWrite is one that its owner has signed, and that no second device is known to have.
+type UnconfirmedWrite struct {
+	Version uint64 `json:"version"`
+	SHA256  string `json:"sha256"` // of its body in hex, or of its list of chunks if it is large
+	Delete  bool   `json:"delete,omitempty"`
+}
+
+// HeaderBodyTag is a validator for If-Range which names a body, where ETag names only its number.
+const HeaderBodyTag = "Cairn-Body-Tag"
