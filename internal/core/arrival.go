@@ -149,6 +149,9 @@ func (n *Node) keepWithinBudget() {
 	if budget := n.config.BudgetBytes; n.usedBytes() > budget {
 		n.transfers.Shed(n.now, n.uplinks.PartialBytes())
 		n.cache.MakeRoom(n.usedBytes()-n.store.UsedBytes()-(budget-n.view.BudgetBytes), -1)
+		if byLink := n.uplinks.PartialBytes(); byLink > 0 && n.usedBytes() > budget { // backups have some of the room for transfers
+			n.transfers.Shed(n.now, byLink+n.transfers.ScratchBytes-int(budget-n.store.UsedBytes()))
+		}
 		n.transfers.Confine(int(max(budget-n.store.UsedBytes(), 0)))
 		n.uplinks.Confine(int(budget-n.store.UsedBytes()) - n.transfers.ScratchUsed())
 	}

@@ -59,7 +59,7 @@ func (ws *witnesses) spends(c, old *item.Commit) bool {
 // consider keeps a saved version's commit, if its successor may have no room for a line or a write that no witness names.
 // Last was pinned until now, or is nil. A deletion also names the writes that it drops, which can push out some that only last names.
 func (ws *witnesses) consider(s *item.Sealed, last *item.Commit) {
-	if n := len(s.Passed); last != nil && n == item.MaxPassed && s.Passes(last.Mark) && ws.link(s.Key(), item.Mark(s.Passed[n-1])) == nil {
+	if n := len(s.Passed); last != nil && n == item.MaxPassed && s.Passes(history.MarkOf(last)) && ws.link(s.Key(), item.Mark(s.Passed[n-1])) == nil {
 		ws.keep(last)
 	}
 	if last != nil && ws.revoked(last) && !ws.revoked(&s.Commit) { // which names none of the writes before it

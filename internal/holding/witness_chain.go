@@ -3,6 +3,7 @@ package holding
 import (
 	"slices"
 
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -28,7 +29,7 @@ type chain struct {
 // link returns the oldest witness that is a write or names it, or nil.
 func (ws *witnesses) link(key item.Key, mark item.Mark) (oldest *item.Commit) {
 	for _, c := range ws.of[key] {
-		if (uint32(c.Mark) == uint32(mark) || c.Passes(mark)) && (oldest == nil || c.Version < oldest.Version) {
+		if (uint32(history.MarkOf(c)) == uint32(mark) || c.Passes(mark)) && (oldest == nil || c.Version < oldest.Version) {
 			oldest = c
 		}
 	}

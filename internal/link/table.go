@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
 )
 
 const (
@@ -30,6 +31,8 @@ type Link struct {
 	ID        item.DeviceID
 	up        bool
 	counter   uint64
+	before    uint64 // the counter until its last jump
+	twinned   bool   // that jump was back to the one before
 	lastHeard time.Duration
 	delivery  delivery
 
@@ -108,6 +111,7 @@ func (t *Table) Heard(now time.Duration, from item.DeviceID, counter uint64) (lo
 	case gap == 0 || -gap <= maxCounterGap: // a repeat says nothing about the link
 		return 0
 	case gap > maxCounterGap:
+		l.twinned, l.before = l.before != 0 && counter-l.before <= maxCounterGap, l.counter
 		l.delivery.count(1)
 	default:
 		l.delivery.count(int32(gap))
@@ -115,6 +119,11 @@ func (t *Table) Heard(now time.Duration, from item.DeviceID, counter uint64) (lo
 	}
 	l.counter, l.lastHeard = counter, now
 	return lost
+}
+
+// Run tells apart the runs of a neighbour, by its last frame. Twinned reports that two of them have been heard by turns.
+func (l *Link) Run() (run uint32, twinned bool) {
+	return wire.Header{Counter: l.counter}.Session(), l.twinned
 }
 
 func (t *Table) add(id item.DeviceID) *Link {

@@ -25,7 +25,8 @@ const (
 // gap is open while this catalog is not known to include a neighbour's.
 type gap struct {
 	peer     item.DeviceID
-	theirs   state // as last heard
+	theirs   state  // as last heard
+	run      uint32 // of the device that told it
 	heardAt  time.Duration
 	count    uint64 // of this device's changes at the time
 	greeting bool   // it is starting itself
@@ -81,6 +82,9 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 	if theirs.copied {
 		gs.copierAt = now
 	}
+	if n.awaitsTwinOf(now, from) {
+		return n.includes(theirs)
+	}
 	if theirs.isEmpty() || gs.included[from].fingerprint == theirs.fingerprint() || n.includes(theirs) {
 		n.include(now, from, theirs, now)
 		return true
@@ -106,8 +110,10 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 		g = &gap{peer: from, since: now, askAt: wire.Never, evidence: evidence{from: now, wellFrom: now, raisedAt: wire.LongAgo}}
 		gs.list, gs.byPeer[from] = append(gs.list, g), g
 	}
-	if l := n.Links.Link(from); l != nil && !l.OneWay() {
-		g.calls = 0
+	if l := n.Links.Link(from); l != nil {
+		if g.run, _ = l.Run(); !l.OneWay() {
+			g.calls = 0
+		}
 	}
 	if g.attended = false; g.lead <= n.order.mass {
 		g.lead, g.leadAt = theirs.mass, now

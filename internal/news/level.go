@@ -155,6 +155,20 @@ func (n *News) awaitedFor(now time.Duration, g *gap) time.Duration {
 	return othersFor
 }
 
+// awaitsTwinOf reports whether a start lacks the news of another device with the name of the one that has just been heard.
+// The two share one gap, which this one's word must not close.
+func (n *News) awaitsTwinOf(now time.Duration, sender item.DeviceID) bool {
+	if n.start.level {
+		return false
+	}
+	g, l := n.gaps.byPeer[sender], n.Links.Link(sender)
+	if g == nil || l == nil {
+		return false
+	}
+	run, twinned := l.Run()
+	return twinned && run != g.run && now < g.heardAt+othersFor
+}
+
 // mayBeOutOfReach reports whether a device is no far end, and is heard only poorly or no longer.
 func (n *News) mayBeOutOfReach(now time.Duration, id item.DeviceID) bool {
 	_, linked := n.metAfar(now, id)

@@ -83,7 +83,7 @@ func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader)
 	mass, parts, theirs := r.Fixed(massBytes), partMask(r.Byte()), readSketch(r)
 	c := &n.compare
 	asked := c.peer == from && c.due != wire.Never && c.method == byDigest && parts&c.unsketched != 0
-	if !r.OK() || !asked && (parts != allParts || n.gaps.byPeer[from] == nil) {
+	if !r.OK() || n.awaitsTwinOf(now, from) || !asked && (parts != allParts || n.gaps.byPeer[from] == nil) {
 		return
 	}
 	own := n.order.sketchOf(parts, theirs.width)

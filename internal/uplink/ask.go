@@ -89,6 +89,7 @@ type ask struct {
 	tries     int           // that have come to nothing
 	restUntil time.Duration
 	unsent    bool
+	met       bool // by another way, though the version may have been evicted since
 	open      bool // it is in that list of its link
 }
 
@@ -186,7 +187,7 @@ func (u *Uplinks) reviewAsks(l *link) {
 	as := &l.asks
 	clear(as.standing[:])
 	as.open = slices.DeleteFunc(as.open, func(a *ask) bool {
-		if a.open = a.stands(u.now) && as.of[a.Key] == a; a.open && a.class != Written && u.needless(a.Ref) {
+		if a.open = a.stands(u.now) && as.of[a.Key] == a; a.open && a.class != Written && (a.met || u.needless(a.Ref)) {
 			a.open = false
 			u.cancel(l, a.Ref)
 		} else if a.open {
@@ -310,7 +311,7 @@ func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
 	if !a.stands(u.now) {
 		a.madeAt = u.now
 	}
-	if a.claim, a.restUntil = c, c.until; a.tries >= patientTries {
+	if a.claim, a.restUntil, a.met = c, c.until, false; a.tries >= patientTries {
 		a.restUntil += min(askLife<<min(a.tries-patientTries, 8), longestRest)
 	}
 	if !a.open {

@@ -138,6 +138,10 @@ func (u *Uplinks) Arrived(key item.Key) {
 		if q := l.requests.of[key]; q != nil {
 			q.arrived = true
 		}
+		// A read's want that was left standing would make the far end take its own reads for echoes of it.
+		if a := l.asks.of[key]; a != nil && a.rank(u.now) == Awaited && u.needless(a.Ref) {
+			a.met = true
+		}
 	}
 }
 

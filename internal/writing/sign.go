@@ -148,7 +148,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		wr.markRecord(&c, i, w.Restores, t.tip.Commit)
 		c.Type = item.WithByHand(c.Type, w.ByHand)
 	}
-	for _, p := range slices.Backward(t.passed[max(len(t.passed)+1-item.MaxPassed, 0):]) { // the saved parent's links the chain of witnesses
+	for _, p := range slices.Backward(t.passedToName()) {
 		c.Pass(p.mark())
 	}
 	if w.again == nil {
@@ -158,6 +158,18 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		wr.passParents(&c, parents) // it keeps their flag
 	}
 	return c
+}
+
+// passedToName leaves a commit's last name to the saved parent, which links the chain of witnesses. The signed writes are parents too, so they stay in.
+func (t turn) passedToName() []*write {
+	excess := len(t.passed) + 1 - item.MaxPassed
+	return slices.DeleteFunc(slices.Clone(t.passed), func(p *write) bool {
+		if p.sealed != nil {
+			return false
+		}
+		excess--
+		return excess >= 0
+	})
 }
 
 // trusted returns the commits whose word on their past a new one may repeat. A revoked key's may be a finder's,

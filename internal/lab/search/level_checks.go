@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/core"
@@ -120,11 +121,18 @@ func (l *levels) checkMatched(device int, s *levelling) {
 	}
 	for other := range l.Devices() {
 		for _, theirs := range s.answers[other] {
-			if key := item.KeyOf(theirs.Owner, theirs.Name); s.heard[other] && known[key] < theirs.Version {
+			if key := item.KeyOf(theirs.Owner, theirs.Name); s.heard[other] && known[key] < theirs.Version && !l.hasLost(other, theirs) {
 				n, _ := l.ItemOf(key)
 				l.flag(check.Backwards, "level-too-soon", device, n, "is level %v after its first answer, without version %d of device %d, which answered", l.Now()-s.answeredAt, theirs.Version, other)
 				return
 			}
 		}
 	}
+}
+
+// hasLost reports whether a device runs again, on a disk that lacks a version. It then truly says that it has no such news.
+func (l *levels) hasLost(device int, had core.Listed) bool {
+	return l.Node(device) != nil && !slices.ContainsFunc(l.catalog(device), func(has core.Listed) bool {
+		return has.Owner == had.Owner && has.Name == had.Name && has.Version >= had.Version
+	})
 }

@@ -22,6 +22,12 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{First: 54407741, Chain: true}, // bug 1412
 		{First: 65018015, Order: true}, // bug 1413
 		{First: 65018843, Order: true}, // bug 1414
+		{First: 54406194, Chain: true}, // bug 1425
+		{First: 54402820, Chain: true}, // bug 1426
+		{First: 65007288, Order: true}, // bug 1427
+		{First: 54409125, Chain: true}, // bug 1428
+		{First: 65004572, Order: true}, // a device answers a greeting, and is wiped
+		{First: 65012572, Order: true}, // or put back
 	} {
 		s.Seeds = 1
 		expectNoFailure(t, s)

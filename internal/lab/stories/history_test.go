@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -263,4 +264,37 @@ func TestAFirstTryThatMayHaveBeenResentLosesNothingByASlowClock(t *testing.T) {
 	baseless.WriteRequest.SentOver = 0
 	s.Expect(baseless, record.Saved)
 	s.meetWithin(colleague, baseless)
+}
+
+// Bug 1428. The note's version is as the first release signed it, with no mark. One that is signed and passed takes a name too.
+func TestADeletionOfManyQueuedWritesMakesNoConflictOnAWholeDisk(t *testing.T) {
+	t.Parallel()
+	for name, signed := range map[string]bool{"all unsigned": false, "the first is signed": true} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, crew(3, 5000))
+			if signed {
+				s.Drop = func(frame medium.Delivery, _ int) bool { return frame.Purpose == "data" }
+				write := s.Write(owner, owner, note, 5000)
+				write.Queue = true
+				s.Expect(write, record.Unconfirmed)
+				s.RunFor(3 * time.Second)
+			}
+			s.leaveTheOwnerAlone()
+			var last *sim.Call
+			for range 17 {
+				last = s.queue()
+			}
+			deletion := s.Delete(owner, owner, note)
+			deletion.Queue, deletion.WriteRequest.After = true, last.WriteRequest.IdempotencyKey
+			s.Expect(deletion, record.Unconfirmed)
+			s.Drop = nil
+			s.Play(owner, scenario.Unmute)
+			s.RunFor(20 * time.Second)
+			baseless := s.Edit(owner, note)
+			baseless.WriteRequest.SentOver = 0
+			s.Expect(baseless, record.Saved)
+			s.RunFor(10 * time.Second)
+			s.expectReadersToBeTold(0, owner, backup)
+		})
+	}
 }

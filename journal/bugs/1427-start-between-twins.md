@@ -1,0 +1,15 @@
+# 1427. A start between twins got level with only one
+
+**Fixed.** **Found** by the search's rule `level-too-soon`, `--order` seed 65007288, and traced by a model at f04b7324.
+
+**Showed** as a device that was level 1.5 s after its first answer, without an edit that one of the answering devices had.
+
+**Cause.** Gaps go by name. One twin's state opened the gap, and the other's closed it.
+
+**Fix.** A link notes when two runs of one name are heard by turns. A starting device then lets neither the states nor the sketches of one close its gap to the other, while that one is heard.
+
+**Left.** A running device still holds one gap for both. It cannot tell a twin from a replay of an earlier run, which must not raise an alarm.
+
+**Cost.** A start beside twins can take as long as beside any neighbour whose news is slow.
+
+**Test.** `TestAStartBetweenTwinsGetsTheNewsOfBoth` failed on 4 seeds of 4, and passes on 30. The search's seed passes at f04b7324 with only this change.
