@@ -34,10 +34,11 @@ func (c *Client) sendingOf(ctx context.Context, id ItemID, anySpelling bool, o W
 		return s
 	}
 	s := sending{key: o.IdempotencyKey, base: o.Restores}
+	var prefix string
 	if s.base == 0 {
 		floor, _ := c.raiseFloor(id, 0) // floors that fail are reported once it is saved
 		page, known := c.tip(ctx, id, anySpelling)
-		if s.base, s.tipMs = max(floor, page.Tip), page.TipMs; known {
+		if s.base, s.tipMs, prefix = max(floor, page.Tip), page.TipMs, page.KeyPrefix; known {
 			c.noteTime(page.TipMs)
 		} else {
 			s.timeMs = c.reckonTime()
@@ -45,7 +46,7 @@ func (c *Client) sendingOf(ctx context.Context, id ItemID, anySpelling bool, o W
 		}
 	}
 	if s.key == "" { // it carries the time and the base to any later call
-		s.key = schema.ClientKeys.NewOver(time.Now(), s.base)
+		s.key = schema.WithPrefix(schema.ClientKeys.NewOver(time.Now(), s.base), prefix)
 	}
 	return s
 }

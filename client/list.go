@@ -76,7 +76,7 @@ func (c *Client) Entry(ctx context.Context, owner, name string) (Item, error) {
 // Unconfirmed describes the last write of an own item if the device has signed it, and has yet to confirm it. Otherwise it is nil.
 func (c *Client) Unconfirmed(ctx context.Context, name string) (*UnconfirmedWrite, error) {
 	var page Listing
-	err := c.call(ctx, http.MethodGet, "/v1/items", url.Values{"owner": {Me}, "name": {name}}, &page)
+	err := c.call(ctx, http.MethodGet, "/v1/items", url.Values{"owner": {Me}, "name": {name}, "unconfirmed": {"ok"}}, &page)
 	return page.Unconfirmed, err
 }
 

@@ -98,5 +98,4 @@ Nobody has traced these.
 - Export, `put --urgent`, `mark`, `rm` and `restore` list one victim twice.
 - A killed owner's export once lacked 7 of its own items. It named them, but exited 0.
 - After 1,600 stalled large reads, a node still took 425 MB 95 s later.
-- Conflicts that were settled before an upgrade may never get a signature.
 - `TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile` missed its minute on one of seeds 7 to 9.

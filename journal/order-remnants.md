@@ -4,9 +4,9 @@ A model went through these by reading the code, unless a row says otherwise.
 
 | Row or lead | Why it stays |
 | --- | --- |
-| R1.14: the earlier write is on top, as a conflict, after lost disks and wrong clocks, or a pause | Both texts are kept and flagged, as the promises say where no device can know. [The search](search-of-order.md) checks that for pauses. Bugs [1367](bugs/1367-image-outranks-a-conflict.md), [1377](bugs/1377-fork-shown-too-early.md), [1378](bugs/1378-guessed-repeat-stays-on-top.md) and [1390](bugs/1390-guess-brings-settled-version-back.md) were cases that a device could tell, and are fixed. [1394](bugs/1394-clock-set-while-off-hides-later-write.md) shows two histories that none can tell apart. Stamps for single packets, and keys that name a spare's generation, were not tried. |
+| R1.14: the earlier write is on top, as a conflict, after lost disks and wrong clocks, or a pause | Both texts are kept and flagged, as the promises say where no device can know. [The search](search-of-order.md) checks that for pauses. Bugs [1367](bugs/1367-image-outranks-a-conflict.md), [1377](bugs/1377-fork-shown-too-early.md), [1378](bugs/1378-guessed-repeat-stays-on-top.md) and [1390](bugs/1390-guess-brings-settled-version-back.md) were cases that a device could tell, and are fixed. [1394](bugs/1394-clock-set-while-off-hides-later-write.md) shows two histories that none can tell apart. Keys that name a spare mend [1445](bugs/1445-wiped-spares-repeat-below-finder.md). Stamps for single packets failed to mend [1446](bugs/1446-pause-hides-order.md). |
 | R2.17: an open SQLite file is saved without its log's edits, by pipe, page or API | In a trial, a closed database and the same one with an edit in its log had the same bytes. Those ways give Cairn only the bytes, so it could only refuse every database in that mode. |
-| R3.2: a client whose floor is a lost version is refused until the next write | The owner could sign its older text above that floor. But the client would then go back to older content. And the owner hears just the same if the version's holder is only out of reach, where that signing would put old text above a saved edit. Refusing is right in that history, and safe in both. |
+| R3.2: a client whose floor is a lost version is refused until the next write | The owner could sign its older text above that floor. But the client would then go back to older content. And the owner hears just the same if the version's holder is only out of reach, where that signing would put old text above a saved edit. Refusing is right in that history, and safe in both. It is [bug 1447](bugs/1447-floor-of-a-lost-version.md). |
 | An edit with `If-Match`, behind a write without room, gets `no-room` | It waits for that write, and is told what holds that up. It has changed nothing. |
 | An edit with a stale base got `alone` beside a neighbour | Not reproduced. A write is told so once a neighbour has been silent through its calls. |
 | A lower version for a roaming client with no floor | Across devices, the promise needs a floor. Likewise without the record. |

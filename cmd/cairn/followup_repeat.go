@@ -84,7 +84,7 @@ func (o *putOptions) bind(s *session, d *draft, f *firstTry) {
 	case f.unknown:
 		d.options.Type = cmp.Or(o.Type, item.WithoutAbout(d.options.Type))
 	case f.command != "":
-		if f.Type, f.Place = d.options.Type, o.place; o.place == "here" {
+		if f.Type, f.Place = d.options.Type, o.place; o.place == "here" && o.Place != nil {
 			f.Place = o.Place.String()
 		}
 		d.options.Sending = func(key string) {

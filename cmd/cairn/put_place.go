@@ -44,6 +44,10 @@ func (o *putOptions) parsePlace(s *session) error {
 	case "", schema.None, filesOwn:
 		return nil
 	case "here":
+		if o.isRepeat() && !schema.MadeAt(o.IdempotencyKey).IsZero() { // whose first try has left no note
+			fmt.Fprintln(s.log, `It is not known where this key was first sent, so "here" gives no place. Unless that try was taken, set one with "cairn put".`)
+			return nil
+		}
 		status, known, err := pollUntil(s, firstFixWait, func() (client.Status, bool, error) {
 			status, err := s.Status(s.ctx)
 			return status, status.Place != nil, err

@@ -45,7 +45,8 @@ func (s *Server) parseKey(header http.Header, write *core.WriteRequest) error {
 		write.First = write.RepeatAfter == 0
 	}
 	if key == "" {
-		write.IdempotencyKey, write.First, write.Keyless = schema.NodeKeys.NewOver(wall, uint64(s.device.Tip(write.Name))), true, true
+		made := schema.NodeKeys.NewOver(wall, uint64(s.device.Tip(write.Name)))
+		write.IdempotencyKey, write.First, write.Keyless = schema.WithPrefix(made, s.device.Identity().KeyPrefix()), true, true
 	}
 	write.Waited, write.Guessed = write.RepeatAfter, write.RepeatAfter > 0 && (write.Guessed || schema.NodeKeys.Made(key))
 	if write.Guessed {

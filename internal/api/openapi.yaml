@@ -172,6 +172,7 @@ paths:
         - &prefix {name: prefix, in: query, description: "The start of the name, in any Unicode form.", schema: {type: string}}
         - &owner {name: owner, in: query, description: A device's name or me., schema: {type: string}}
         - {name: name, in: query, description: "With owner and nothing else: the one entry that a read of this name finds, even a deletion.", schema: {type: string}}
+        - {name: unconfirmed, in: query, description: "The one further parameter that name takes: describe an own item's unconfirmed write too.", schema: {type: string, enum: [ok]}}
         - {name: search, in: query, description: "Words that must all occur in the name or the owner, in any case or form.", schema: {type: string}}
         - {name: text, in: query, description: "The words may also be in a caption, or in a body of up to 32,000 bytes that is here.", schema: {type: boolean}}
         - {name: held, in: query, description: "Only items whose bytes are here, or with no only the others. False lists all.", schema: &either {type: string, enum: ["true", "false", "no"]}}
@@ -800,13 +801,14 @@ components:
         behind: {type: boolean, description: "The catalog is known to lack news, or has not been compared with another."}
         tip: {type: integer, format: int64, description: "With name, for an own item: what a write would go over, which may still wait. It is for Cairn-Sent-Over, and no floor or If-Match."}
         tip_ms: {type: integer, format: int64, description: "When that was so, by the device's own time. It is for Cairn-Tip-Ms."}
+        key_prefix: {type: string, description: "A key that begins with this tells a replacement that the write was not first sent to the lost device."}
         unconfirmed:
           type: object
-          description: That write, if it is signed and no second device is known to have it.
+          description: "With unconfirmed: that write, if it is signed and no second device is known to have it."
           required: [version, sha256]
           properties:
             version: {type: integer, format: int64}
-            sha256: {type: string, description: "Of its body in hex, or of its list of chunks if it is large."}
+            sha256: {type: string, description: "Of its body, in hex."}
             delete: {type: boolean}
         cursor: {type: string, description: "For watch. Every page repeats the first one's, so there is no gap."}
     Crew:

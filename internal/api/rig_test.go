@@ -78,7 +78,7 @@ func (d *scripted) Give(plan.Kind, core.Selection, time.Duration) (core.Plan, er
 func (d *scripted) StoredName(owner, name string) (string, string) { return owner, name }
 func (d *scripted) OtherDevices() []core.OtherDevice               { return nil }
 func (d *scripted) Plans() []core.Plan                             { return nil }
-func (d *scripted) Unconfirmed(string) *item.Commit                { return nil }
+func (d *scripted) Unconfirmed(string) *item.Sealed                { return nil }
 func (d *scripted) DiskID() uint32                                 { return 7 }
 func (d *scripted) Time() time.Duration                            { return d.now }
 func (d *scripted) Evict(int) bool                                 { return false }

@@ -46,7 +46,7 @@ type Device interface {
 	Transfers() []core.Transfer
 	Airtime(bytes int) time.Duration
 	Tip(name string) item.Version
-	Unconfirmed(name string) *item.Commit
+	Unconfirmed(name string) *item.Sealed
 	DiskID() uint32
 	Highest(name string) item.Version
 	StoredName(owner, name string) (storedOwner, storedName string)
@@ -111,7 +111,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 	other := func(params string, handle handler) endpoint { return takes(params, s.others.limit(handle)) }
 	s.routes = map[string]methods{
 		"/v1/items/": {"GET": read, "PUT": write, "DELETE": write},
-		"/v1/items":  {"GET": other(selectionParams+" name search text held urgent deleted reach order limit page", s.list)},
+		"/v1/items":  {"GET": other(selectionParams+" name search text held urgent deleted reach order limit page unconfirmed", s.list)},
 		"/v1/watch":  {"GET": takes("prefix owner since", s.watches.limit(s.watch))},
 		"/v1/crew":   {"GET": other("", s.crew), "PUT": other("member", s.nameCrew), "DELETE": other("", s.endCrew)},
 		"/v1/ready":  {"GET": other(selectionParams, s.ready)},

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
+	"io"
 	"net/http"
 	"slices"
 
@@ -65,7 +67,11 @@ func (s *Server) spellings(owner, name string) core.Page {
 // listOne lists the entry that a read of a name finds, if there is one.
 func (s *Server) listOne(w http.ResponseWriter, r request) error {
 	owner := s.resolve(r.query.Get("owner"))
-	if owner == "" || len(r.query) != 2 {
+	unconfirmed, err := r.option("unconfirmed", "ok")
+	if err != nil {
+		return err
+	}
+	if r.query.Del("unconfirmed"); owner == "" || len(r.query) != 2 {
 		return badRequest("name= comes with owner= and nothing else.")
 	}
 	owner, name := s.storedName(w, owner, r.query.Get("name"))
@@ -76,10 +82,22 @@ func (s *Server) listOne(w http.ResponseWriter, r request) error {
 		listing.FollowUps = s.threads().toUnknown(owner, name)
 	}
 	if owner == s.device.Identity().Device {
-		listing.TipMs, listing.Tip = s.stamp(), uint64(s.device.Tip(name))
-		if c := s.device.Unconfirmed(name); c != nil {
-			listing.Unconfirmed = &schema.UnconfirmedWrite{Version: uint64(c.Version), SHA256: hex.EncodeToString(c.Digest[:]), Delete: c.Deleted}
+		listing.TipMs, listing.Tip, listing.KeyPrefix = s.stamp(), uint64(s.device.Tip(name)), s.device.Identity().KeyPrefix()
+		if unconfirmed {
+			listing.Unconfirmed = s.describeUnconfirmed(name)
 		}
 	}
 	return writeJSON(w, http.StatusOK, listing)
+}
+
+// describeUnconfirmed returns nil if an own item has no such write, or its body cannot be read.
+func (s *Server) describeUnconfirmed(name string) *schema.UnconfirmedWrite {
+	signed, sum := s.device.Unconfirmed(name), sha256.New()
+	if signed == nil {
+		return nil
+	}
+	if _, err := io.Copy(sum, s.bodyOf(signed)); err != nil {
+		return nil
+	}
+	return &schema.UnconfirmedWrite{Version: uint64(signed.Version), SHA256: hex.EncodeToString(sum.Sum(nil)), Delete: signed.Deleted}
 }

@@ -67,8 +67,8 @@ func (n *Node) Highest(name string) item.Version {
 // Tip returns the number of what a new write of an own item would be made over. A write that still waits has no version yet, but one that stands for it.
 func (n *Node) Tip(name string) item.Version { return n.keeper.Writer.Tip(name) }
 
-// Unconfirmed returns the commit of that write if it is signed and waits, or nil.
-func (n *Node) Unconfirmed(name string) *item.Commit { return n.keeper.Writer.Unconfirmed(name) }
+// Unconfirmed returns that write if it is signed and waits, or nil.
+func (n *Node) Unconfirmed(name string) *item.Sealed { return n.keeper.Writer.Unconfirmed(name) }
 
 // Evict frees about so much of a full disk, if it has that in copies. It reports whether it evicted any.
 func (n *Node) Evict(bytes int) bool { return custodyHost{n}.Evict(bytes) }

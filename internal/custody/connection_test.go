@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/writing"
 )
 
@@ -92,5 +93,21 @@ func TestARepeatOnAnotherConnectionLetsNoPipelinedEditPassItsForerunner(t *testi
 	fromPause("2 trapped", 2, 4*time.Second+1, 0)
 	if first, second := c.await(c.lastID-2), c.await(c.lastID); first.Version == 0 || second.Version < first.Version {
 		t.Errorf("the first edit has version %d, and the second %d", first.Version, second.Version)
+	}
+}
+
+// The edit began first and ended last. Its device sees the same if it began last.
+func TestTheLaterOfTwoWritesThatCameInPiecesDuringAPauseEndsOnTop(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, judge := c.devices[0], knownbug.Always(t, 1446, "^the earlier is on top$")
+	c.run(time.Minute)
+	for n, text := range []string{"gas leak", "gate is safe"} {
+		r, endedAgo := firstTry(text, text), time.Duration(5-4*n)*time.Second
+		r.Arrived, r.Unseen = owner.clock()-endedAgo, 10*time.Second-endedAgo
+		owner.begin(r)
+	}
+	if c.run(time.Minute); string(owner.head(0).Body()) != "gas leak" {
+		c.expectConflict("gas leak", true)
+		judge.Error("the earlier is on top")
 	}
 }

@@ -189,3 +189,25 @@ func TestASettledVersionIsNoConflictOnceItsDiscardIsForgotten(t *testing.T) { //
 		})
 	}
 }
+
+func TestAConflictThatWasSettledBeforeSignaturesGetsOne(t *testing.T) {
+	c, id := inConflict(t)
+	c.devices[0].save("note", "3 trapped")
+	c.run(10 * time.Second)
+	for _, d := range c.devices { // as an earlier release leaves it
+		name := holding.NoteName(holding.NoticeNotes, id)
+		d.Store.SetNote(name, c.devices[0].Store.Note(name))
+		d.Store.SetNote(holding.NoteName("settling/", id), nil)
+		c.must(d.Store.Sync())
+	}
+	c.restartAll()
+	c.run(time.Minute)
+	c.join("newcomer")
+	c.run(time.Minute)
+	newcomer := c.devices[len(c.devices)-1]
+	newcomer.island = 9
+	c.revoke()
+	if c.run(5 * time.Second); newcomer.Notices.States[id] != holding.Settled {
+		t.Errorf("a newcomer has it as %v", newcomer.Notices.States[id])
+	}
+}

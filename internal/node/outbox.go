@@ -62,9 +62,9 @@ func (d *Device) Tip(name string) item.Version {
 	return look(d, func(core.Clock) item.Version { return d.core.Tip(name) })
 }
 
-// Unconfirmed returns the commit of that write if it is signed and waits, or nil.
-func (d *Device) Unconfirmed(name string) *item.Commit {
-	return look(d, func(core.Clock) *item.Commit { return d.core.Unconfirmed(name) })
+// Unconfirmed returns that write if it is signed and waits, or nil.
+func (d *Device) Unconfirmed(name string) *item.Sealed {
+	return look(d, func(core.Clock) *item.Sealed { return d.core.Unconfirmed(name) })
 }
 
 // Highest returns the highest version known of an own item, or 0.

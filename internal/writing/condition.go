@@ -126,13 +126,13 @@ func (wr *Writer) Tip(name string) item.Version {
 	return number
 }
 
-// Unconfirmed returns the commit of an item's last write if that is signed and waits, or nil.
-func (wr *Writer) Unconfirmed(name string) *item.Commit {
+// Unconfirmed returns an item's last write if that is signed and waits, or nil.
+func (wr *Writer) Unconfirmed(name string) *item.Sealed {
 	queue := wr.queues[wr.keyOfName(name)]
 	if len(queue) == 0 || queue[len(queue)-1].sealed == nil {
 		return nil
 	}
-	return holding.CommitOf(queue[len(queue)-1].sealed)
+	return queue[len(queue)-1].sealed
 }
 
 // isInTip is false for a write that goes with its client.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/cairn/internal/disk"
@@ -121,7 +122,8 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 			order.FollowPast(&c, head)
 		}
 		at, replaces := wr.tookOver()
-		c.Supplants = replaces && (w.timing.At >= at || t.verdict == order.Over && t.tip.Commit != nil && t.tip.Commit.Supplants && wr.Identity.Signed(t.tip.Commit))
+		c.Supplants = replaces && (w.timing.At >= at || strings.HasPrefix(w.IdempotencyKey, wr.Identity.KeyPrefix()) ||
+			t.verdict == order.Over && t.tip.Commit != nil && t.tip.Commit.Supplants && wr.Identity.Signed(t.tip.Commit))
 		restored = wr.markRestored(w, &c, s.Highest)
 		c.Name = w.Name
 		wr.nameOvertaken(t, &c, parents)

@@ -6,10 +6,8 @@
 
 **Cause.** That release noted only a hash of the text. The command can compare that with a queued or saved write, but no request showed an unconfirmed one.
 
-**Fix.** The listing of one own item gives the version and hash of its unconfirmed write. The command goes over that if its user's note has the same hash, and [never over a colleague's](1204-put-erases-unconfirmed-edit.md).
+**Fix.** The listing of one own item can give the version and hash of its unconfirmed write. The command goes over that if its user's note has the same hash, and [never over a colleague's](1204-put-erases-unconfirmed-edit.md).
 
-**Left.** A large body's hash is that of its list, so it matches no note. That `put` needs `--overwrite` until the write is saved.
+**Cost.** One more parameter and field in the API.
 
-**Cost.** One more field in the API.
-
-**Test.** `TestAPutGoesOverItsUsersUnconfirmedWriteFromBeforeTheUpgrade` in `cmd/cairn`.
+**Test.** `TestAPutGoesOverItsUsersUnconfirmedWriteFromBeforeTheUpgrade` and `unconfirmed_upgrade.txtar` in `cmd/cairn`.

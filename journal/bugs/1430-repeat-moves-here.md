@@ -6,9 +6,7 @@
 
 **Cause.** A first try was noted only for follow-ups, and with the word "here".
 
-**Fix.** Any write with `--place here` notes its position before it is sent. The tester's script holds.
-
-**Left.** Another user's repeat has no such note, and neither has that of a folder.
+**Fix.** Any write with `--place here` notes its position before it is sent. The tester's script holds. Another user's repeat of a key that Cairn has made gives no place, and says so.
 
 **Cost.** One small synced file for such a write, which goes once that is saved or queued.
 

@@ -46,8 +46,9 @@ type Listing struct {
 	Behind       bool   `json:"behind"`                  // the catalog may lack news
 	Tip          uint64 `json:"tip,omitempty"`           // with name=, for an own item: the version that a write would go over, which may still wait
 	TipMs        int64  `json:"tip_ms,omitempty"`        // when that was so, by the device's own time
+	KeyPrefix    string `json:"key_prefix,omitempty"`    // for the idempotency key of that write
 
-	Unconfirmed *UnconfirmedWrite `json:"unconfirmed,omitempty"` // that write, if it is signed and waits
+	Unconfirmed *UnconfirmedWrite `json:"unconfirmed,omitempty"` // with unconfirmed=ok: that write, if it is signed and waits
 	Cursor      string            `json:"cursor"`                // send as since= to watch
 
 	Outdated []string `json:"-"` // as OWNER/NAME, the items that the Go client has left out for being below their floors

@@ -35,6 +35,15 @@ func (m KeyMaker) NewOver(wall time.Time, version uint64) string {
 	return m.New(wall) + overMark + strconv.FormatUint(version, 10)
 }
 
+// WithPrefix lets a device's Listing.KeyPrefix take the place of some of a new key's random letters.
+func WithPrefix(key, prefix string) string {
+	const longest = 8
+	if len(prefix) > longest {
+		return key
+	}
+	return prefix + key[len(prefix):]
+}
+
 // Made reports whether a key is this maker's.
 func (m KeyMaker) Made(key string) bool {
 	_, _, ok := m.parse(key)

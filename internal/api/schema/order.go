@@ -21,7 +21,7 @@ const ReasonOtherLabels = "other-labels"
 // UnconfirmedWrite is one that its owner has signed, and that no second device is known to have.
 type UnconfirmedWrite struct {
 	Version uint64 `json:"version"`
-	SHA256  string `json:"sha256"` // of its body in hex, or of its list of chunks if it is large
+	SHA256  string `json:"sha256"` // of its body, in hex
 	Delete  bool   `json:"delete,omitempty"`
 }
 

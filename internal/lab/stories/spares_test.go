@@ -56,19 +56,30 @@ func TestASparesWriteStaysAboveAFindersLaterOne(t *testing.T) {
 	}
 }
 
-// The first sending never arrived, and the new disk cannot tell that it came after the takeover.
-func TestARepeatOnAWipedSpareIsInConflictWithAFindersLaterWrite(t *testing.T) {
-	t.Parallel()
-	b := replaceUnheard(t)
+// repeatOnWipedSpare saves a write whose first sending never arrived, and came before a finder's edit.
+func (b base) repeatOnWipedSpare(keyPrefix string) *sim.Call {
 	sentAt, sentOver := b.Now(), b.Get(spare, note).Version
 	b.editAsFinder()
 	b.Play(spare, scenario.Kill, scenario.Wipe, scenario.Start)
 	b.RunFor(time.Minute)
 	repeat := b.Edit(spare, note)
-	repeat.WriteRequest.First = false
+	repeat.WriteRequest.First, repeat.WriteRequest.IdempotencyKey = false, keyPrefix+repeat.WriteRequest.IdempotencyKey
 	repeat.WriteRequest.RepeatAfter, repeat.WriteRequest.SentOver = b.Now()-sentAt, item.Version(sentOver)
 	b.SentBefore(repeat, b.Now()-sentAt)
-	b.Expect(repeat, record.Saved)
+	return b.Expect(repeat, record.Saved)
+}
+
+func TestARepeatWhoseKeyWasMadeForASpareStaysAboveAFindersLaterWrite(t *testing.T) { // bug 1445
+	t.Parallel()
+	b := replaceUnheard(t)
+	b.expectAboveFinders(t, b.repeatOnWipedSpare(b.Identities[spare].KeyPrefix()))
+}
+
+// The new disk cannot tell that this key's first sending came after the takeover.
+func TestARepeatOnAWipedSpareIsInConflictWithAFindersLaterWrite(t *testing.T) {
+	t.Parallel()
+	b := replaceUnheard(t)
+	repeat := b.repeatOnWipedSpare("")
 	b.walk(camp, newcomer)
 	b.RunFor(time.Minute)
 	for _, device := range []int{spare, colleague, newcomer} {
