@@ -471,7 +471,9 @@ func (s *spread) end(p *Placement) {
 // giveUp ends a placement that has failed. Its body rests, unless it comes to need something else.
 func (s *spread) giveUp(p *Placement) {
 	rest := repairRest
-	if p.Motive == forThird && p.need.Pace == aim.Idle {
+	if p.ifHeard && !s.isCopied(p.body) { // nobody has overheard it, which says nothing of a copy that is fetched later
+		rest = overheardFor
+	} else if p.Motive == forThird && p.need.Pace == aim.Idle {
 		rest = auditEvery
 	}
 	if p.need.Abroad && p.Silences > 0 {

@@ -72,9 +72,9 @@ func (s *Shelf) dropThirds(bytes int64, within time.Duration) (some bool) {
 	return some
 }
 
-// giveWay leaves a copy, unless the disk is full: a bundle's member would need a file of its own for that. A handover still covers it.
+// giveWay leaves a copy, unless the disk is full and it may be a bundle's member, which would need a file of its own for that. A handover still covers it.
 func (s *Shelf) giveWay(b store.Body) {
-	if s.Store.Shortfall() == 0 || s.burdens.leaving() {
+	if s.Store.Shortfall() == 0 || !b.MayBeBundled() || s.burdens.leaving() {
 		s.release(b)
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 )
 
 func TestAJumpOfThePositionIsNotTakenForSpeed(t *testing.T) { // bug 1408
@@ -18,7 +17,7 @@ func TestAJumpOfThePositionIsNotTakenForSpeed(t *testing.T) { // bug 1408
 		for second := range 26 {
 			table.Fix(time.Duration(second)*time.Second, cellar.Moved(way(second), 0))
 			if speed := table.track.velocity.length(); speed > 1.2*(way(26)-way(25))+stillSpeed {
-				knownbug.Expect(t, 1408, "^a jump: 160 m/s after 10 s$").Fatalf("%s: %.0f m/s after %d s", name, speed, second)
+				t.Fatalf("%s: %.0f m/s after %d s", name, speed, second)
 			}
 		}
 		if east, _ := table.track.place.From(cellar); east < way(25)-20 || table.track.velocity.east < 0.9*(way(26)-way(25))-stillSpeed {

@@ -12,6 +12,8 @@ const (
 	positionGain, velocityGain = 0.4, 0.08
 	// Without a fix for this long, the device's position is unknown.
 	fixLifetime = 5 * time.Second
+	// No change of speed puts a fix so many metres off its track. The receiver has corrected itself, or a person has set the position.
+	jumpMetres = 300.0
 	// Slower movement, in metres a second, cannot be told from the noise of a fix.
 	stillSpeed = 1.0
 	// Co-movement is a running mean over this many beacons.
@@ -71,15 +73,15 @@ func (t *Table) Fix(now time.Duration, place item.Place) {
 	if !place.Known || (k.place.Known && now <= k.at) {
 		return
 	}
-	if !k.known(now) {
-		*k = track{}
-		k.moveTo(now, place)
-		return
-	}
 	seconds := (now - k.at).Seconds()
 	var measured vector
 	measured.east, measured.north = place.From(k.place)
 	miss := measured.plus(k.velocity, -seconds)
+	if !k.known(now) || miss.length() > jumpMetres {
+		*k = track{}
+		k.moveTo(now, place)
+		return
+	}
 	step := vector{}.plus(k.velocity, seconds).plus(miss, max(positionGain, 1/float64(k.fixes+1)))
 	k.moveTo(now, k.place.Moved(step.east, step.north))
 	k.velocity = k.velocity.plus(miss, velocityGain/max(seconds, 1))

@@ -163,3 +163,6 @@ func (s *Store) noteWritten(c *change) {
 	}
 	s.mayErase = s.mayErase || slices.ContainsFunc(c.was, func(old slot) bool { return old.Bytes <= smallCopyBytes && s.isDeleted(c.index, old.Version) })
 }
+
+// MayBeBundled is false for a body that always has a file of its own.
+func (b Body) MayBeBundled() bool { return b.Bytes <= smallCopyBytes }

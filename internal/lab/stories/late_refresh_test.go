@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/longtest"
 )
@@ -44,13 +43,9 @@ func TestALateRefreshOutbidsBusyAir(t *testing.T) {
 	readFor(20 * time.Second)
 	s.Place(reader, camp)
 	readFor(25 * time.Second)
-	var judge testing.TB = t
-	if seed == 2 { // on which the holders reckon that the reader has flown past them
-		judge = knownbug.Expect(t, 1408, "^the board of 12000 bytes is still outdated$")
-	}
 	for n, board := range boards {
 		if !slices.Equal(s.Holds(reader, board), s.Holds(members[n], board)) {
-			judge.Errorf("the board of %d bytes is still outdated", sizes[n])
+			t.Errorf("the board of %d bytes is still outdated", sizes[n])
 		}
 	}
 }
