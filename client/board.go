@@ -88,6 +88,14 @@ func (c *Client) board(ctx context.Context, query url.Values, wait time.Duration
 }
 
 func (c *Client) withoutOlderStatuses(incident string, b Board, outdated bool) (Board, error) {
+	for _, r := range b.Ended {
+		if lacks, err := c.lacksSeenStatus(incident, r); err != nil {
+			return Board{}, err
+		} else if lacks {
+			b.Records = append(b.Records, r)
+		}
+	}
+	b.Ended = nil
 	for i, r := range b.Records {
 		lacks, err := c.lacksSeenStatus(incident, r)
 		if err != nil {

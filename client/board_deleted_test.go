@@ -93,3 +93,26 @@ func TestAVictimThatIsFirstMarkedAfterItsDeletionHasItsOwnRow(t *testing.T) {
 	r.mark("extricated", third)
 	r.expect("evacuated extricated found reported")
 }
+
+func TestAFoundVictimDoesNotVanishAtADeviceThatHasOnlyItsDeletion(t *testing.T) { // bug 1436
+	longtest.Slow(t)
+	t.Parallel()
+	crew, floors := crewtest.New(), &client.MemoryFloors{}
+	t.Cleanup(crew.Close)
+	ada, al, bo, bi := crew.Add("ada", 0), crew.Add("al", 0), crew.Add("bo", 0), crew.Add("bi", 0)
+	crewtest.AwaitNeighbour(ada, al, bo, bi)
+	r := reuse{t, must(client.New(client.Config{URL: ada.URL})), must(client.New(client.Config{URL: bo.URL, Floors: floors}))}
+	version := r.create()
+	bo.MoveTo(1)
+	bi.MoveTo(1)
+	r.mark("found", version)
+	must(r.ada.Delete(t.Context(), reusedName, client.WriteOptions{Wait: time.Minute}))
+
+	if b := must(r.ada.Board(t.Context(), client.Selection{}, client.NoWait)); len(b.Records) > 0 {
+		t.Errorf("one who has seen no follow-up gets %+v", b.Records)
+	}
+	finder := must(client.New(client.Config{URL: ada.URL, Floors: floors}))
+	if b := must(finder.Board(t.Context(), client.Selection{}, client.NoWait)); len(b.Records) != 1 || !b.Records[0].Outdated || !b.Records[0].Open || !b.Behind {
+		t.Errorf("its finder gets %+v", b.Records)
+	}
+}

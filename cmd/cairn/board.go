@@ -62,6 +62,9 @@ func (o *boardOptions) run(s *session, args []string) error {
 	default:
 		err = s.printBoard(b)
 	}
+	if err == nil {
+		s.noteQueuedOn(b)
+	}
 	if b.Behind {
 		fmt.Fprintln(s.log, behindWarning)
 	}

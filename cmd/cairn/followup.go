@@ -8,13 +8,14 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/board"
 	"example.com/cairn/internal/item"
 )
 
 // nameSubject has a follow-up say which version it is about, since its item's name may by now be another record's.
 func (o *putOptions) nameSubject(s *session, d *draft, queued []client.QueuedWrite) error {
 	owner, name, isFollowUp := item.Followed(d.name)
-	if !isFollowUp || item.WithoutAbout(o.Type) != o.Type {
+	if !isFollowUp || item.WithoutAbout(o.Type) != o.Type || o.isRepeat() { // a repeat goes by its first try
 		return nil
 	}
 	d.options.Type = item.WithoutAbout(d.options.Type) // an earlier one's
@@ -26,14 +27,12 @@ func (o *putOptions) nameSubject(s *session, d *draft, queued []client.QueuedWri
 	var seen uint64
 	var read bool
 	// A waiting write has no version yet, and on one device the ages tell.
-	waits := slices.ContainsFunc(queued, func(q client.QueuedWrite) bool {
-		return q.Owner == owner && item.Look(q.Name) == item.Look(name) && q.State == schema.StateWaiting
-	})
-	if !waits {
-		var err error
-		if seen, read, err = s.lastSeen(owner, name, s.log); err != nil {
-			return err
-		}
+	waits, err := s.isAboutQueued(owner, name, queued)
+	if err == nil && !waits {
+		seen, read, err = s.lastSeen(owner, name, s.log)
+	}
+	if err != nil {
+		return err
 	}
 	// The same words move on only to a version that this user has read, or that waits here.
 	if said, ok := item.About(d.earlier.Type); ok && d.hasSameBody() && (moved || otherUrgency || !waits) && (!read || seen < uint64(said)) {
@@ -46,6 +45,33 @@ func (o *putOptions) nameSubject(s *session, d *draft, queued []client.QueuedWri
 	}
 	d.options.Type += fmt.Sprintf("; about=%d", seen)
 	return nil
+}
+
+const changedSinceRead = "%s/%s has changed since you read it. This follow-up is about the version that you read, and will be shown as that.\n"
+
+// isAboutQueued reports whether an item's last write is in the outbox, and is what the user has seen of it, if anything.
+func (s *session) isAboutQueued(owner, name string, queued []client.QueuedWrite) (bool, error) {
+	queued = slices.DeleteFunc(slices.Clone(queued), func(q client.QueuedWrite) bool {
+		return q.Owner != owner || item.Look(q.Name) != item.Look(name) || q.State != schema.StateWaiting
+	})
+	if len(queued) == 0 {
+		return false, nil
+	}
+	last := queued[len(queued)-1]
+	if s.hasSeenQueued(last) {
+		return true, nil
+	}
+	wasRead := func(q client.QueuedWrite) bool { return !q.Delete && s.hasSeenQueued(q) }
+	if _, _, isRecord := board.KindOf(name); isRecord && !last.Delete && slices.ContainsFunc(queued, wasRead) { // which has no version to name
+		return false, s.failedOn(owner, name, &client.Error{
+			Kind: client.ErrConditionFailed, Reason: "changed-unseen", Detail: `Not written. Since you last read or wrote this record, an edit has been queued. Read "cairn board" first.`,
+		})
+	}
+	_, read, err := s.lastSeen(owner, name, io.Discard)
+	if read {
+		fmt.Fprintf(s.log, changedSinceRead, owner, name)
+	}
+	return !read, err
 }
 
 // lastSeen returns the version of an item that this user last read or wrote, or else the one that the device lists, or 0.
@@ -81,7 +107,7 @@ func (s *session) lastSeen(owner, name string, log io.Writer) (version uint64, r
 		return first, true, err
 	}
 	if floor < listed.Version {
-		fmt.Fprintf(log, "%s/%s has changed since you read it. This follow-up is about the version that you read, and will be shown as that.\n", owner, name)
+		fmt.Fprintf(log, changedSinceRead, owner, name)
 	}
 	return seen, true, err
 }

@@ -115,7 +115,7 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	isOfEarlier := read && about <= record.After
+	isOfEarlier := read && about <= record.After && (record.Queued == nil || !s.hasSeenQueued(*record.Queued))
 	if isOfEarlier {
 		fmt.Fprintf(s.log, "A new record has taken this ID. This mark is for the deleted one, which you have read. To mark the new one, read \"cairn board\" first.\n")
 		record = board.Before(record)
@@ -135,6 +135,11 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	if record.Fields != nil && floorOf(record.Owner, record.Name) != 0 {
 		reply.ReadOwn = record.Fields.Status
 	}
+	for _, f := range reply.Thread {
+		if f.Queued != nil && !s.hasSeenQueued(*f.Queued) {
+			reply.UnreadQueued = append(reply.UnreadQueued, f.Queued.ID)
+		}
+	}
 	parameters, unread := reply.Parameters()
 	for _, claim := range unread {
 		fmt.Fprintf(s.log, "%s has marked it %s, which you have not read. That stands beside your mark, until you read \"cairn board\" and mark it again.\n", claim.By, claim.Status)
@@ -148,7 +153,9 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	reply.Wrote = func(label string) bool {
 		id := under
 		id.Name += label
-		return len(ownKeys{id}.files()) > 0
+		return !slices.ContainsFunc(reply.Thread, func(f client.FollowUp) bool {
+			return f.Label == label && (f.Queued != nil || f.Item.Owner == self.Device) && board.HasNote(f) && !s.isUsersOwn(id, f)
+		})
 	}
 	o.asked = "mark over " + reply.Over
 	o.startsAfresh = true // another user may be taking the same label just now

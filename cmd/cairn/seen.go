@@ -132,6 +132,9 @@ func (s *session) write(ctx context.Context, name string, c content, options cli
 	} else {
 		written, err = s.Client.Put(ctx, name, c.body, options)
 	}
+	if _, _, isFollowUp := item.Followed(name); isFollowUp && len(c.body) > 0 {
+		_, _ = userFloors{}.Raise(wroteNote(id, c), 1)
+	}
 	switch {
 	case written.Version != 0:
 		_, unkept := shownVersions{}.raise(id, written.Version)

@@ -36,8 +36,9 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 			records = append(records, record)
 		}
 	}
-	sums := schema.BoardOf(append(records, g.deletedRecords(t, others)...))
-	if sums.Unplaced, sums.Behind = g.Unplaced, g.Behind; !asCSV {
+	records, ended := g.withEnded(t, append(records, g.deletedRecords(t, others)...))
+	sums := schema.BoardOf(records)
+	if sums.Unplaced, sums.Behind, sums.Ended = g.Unplaced, g.Behind, ended; !asCSV {
 		return writeJSON(w, http.StatusOK, sums)
 	}
 	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
@@ -101,6 +102,7 @@ func (g *gathering) queuedRecord(t threads, entry outbox.Entry) (_ schema.Record
 	}
 	record, q := parsedRecord(kind, entry.Write.Body), t.queuedJSON(entry)
 	record.Queued, record.Owner, record.Name, record.Place = &q, q.Owner, q.Name, q.Place
+	record.After = uint64(min(t.standing(q.Owner, q.Name).OthersUpTo(), g.device.Entry(q.Owner, q.Name).Version))
 	g.judge(&record, schema.Claim{AgeMs: q.AgeMs, AgeAtLeast: q.AgeAtLeast, AgeGuessed: q.AgeGuessed, Waiting: true}, q.FollowUps.All())
 	return record, true
 }

@@ -35,6 +35,35 @@ func (g *gathering) deletedRecords(t threads, listed []core.Listed) (records []s
 	return records
 }
 
+// withEnded returns the selection's deleted records that have no row. It adds a row for each whose client has seen a status that the catalog lacks.
+func (g *gathering) withEnded(t threads, rows []schema.Record) (all, ended []schema.Record) {
+	hasRow := map[item.Key]bool{}
+	for _, r := range rows {
+		hasRow[recordKey(r.Owner, r.Name)] = true
+	}
+	query := core.Query{Contains: schema.RecordHint, Owner: g.selected.Owner, WithDeleted: true}
+	if g.request.query.Has("name") {
+		query.Prefix = g.selected.Prefix
+	}
+	// Nothing here says where it was, so it may be in any area.
+	for _, l := range g.listPages(query, func(l core.Listed) bool {
+		return (l.Deleted || len(t.waiting) > 0) && g.selects(l.Owner, l.Name, g.selected.Near)
+	}).Items {
+		kind, _, isRecord := board.KindOf(l.Name)
+		if !isRecord || hasRow[recordKey(l.Owner, l.Name)] {
+			continue
+		}
+		if last := t.standing(l.Owner, l.Name); last.Gone {
+			if record, _ := g.deletedRecord(kind, last, l, board.Part{}); record.Outdated {
+				rows, g.Behind = append(rows, record), true
+			} else {
+				ended = append(ended, record)
+			}
+		}
+	}
+	return rows, ended
+}
+
 // deletedUnder gives what follow-ups keep of a name's deleted records, the latest first, even if a new one has taken it.
 func (g *gathering) deletedUnder(t threads, owner, name string) (records []schema.Record) {
 	kind, _, isRecord := board.KindOf(name)

@@ -783,6 +783,7 @@ components:
               open: {type: boolean, description: "There is still something to do, or that is not known."}
               item: {$ref: "#/components/schemas/Item"}
               queued: {$ref: "#/components/schemas/QueuedWrite"}
+        ended: {type: array, description: "The deleted records that have left the board, in the same form. One comes back if you send the floor of a follow-up that its heard lacks.", items: {type: object}}
         missing: {type: integer, description: The records that could not be reached.}
         broken: {type: integer, description: Those whose bodies are no records.}
         disputed: *count

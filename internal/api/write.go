@@ -152,6 +152,9 @@ func (s *Server) parseRest(r request, write *core.WriteRequest) error {
 	if err := cmp.Or(parseUrgency(r.Header, write), s.parseOrigin(r, write)); err != nil {
 		return err
 	}
+	if err := s.keepWordOfStatus(write); err != nil {
+		return err
+	}
 	s.nameRecord(write)
 	s.boundRecord(write)
 	return nil

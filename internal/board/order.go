@@ -70,7 +70,8 @@ func (o order) answers(i, j int) bool {
 // One that its writer had not seen gives way only as an earlier step on the same way: whoever is found is later evacuated.
 func (o order) replaces(i, j int) bool {
 	later, w := o.words[i], o.words[j]
-	return o.answers(i, j) || later.rank >= w.rank && later.Status != cancelled && !o.stepsBack[j] && !o.saw[j][i] && o.isLater(i, j)
+	wasSaidLater := o.isLater(i, j) && later.AgeMs+later.mended.Milliseconds() <= w.AgeMs
+	return o.answers(i, j) || later.rank >= w.rank && later.Status != cancelled && !o.stepsBack[j] && !o.saw[j][i] && wasSaidLater
 }
 
 // isLater reports whether the ages show word i to be later than word j.

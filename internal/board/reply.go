@@ -1,6 +1,7 @@
 package board
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -21,15 +22,17 @@ type Reply struct {
 
 	// Read gives the version of a follow-up that the writer last read or wrote, or 0.
 	Read func(schema.Item) uint64
-	// Wrote reports whether the writer has used a label. Other users of the device may have too.
+	// UnreadQueued are the IDs of the follow-ups that other users of the device have put in its outbox, and that the writer has not read.
+	UnreadQueued []uint64
+	// Wrote reports whether the note under a label is the writer's own.
 	Wrote func(label string) bool
 	// ReadOwn is the status in the record's body, if the writer has read that.
 	ReadOwn string
 }
 
-// Before returns what is left of the record whose name a saved one has taken: the same thread, in which the other follow-ups count.
+// Before returns what is left of the record whose name another has taken: the same thread, in which the other follow-ups count.
 func Before(r schema.Record) schema.Record {
-	it, thread := *r.Item, slices.Clone(r.FollowUps())
+	it, thread := *cmp.Or(r.Item, &schema.Item{}), slices.Clone(r.FollowUps())
 	for i, f := range thread {
 		thread[i].Counts = !f.Counts && f.Subject != schema.SubjectNewer
 	}
@@ -46,7 +49,7 @@ func (r Reply) Label() string {
 		if !slices.ContainsFunc(r.Thread, func(f schema.FollowUp) bool {
 			w, stands := wordOf(r.Kind, f)
 			return stands && w.By == r.Device && item.Look(f.Label) == item.Look(label) &&
-				(hasNote(f) && !r.Wrote(f.Label) || !isReplaced(f, r.Thread) && (!f.Counts || w.over > over || r.mayBeOfAnother(f)))
+				(HasNote(f) && !r.Wrote(f.Label) || !isReplaced(f, r.Thread) && (!f.Counts || w.over > over || r.mayBeOfAnother(f)))
 		}) {
 			return label
 		}
@@ -61,7 +64,8 @@ func (r Reply) NthLabel(n int) string {
 	return fmt.Sprintf("%s (%d)", r.Status, n)
 }
 
-func hasNote(f schema.FollowUp) bool {
+// HasNote reports whether a follow-up has a body.
+func HasNote(f schema.FollowUp) bool {
 	return f.Item != nil && f.Item.Bytes > 0 || f.Queued != nil && f.Queued.Bytes > 0
 }
 
@@ -79,7 +83,8 @@ func (r Reply) Parameters() (_ string, unread []schema.Claim) {
 	meant := r.meantByOver(o)
 	isKnown := func(i int) bool {
 		w := o.words[i]
-		return w.Waiting || r.Read(*w.follow.Item) >= w.follow.Item.Version || i == meant || w.rank <= rank && r.Status != cancelled && !o.stepsBack[i]
+		isRead := w.Waiting && !slices.Contains(r.UnreadQueued, w.follow.Queued.ID) || !w.Waiting && r.Read(*w.follow.Item) >= w.follow.Item.Version
+		return isRead || i == meant || w.rank <= rank && r.Status != cancelled && !o.stepsBack[i]
 	}
 	known := make([]bool, len(o.words))
 	for i := range known {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
@@ -16,9 +17,10 @@ import (
 type word struct {
 	schema.Claim
 	follow schema.FollowUp
-	rank   int    // of its status among its kind's
-	over   int    // the rank of the furthest status that its writer meant to take back, or -1
-	first  uint64 // the version that it was first saved as, or 0 in the outbox
+	rank   int           // of its status among its kind's
+	over   int           // the rank of the furthest status that its writer meant to take back, or -1
+	first  uint64        // the version that it was first saved as, or 0 in the outbox
+	mended time.Duration // how long after it was first said its note was last edited
 	// saw has the names of the words that its writer had seen. It is nil if the follow-up does not say.
 	saw []string
 	// savedName is how other words name it. Without a version it has only its waitingName, which its own device alone can use.
@@ -70,6 +72,7 @@ func wordOf(kind schema.Kind, f schema.FollowUp) (w word, stands bool) {
 	w.rank, w.over = slices.Index(kind.Statuses, w.Status), slices.Index(kind.Statuses, over)
 	if says {
 		w.saw = strings.Split(saw, sawSeparator)
+		w.mended, _ = cutMended(saw)
 	}
 	// The owner is left out, since another device may restore it. A version has 20 random bits.
 	if w.waitingName = shortName(w.By, f.Label, over, saw); w.first != 0 {

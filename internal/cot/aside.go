@@ -17,6 +17,19 @@ func (w Word) InFreeItem(words []Word, mayGo func(Word) bool, taken []string) Wo
 
 func (w Word) sharesItemWith(other Word) bool { return w.Owner == other.Owner && w.Name == other.Name }
 
+// Further returns copies of a new word for further items. They name the words that its writer knew of, and that its first item has no room for.
+func (w Word) Further(first Word, words []Word, knew func(Word) bool, taken []string) (copies []Word) {
+	after := append(slices.DeleteFunc(slices.Clone(words), first.sharesItemWith), first)
+	isLeft := func(old Word) bool { return knew(old) && !old.AddsNothingTo(w) && !IsReplaced(old, after) }
+	for taken = append(slices.Clone(taken), first.Name); len(copies) < len(words) && slices.ContainsFunc(after, isLeft); {
+		next := w.InFreeItem(words, knew, taken)
+		after = slices.DeleteFunc(after, next.sharesItemWith)
+		next = next.Replacing(after, isLeft)
+		after, copies, taken = append(after, next), append(copies, next), append(taken, next.Name)
+	}
+	return copies
+}
+
 // Outlasts reports whether a word has to stay though a program writes an event over it, since that only repeats the other side of its dispute.
 func (w Word) Outlasts(e Event, all []Word) bool {
 	next := WordOf(e, w.Owner, "")

@@ -211,6 +211,9 @@ func (w Word) idsOf(all []Word, knew func(Word) bool, roomBytes int) (ids []stri
 		for _, id := range old.seen {
 			replaced[id]++
 		}
+		if old.Says == w.Says { // it disputes nothing
+			replaced[old.id] += len(all)
+		}
 	}
 	slices.SortStableFunc(all, func(a, b Word) int { return replaced[a.id] - replaced[b.id] })
 	for _, old := range all {

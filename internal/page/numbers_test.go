@@ -20,3 +20,13 @@ func TestARecordsLongNumbersAreShownAndKeptAsWritten(t *testing.T) { // bug 1355
 		t.Errorf("the record is now %s", got)
 	}
 }
+
+func TestAFeaturesLongNumberIsShownOnItsCardAsWritten(t *testing.T) { // bug 1355
+	ada, _ := newPair(t)
+	ada.save("west", layerOf(house(-100, 0, 40, `"name":"School","damage":"No damage","parcel":16141183638984196173`)), client.WriteOptions{})
+	b := ada.open(atStart)
+	b.seeColour(-80, 0, undamaged)
+	b.tapMap(-80, 0)
+	b.see("School", "16141183638984196173")
+	b.look("long-number")
+}

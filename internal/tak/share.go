@@ -66,10 +66,15 @@ func (s *Server) shareDraft(ctx context.Context, c *session, e event, came time.
 	case word.Kind == cot.Track && !next.isCard && (!d.isFirst || word.Holds < cot.StandsFor):
 		s.tracks.join(next, maxWaitingTracks)
 		s.repeats.leave(word.Name)
-	case d.repeated != nil && slices.Equal(d.repeated.addressees, next.addressees) && !next.isCard && !s.mayRepeatNow(next):
+	case d.repeated != nil && d.further == nil && slices.Equal(d.repeated.addressees, next.addressees) && !next.isCard && !s.mayRepeatNow(next):
 		s.repeats.join(next, len(s.repeats)+1)
 		s.tracks.leave(word.Name)
 	default:
+		for _, further := range d.further {
+			if err := s.write(ctx, further); err != nil {
+				return err
+			}
+		}
 		return s.writeThen(ctx, next, note)
 	}
 	s.unsaved[word.Name] = inMemory
@@ -81,7 +86,8 @@ func (s *Server) shareDraft(ctx context.Context, c *session, e event, came time.
 // draft is an event as it is to be stored.
 type draft struct {
 	*entry
-	repeated   *entry // what stands for its writer, if it says just that
+	repeated   *entry   // what stands for its writer, if it says just that
+	further    []*entry // the same in further items, which name the words that its own type has no room for
 	isRedated  bool
 	isFirst    bool        // of its subject
 	byClock    []overruled // the words that it replaces only by its client's clock
@@ -128,5 +134,10 @@ func (s *Server) draftOf(c *session, e event, came time.Time, mayRepeat bool, ta
 		next = next.AsLatest()
 	}
 	d.entry, d.isFirst = entryOf(e, next.InFreeItem(words, knew, taken).Replacing(words, knew), 0), len(all) == 0
+	if word.Kind != cot.Track {
+		for _, further := range next.Further(d.word, words, knew, taken) {
+			d.further = append(d.further, entryOf(e, further, 0))
+		}
+	}
 	return d
 }

@@ -2,7 +2,9 @@ package writing
 
 import (
 	"cmp"
+	"slices"
 
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -54,13 +56,16 @@ func (wr *Writer) boundsOf(c *item.Commit, i store.Index, restores *item.Commit)
 	return nil
 }
 
-// restoredBounds leave out all between the version that is brought back and the one that it goes over.
+// restoredBounds leave out all between the version that is brought back and the one that it goes over, unless those are known to be its edits.
 func (wr *Writer) restoredBounds(c, restores *item.Commit, over item.Version) item.Bounds {
 	last := item.SameAsOf(c.Type).Version
 	bounds := item.Bounds{last - 1}
 	if restores != nil {
 		if last, bounds = restores.Version, item.BoundsOf(restores.Type); restores.Owner == wr.Identity.Device && (over == 0 || item.KinshipOf(c.Type) == item.AllKin) {
 			return bounds
+		}
+		if bounds != nil && restores.Owner == wr.Identity.Device && wr.hasOnlyEdited(restores, over) {
+			last = over
 		}
 		if bounds == nil && item.KinshipOf(restores.Type) == item.AllKin {
 			bounds = item.Bounds{0}
@@ -72,6 +77,24 @@ func (wr *Writer) restoredBounds(c, restores *item.Commit, over item.Version) it
 		return nil
 	}
 	return append(bounds, last, max(last, over))
+}
+
+// hasOnlyEdited reports whether this disk has signed each version from a commit up to its deletion over the one before, and none has begun another record.
+// A restore over a standing version may be undoing an edit that was about somebody else.
+func (wr *Writer) hasOnlyEdited(from *item.Commit, tip item.Version) bool {
+	if i, known := wr.Store.Find(from.Key()); known {
+		if bounds := item.BoundsOf(wr.Store.Type(i)); !wr.Store.Entry(i).Deleted || bounds != nil && !slices.Equal(bounds.Starts(), item.BoundsOf(from.Type).Starts()) {
+			return false
+		}
+	}
+	for tip > from.Version {
+		r := wr.receipts.byVersion[holding.VersionID{Key: from.Key(), Version: tip}]
+		if r == nil || r.created || !r.sawOver || r.over >= tip {
+			return false
+		}
+		tip = r.over
+	}
+	return tip == from.Version
 }
 
 // noteFollowed keeps what a follow-up's first try has found, since another record may have that name by its repeat.

@@ -10,4 +10,4 @@
 
 **Cost.** A layer is parsed twice.
 
-**Test.** `TestARecordsLongNumbersAreShownAndKeptAsWritten`. The map's card has none.
+**Test.** `TestARecordsLongNumbersAreShownAndKeptAsWritten` and `TestAFeaturesLongNumberIsShownOnItsCardAsWritten`.

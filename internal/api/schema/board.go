@@ -100,4 +100,7 @@ type Board struct {
 	Disputed int      `json:"disputed"`
 	Unplaced int      `json:"unplaced"` // records left out of an area only for having no place
 	Behind   bool     `json:"behind"`
+
+	// Ended are the deleted records that have left the board. A client that has seen a follow-up which one lacks puts that one back.
+	Ended []Record `json:"ended,omitempty"`
 }

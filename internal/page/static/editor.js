@@ -3,7 +3,7 @@
 
 import { expected, getOutbox, send } from "./api.js";
 import { bodyElement, captionElement, checksum } from "./body.js";
-import { parameter, unknownType } from "./contenttype.js";
+import { parameter, unknownType, withParameter } from "./contenttype.js";
 import { actions, button, el, notice, show, swapButton, table } from "./dom.js";
 import { Draft } from "./draft.js";
 import { Form, utf8 } from "./form.js";
@@ -312,6 +312,9 @@ function open(view, form, heading, { leave, about, target, onSaved }) {
   }
 }
 
+/** Leaves out what the device keeps of a status whose note is edited. @param {string} type */
+const givenPart = (type) => withParameter(withParameter(withParameter(type || unknownType, "saw"), "over"), "about") + parameter(type, "about");
+
 /**
  * Where a repeat cannot tell whether a write was saved, its item can. This waits until that can be read.
  * @param {View} view @param {Sent} sent @returns {Promise<boolean>}
@@ -322,7 +325,7 @@ async function stands(view, { write, type, checksum: sum }) {
     const own = await latestOwn(lasting, write.name).catch(expected);
     if (own instanceof Error) continue;
     const samePlace = write.place === undefined || (own.place && placeText(own.place)) === (write.place && placeText(write.place));
-    return own.over !== write.over && own.body !== undefined && checksum(own.body) === sum && (own.body.type || unknownType) === (type || unknownType) &&
+    return own.over !== write.over && own.body !== undefined && checksum(own.body) === sum && givenPart(own.body.type) === givenPart(type) &&
       own.urgent === write.urgent && samePlace;
   }
 }

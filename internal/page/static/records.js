@@ -24,7 +24,7 @@ import { firstVersion, keyOf } from "./threads.js";
  *   & ({item: Item, queued?: undefined} | {item?: undefined, queued: QueuedWrite})} BoardRecord
  */
 /** @typedef {{kind: string, sector: string, status: string, records: number, people: number, before_edit?: number}} Count */
-/** @typedef {{kinds: Kind[], counts: Count[], records: BoardRecord[], missing: number, broken: number, disputed: number, behind: boolean}} Board */
+/** @typedef {{kinds: Kind[], counts: Count[], records: BoardRecord[], ended?: BoardRecord[], missing: number, broken: number, disputed: number, behind: boolean}} Board */
 
 /** @param {string} word */
 export const capital = (word) => word.charAt(0).toUpperCase() + word.slice(1);
@@ -84,7 +84,7 @@ export class Records {
       this.#floors.set(`${owner}/${name}`, floor);
       [this.#room, isBelow] = [this.#room - bytes, true];
     };
-    for (const record of board.records) {
+    for (const record of [...board.records, ...(board.ended ?? [])]) {
       const { item, fields, heard, present, disputes } = record;
       if (item) check(ageing(item, "age_ms", "checked_ms"), Boolean(fields || item.deleted));
       for (const word of heard) check(word, true);
@@ -92,7 +92,8 @@ export class Records {
       for (const seen of seenFollowUps.get(keyOf(record)) ?? []) {
         if (statuses.includes(statusWord(seen.original.label)) && !heard.some((word) => keyOf(word) === keyOf(seen))) check({ ...seen, version: 0 }, false);
       }
-      if (isUnsent) withhold(board, record);
+      if (isUnsent && board.ended?.includes(record)) board.records.push({ ...record, outdated: true });
+      else if (isUnsent) withhold(board, record);
       [this.isWhole, isUnsent] = [this.isWhole && !isUnsent, false];
       for (const claim of [present, ...disputes]) ageing(claim, "age_ms");
     }
@@ -161,16 +162,19 @@ export function statusPanel(view, { owner, name }, ofDeleted = false) {
     const record = board.records.find((one) => !ofDeleted || (isDeleted(one) && [null, String(one.after ?? 0)].includes(view.parameters.get("after"))));
     const statuses = board.kinds.find((kind) => kind.name === record?.kind)?.statuses;
     for (const word of record?.heard ?? []) raiseOpened({ incident: view.status().incident_id, ...word }, word.version);
-    draw = () => show(panel, ...(record && statuses ? panelOf(record, statuses, ofDeleted, view.status().place) : [ofDeleted && notice("plain", "It is no longer on the board")]));
+    draw = () => show(panel, ...(record && statuses ? panelOf(view, record, statuses, ofDeleted) : [ofDeleted && notice("plain", "It is no longer on the board")]));
     draw();
   });
   return panel;
 }
 
-/** @param {BoardRecord} record @param {string[]} statuses @param {boolean} isAlone on its screen @param {Place | null} here */
-function panelOf(record, statuses, isAlone, here) {
+/** @param {View} view @param {BoardRecord} record @param {string[]} statuses @param {boolean} isAlone on its screen */
+function panelOf(view, record, statuses, isAlone) {
   const { owner, name, present, disputes, furthest, saw, place, problem, fields } = record;
-  const seen = isDeleted(record) ? 0 : firstVersion(record.item ?? record.queued);
+  const { place: here, incident_id: incident } = view.status();
+  // While the listed version is out of reach, the person has seen at most an earlier one.
+  const read = fields || !record.item ? 0 : raiseUnlabelled({ incident, owner, name });
+  const seen = isDeleted(record) ? 0 : read && read !== record.item?.version ? read : firstVersion(record.item ?? record.queued);
   const move = (/** @type {string} */ say, /** @type {number} */ rank) => linkButton(capital(say), link("follow-up", {
     owner, name, say, saw, at: place ? placeText(place) : "", ...(seen !== undefined && { seen: String(seen) }), ...(record.about && { about: String(record.about) }),
     ...((rank < statuses.indexOf(furthest) || say === "cancelled") && { over: furthest }),

@@ -4,7 +4,7 @@
 import { Refusal, expected, itemPath, list, send, toHeader } from "./api.js";
 import { previewOf } from "./attachment.js";
 import { base64 } from "./body.js";
-import { notice } from "./dom.js";
+import { actions, button, notice } from "./dom.js";
 import { raiseFloor } from "./floors.js";
 import { extentText, placeText } from "./geo.js";
 import { refreshMs, sleep } from "./live.js";
@@ -43,13 +43,14 @@ addEventListener("beforeunload", (event) => unsettled > 0 && event.preventDefaul
  * @param {Sending} sending
  * @param {(outcome: HTMLElement) => void} tell is given the state of a write that has not succeeded
  * @param {boolean} resumed an earlier page sent it, and did not learn how that ended
- * @returns {Promise<"taken" | "unseen" | "outdated" | "refused" | "overtaken" | "discarded">} taken is saved or queued, and unseen is a deletion of
+ * @returns {Promise<"taken" | "unseen" | "outdated" | "refused" | "overtaken" | "discarded" | "given up">} taken is saved or queued, and unseen is a deletion of
  *   what had never left the outbox. An outdated write is refused for its condition. An overtaken one may have been saved before its item changed.
  */
 export async function save(status, write, sending, tell, resumed = false) {
   const init = { method: write.body ? "PUT" : "DELETE", body: write.body?.bytes, headers: headersOf(write, sending) };
   if (resumed) init.headers.set("Cairn-Repeat-After-Guessed", "true");
   const began = performance.now();
+  let givenUp = false;
   unsettled++;
   try {
     const preview = write.body && (await previewOf(write.body));
@@ -75,7 +76,13 @@ export async function save(status, write, sending, tell, resumed = false) {
         tell(unconfirmed(answer.message, "Open the item to see what it says now."));
         return "overtaken";
       }
-      tell(unconfirmed(answer instanceof Refusal && leavesDoubt(answer) ? "The device cannot tell yet." : answer.message, "Keep this page open: it asks again until it knows."));
+      if (givenUp) {
+        tell(unconfirmed("Look for it under Items before you try again, or it may be saved twice."));
+        return "given up";
+      }
+      const state = unconfirmed(answer instanceof Refusal && leavesDoubt(answer) ? "The device cannot tell yet." : answer.message, "Keep this page open: it asks again until it knows.");
+      if (inDoubt) state.append(actions(button("Stop asking", () => (givenUp = true)))); // a full disk may never tell
+      tell(state);
       await sleep(refreshMs);
     }
   } finally {

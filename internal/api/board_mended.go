@@ -1,0 +1,39 @@
+package api
+
+import (
+	"bytes"
+	"io"
+	"path"
+
+	"example.com/cairn/internal/board"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+)
+
+// keepWordOfStatus is for a write over a standing status that does not say anew what its writer has seen, and so only mends its note.
+func (s *Server) keepWordOfStatus(write *core.WriteRequest) error {
+	_, name, _ := item.Followed(write.Name)
+	if kind, _, isRecord := board.KindOf(name); !isRecord || !kind.HasStatus(path.Base(write.Name)) || item.SameAsOf(write.Type).Version != 0 {
+		return nil
+	}
+	last, given := s.lastType(write.Name), item.MediaType(write.Type)
+	if earlier, body := s.earlier(write); item.IsUrgent(last) != item.IsUrgent(write.Type) && item.MediaType(last) == given && earlier.Place == write.Place {
+		if before, _ := io.ReadAll(io.LimitReader(body, item.MaxUrgentBytes+1)); bytes.Equal(before, write.Body) {
+			return nil // it will be signed as the same version
+		}
+	}
+	age, trust := s.ageOfLast(write.Name)
+	room := item.MaxGivenTypeBytes
+	if item.IsUrgent(write.Type) {
+		room -= len(item.MarkUrgent(""))
+	}
+	mended, fits := board.Mended(item.ServedType(write.Type), item.MediaType(last), age, trust == history.Measured, room)
+	if !fits {
+		return badRequest("Nothing changed: the content type or caption is too long to go with this status. Shorten it, or write another follow-up.")
+	}
+	if mended != item.ServedType(write.Type) {
+		write.Type = write.Type[:len(write.Type)-len(given)] + mended
+	}
+	return nil
+}

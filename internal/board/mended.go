@@ -1,0 +1,60 @@
+package board
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/cairn/internal/item"
+)
+
+// An edit of a follow-up's note makes it young, but its status is no newer for that. So its saw= begins with
+// the seconds since that was first said, in base 36. That is longer than any name.
+var mendedInSaw = regexp.MustCompile(`^m([0-9a-z]{5})(\.|$)`)
+
+// longAgo is the most that fits there, and stands for a time that is not known.
+const longAgo = (36*36*36*36*36 - 1) * time.Second
+
+func cutMended(saw string) (earlier time.Duration, names string) {
+	if found := mendedInSaw.FindStringSubmatch(saw); found != nil {
+		seconds, _ := strconv.ParseInt(found[1], 36, 64)
+		return time.Duration(seconds) * time.Second, saw[len(found[0]):]
+	}
+	return 0, saw
+}
+
+// Mended returns the type for a write over a status of this type and age. Unless it says anew what its writer has seen,
+// it replaces and takes back no more than that did. roomBytes is without about=.
+func Mended(given, last string, age time.Duration, isMeasured bool, roomBytes int) (_ string, fits bool) {
+	lastSaw, said := item.Parameter(last, "saw")
+	givenSaw, says := item.Parameter(given, "saw")
+	earlier, saw := cutMended(lastSaw)
+	if _, givenSaw = cutMended(givenSaw); !said || says && givenSaw != saw {
+		return given, true
+	}
+	about, named := item.About(given)
+	if lastAbout, wasNamed := item.About(last); named && wasNamed && about != lastAbout { // its writer has read on
+		return given, true
+	}
+	if earlier = min(earlier+age+time.Second, longAgo); !isMeasured {
+		earlier = longAgo
+	}
+	bare, end := item.WithoutSeen(given), ""
+	if _, corrects := item.Parameter(given, "over"); !says && !corrects {
+		if over, corrected := item.Parameter(last, "over"); corrected {
+			bare += "; over=" + over
+		}
+	}
+	if named {
+		end = fmt.Sprint("; about=", about)
+	}
+	names := strings.FieldsFunc(fmt.Sprintf("m%05s.%s", strconv.FormatInt(int64(earlier/time.Second), 36), saw), func(r rune) bool { return r == '.' })
+	for ; len(names) > 0; names = names[:len(names)-1] {
+		if mended := bare + "; saw=" + strings.Join(names, sawSeparator); len(mended) <= roomBytes {
+			return mended + end, true
+		}
+	}
+	return "", false
+}

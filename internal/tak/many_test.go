@@ -1,0 +1,56 @@
+package tak
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/cot"
+	"example.com/cairn/internal/knownbug"
+)
+
+// sayApart stores a marker in so many words that know nothing of each other, as from phones at as many devices that were apart.
+func (s *station) sayApart(count int, uid, remarks string) {
+	e := must(cot.Parse([]byte(marker(uid, remarks, time.Now()))))
+	for n := range count {
+		word := cot.WordOf(e, s.name, fmt.Sprint("phone-", n)).Named(schema.SpareEventName("tak/"+uid, 2+n))
+		must(s.api.Put(s.t.Context(), word.Name, e.Bytes(), client.WriteOptions{Type: word.Type(), Queue: true, Wait: client.NoWait}))
+	}
+}
+
+// Bug 1437.
+func TestAClientReplacesMoreWordsThanOneTypeCanName(t *testing.T) {
+	const words = 20
+	s := newStations(t, "ada", "bo")
+	s[1].sayApart(words, "house", "GAS")
+	merge(0, s...)
+	crew := s[0].connectAs("Crew")
+	crew.see("house", "GAS")
+	crew.settle()
+	for _, remarks := range []string{"AIRED", "CLEAR", "CLEAR", "SHUT"} {
+		crew.say(s, marker("house", remarks, time.Now()))
+		s[1].draws("house", remarks)
+	}
+	for range 2 {
+		crew.say(s, deletion("house", time.Now()))
+		s[1].draws("house")
+	}
+	if fourth := must(s[0].api.Entry(t.Context(), "ada", schema.SpareEventName("tak/house", 4))); fourth.Version != 0 {
+		t.Error("each edit takes more items")
+	}
+}
+
+func TestAProgramReplacesMoreWordsThanOneTypeCanName(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[1].sayApart(20, "house", "GAS")
+	merge(0, s...)
+	later := time.Now().Add(time.Second).Truncate(time.Millisecond)
+	s[0].put("house", marker("house", "AIRED", later), later)
+	merge(0, s...)
+	if judge := knownbug.Always(t, 1437, "^the old word disputes it$"); strings.Contains(s[1].features("house"), "GAS") {
+		judge.Error("the old word disputes it")
+	}
+}
