@@ -51,8 +51,9 @@ It does not check that a release rests on holders heard in this run.
 | R1.8 | [Bug 1349](bugs/1349-last-copies-evicted.md) fixes what a device can know |
 | R1.9 | [Bug 1288](bugs/1288-edit-drops-pin-abroad.md) fixes one part |
 | R3.8 | Fixed as [bug 1236](bugs/1236-nearly-full-budget-refuses-deletions.md) |
-| R3.7 | Bug 1006 gave bundles their reserve. A chunk can still stay for ten minutes after a kill |
-| R3.5, R3.9 to R3.11, R3.13, the refusal of bug 1048 | Not tried |
-| R3.14 | Not tried: the test machine's kernel lists no FAT |
+| R3.7 | Bug 1006 gave bundles their reserve. The chunks are [bug 1419](bugs/1419-crash-brings-back-deleted-chunks.md) |
+| R3.5, R3.13 | Not tried |
+| R3.9, R3.11, R3.14 | Bugs [1421](bugs/1421-card-that-is-kept-full.md), [1422](bugs/1422-handover-hides-its-cause.md) and [1420](bugs/1420-remounted-card-has-another-id.md) |
+| R3.10 | [Bug 1048](bugs/1048-read-without-room.md) |
 
 Two leads on large bodies were not tried either: that ranges make claims without bound, and doubt that begins during a transfer of chunks.

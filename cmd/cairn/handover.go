@@ -57,6 +57,12 @@ func describeHandover(progress client.Handover, to []string) string {
 	if progress.Refused > 0 {
 		text += fmt.Sprintf(`; the outbox keeps %s, so save or discard them with "cairn outbox"`, formatCount(progress.Refused, "refused write"))
 	}
+	if progress.Unreadable > 0 {
+		text += fmt.Sprintf("; the disk fails to read %d, so bring another holder into reach", progress.Unreadable)
+	}
+	if progress.Doubted > 0 {
+		text += fmt.Sprintf(`; %d may be outdated by news that has yet to come, see "cairn status"`, progress.Doubted)
+	}
 	switch {
 	case progress.Outsiders > progress.Full || progress.Left == progress.Refused:
 		return text

@@ -62,5 +62,6 @@ func (s *Server) handover(w http.ResponseWriter, r request) error {
 	return writeJSON(w, http.StatusOK, schema.Handover{
 		Safe: left == 0, Items: max(progress.Items, left), Left: left, BytesLeft: progress.BytesLeft, Outsiders: progress.Outsiders,
 		Missing: append([]string{}, holdup.Missing...), Queued: queued.Waiting, Refused: queued.Refused, Leaving: holdup.Leaving, Full: holdup.Full,
+		Unreadable: holdup.Unreadable, Doubted: holdup.Doubted,
 	})
 }

@@ -938,6 +938,8 @@ components:
         missing: {type: array, items: *text, description: OWNER/NAME of the first few that are left.}
         queued: {type: integer, description: "Of those left, the writes that wait in the outbox."}
         refused: {type: integer, description: "Of those left, the refused writes that the outbox keeps."}
+        unreadable: {type: integer, description: "Of those left, the bodies that the disk fails to read."}
+        doubted: {type: integer, description: "Of those left, the versions that may be outdated, since the device lacks news."}
         leaving: {type: integer, description: "Devices in reach that do not count, since they hand over too, are low or have no sound disk."}
         full: {type: integer, description: Devices in reach that have no room for the copies.}
     Neighbour:

@@ -29,6 +29,7 @@ type Device interface {
 	Has(item.Key, item.Version) bool
 	Misses(item.Key, item.Version) bool
 	Unnamed() int
+	UseFile() (done func())
 	Secure([]item.Key) error
 	Unbudgeted() int64
 	Revoke(identity.Revocation) (core.Revoking, error)
@@ -52,6 +53,7 @@ func Export(w io.Writer, d Device, order Order) error {
 	if order.Prefix+order.Owner != "" && len(d.List(query).Items) == 0 {
 		return ErrNoMatch
 	}
+	defer d.UseFile()()
 	gaps := surveyGaps(d, order) // first, so that news which comes meanwhile is not taken to be in the file
 	if err := writeFirstLine(w, d.Identity().IncidentID); err != nil {
 		return err

@@ -65,6 +65,7 @@ func (t taken) whyLacking() error {
 
 // importVersions counts a version only if it is on d's disk in the end, and will stay there.
 func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (result schema.Imported, err error) {
+	defer d.UseFile()()
 	result.Reasons = []string{}
 	var all []taken
 	_, err = readVersions(file, d.Identity().IncidentID, func(_ int, head versionHead, sealed []byte, intact bool) error {

@@ -62,3 +62,23 @@ func TestAnImportBlamesAFileThatLacksAChunk(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileThatIsDoneWithLeavesItsPhotosEvictable(t *testing.T) { // bug 1442
+	ids := enroll(t, "ada", "bo", "cy")
+	for _, exports := range []bool{false, true} {
+		bo, err := node.Open(node.Config{Identity: ids[1], DataDir: t.TempDir(), BudgetBytes: 5_000_000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer bo.Close()
+		if _, err = Import(photosOf(ids[0], 9, 0), bo); err == nil && exports {
+			err = Export(new(bytes.Buffer), bo, Order{})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := Import(photosOf(ids[2], 3, 0), bo); err != nil || got.Fresh != 3 {
+			t.Errorf("the next file gives %+v, %v", got, err)
+		}
+	}
+}

@@ -16,6 +16,9 @@ import (
 // lingersFor is how long a chunk stays that nothing names, since a transfer that was broken off may go on.
 const lingersFor = 10 * time.Minute
 
+// suspectLingersFor is the same for one that a start has found, and that may be of a deleted body.
+const suspectLingersFor = 30 * time.Second
+
 // Standing is how firmly a chunk is held.
 type Standing byte
 
@@ -45,8 +48,9 @@ type Config struct {
 // Ledger is one device's account of its chunks.
 type Ledger struct {
 	Config
-	claims []*Claim
-	lists  map[bodyID]*listed
+	claims  []*Claim
+	lists   map[bodyID]*listed
+	started bool // the chunks from before the start have been seen
 
 	// These are made anew from the lists and claims.
 	marked, settled bool
@@ -216,7 +220,7 @@ func (l *Ledger) Settle(now time.Duration) {
 			_ = l.Store.Update(b) // the next tick tries again
 		}
 	}
-	if pinned {
+	if l.started = true; pinned {
 		l.Store.Flush()
 	}
 }
@@ -247,6 +251,8 @@ func (l *Ledger) isSpent(now time.Duration, b store.Body, standing Standing) boo
 	goesAt, seen := l.goesAt[b.Index]
 	if standing != Unlisted && l.owns(b.Index) {
 		goesAt = now
+	} else if standing == Unlisted && !l.started && !l.owns(b.Index) && l.WasDeleted(l.Store.ItemOf(b.Index), 1) {
+		goesAt = now + suspectLingersFor
 	} else if standing != Unlisted || !seen {
 		goesAt = now + lingersFor
 	}

@@ -89,8 +89,28 @@ func (n *Node) holdOn(now time.Duration, p chunks.Part) {
 func (n *Node) hold(i store.Index, s *item.Sealed) {
 	if s != nil && s.IsLarge() && s.Version == n.store.Entry(i).Version {
 		f := n.fetchOf(i, s.Version, chunks.Parts(s), false)
-		f.heldUntil = n.now + heldFor
-		f.lend() // nobody says when the file is done
+		if f.heldUntil = n.now + heldFor; f.fileDone == nil {
+			f.fileDone = f.lend()
+		}
+	}
+}
+
+// UseFile says that an import or export begins. Once none is under way, what they have held may be evicted.
+func (n *Node) UseFile() (done func()) {
+	n.fetching.files++
+	return func() {
+		if n.fetching.files--; n.fetching.files > 0 {
+			return
+		}
+		n.endFetches(func(f *fetch) bool {
+			if f.fileDone == nil {
+				return false
+			}
+			f.fileDone()
+			f.fileDone = nil
+			return f.lent == 0 && n.now >= f.wantedUntil
+		})
+		n.settleChunks()
 	}
 }
 

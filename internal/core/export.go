@@ -18,12 +18,15 @@ func (n *Node) Export(clock Clock, owner, name string) (s *item.Sealed, age time
 		return nil, 0, false
 	}
 	e := n.store.Entry(i)
-	if s = n.store.Tombstone(i); s == nil && n.holdsWhole(i) {
+	if s = n.store.Tombstone(i); s == nil && (n.holdsWhole(i) || n.hasSavedPending(i)) {
 		s, _ = n.store.Get(i, e.Version) // the store drops and reports a damaged body
 	}
 	n.hold(i, s)
 	return s, max(now-e.SavedAt, 0), s != nil
 }
+
+// hasSavedPending reports whether the listed version is here as a write that the disk has yet to pin. News of it shows that it is saved.
+func (n *Node) hasSavedPending(i store.Index) bool { return n.isPending(i, n.store.Entry(i).Version) }
 
 // Witnesses returns the proof that an exported version has replaced those of much earlier runs, or nil.
 func (n *Node) Witnesses(s *item.Sealed) []byte { return n.keeper.Shelf.ExportWitnesses(&s.Commit) }
@@ -102,7 +105,7 @@ func (n *Node) Misses(key item.Key, version item.Version) bool {
 		return false
 	}
 	b, _ := n.store.Body(i, version)
-	return n.store.Misses(i, version) || b.Role != store.Copy && n.chunks.Lacks(b)
+	return n.store.Misses(i, version) || b.Role == store.Pending || b.Role != store.Copy && n.chunks.Lacks(b)
 }
 
 // lacksOwn reports whether s is the body of an own item's version in the catalog, which a sound device has thus accepted.
@@ -125,10 +128,10 @@ func (n *Node) WithoutBackup() (count int) {
 	return count
 }
 
-// isOnTwoDisks reports whether a pinned body has a partner, and is past waiting for this device's own disk.
+// isOnTwoDisks reports whether a pinned body has a partner, and is past waiting for this device's own disk, or for a second other one if it has none.
 func (n *Node) isOnTwoDisks(b store.Body) bool {
 	onDisk, _ := n.store.OnDisk(b.Index, b.Version)
-	return b.Partner != 0 && onDisk.Role == store.Pinned && !n.chunks.Lacks(b) && n.chunks.SyncedBody(b)
+	return b.Partner != 0 && onDisk.Role == store.Pinned && !n.chunks.Lacks(b) && n.chunks.SyncedBody(b) && !n.lacksSecondDisk(n.store.Entry(b.Index).Key)
 }
 
 // SyncCopies has the next Flush cover these items' copies too.

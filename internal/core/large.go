@@ -53,6 +53,7 @@ type fetch struct {
 	doublings              int           // see hungryAfter
 	unfit                  bool          // the budget has no room for the rest
 	lent                   int           // to so many answers, whose clients may still be taking them
+	fileDone               func()        // ends the lending to a file, or is nil
 }
 
 // lend holds the chunks for an answer, until heldUntil or the one call of done.
@@ -66,6 +67,7 @@ type fetching struct {
 	list    []*fetch
 	worth   map[store.Index]float32 // of the chunks that are asked for ahead
 	filling map[store.Index]bool    // those of them that only complete a base
+	files   int                     // that are being imported or exported
 	due     bool
 	swept   bool // the chunks from before the start are being read back, or have been
 }

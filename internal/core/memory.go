@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -41,6 +42,17 @@ func (n *Node) watchInMemory(w memoryWrite) {
 
 func (n *Node) lacksSecondDisk(key item.Key) bool {
 	return n.config.InMemory && !n.keeper.OnTwoOthers(key)
+}
+
+// memoryRisks tells of the writes that are unconfirmed for that reason, since a queued one is no longer listed in the outbox.
+func (n *Node) memoryRisks() []string {
+	if !n.config.InMemory {
+		return nil
+	}
+	if count := n.WithoutBackup(); count > 0 {
+		return []string{fmt.Sprintf("Items of this device's own whose latest write is not known to be on two disks: %d.", count)}
+	}
+	return nil
 }
 
 // answerWrites passes the writer's results on, as far as they are true, and returns when to look again.

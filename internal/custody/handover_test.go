@@ -240,3 +240,14 @@ func TestABackupThatIsHandedOverAfterItsCopyGetsASecondHolder(t *testing.T) {
 		t.Errorf("its holders are %v", holders)
 	}
 }
+
+func TestAHandoverSaysThatABodyCannotBeRead(t *testing.T) { // bug 1422
+	c := newCrew(t, 1, 3)
+	owner := c.devices[0]
+	owner.save("note", "own")
+	c.devices[1].kill()
+	owner.hiccups.FS = looseContact{owner.disk}
+	if owner.handOver(12*time.Second, c.devices[2]); owner.Holdup().Unreadable != 1 {
+		t.Errorf("it is held up by %+v", owner.Holdup())
+	}
+}

@@ -84,6 +84,7 @@ type Dir struct {
 
 	mountMu sync.Mutex
 	mount
+	label                   string // see LabelFile
 	remounts                int
 	namesChanged, namesLost bool // since the last SyncDir; and on a mount that has gone
 	unnamed                 bool // the new folder's own name has yet to be synced
@@ -105,6 +106,7 @@ func Open(dir string) (*Dir, error) {
 		return nil, err
 	}
 	d := &Dir{path: dir, mount: m}
+	d.label = d.readLabel()
 	if err := d.claim(); err != nil {
 		m.handle.Close()
 		return nil, fmt.Errorf("%s: %w", dir, err)
@@ -237,9 +239,23 @@ func (d *Dir) Append(name string, data []byte) error {
 		if err != nil {
 			return err
 		}
-		_, err = f.Write(data)
+		if _, err = f.Write(data); err == nil {
+			allocateAhead(f)
+		}
 		return errors.Join(err, f.Close())
 	})
+}
+
+// A file that grows takes aheadBytes before it needs them, while the disk has ample room. So another program that fills the disk does not stop it at once.
+const aheadBytes, ampleBytes = 256 << 10, 4 << 20
+
+func allocateAhead(f *os.File) {
+	var file unix.Stat_t
+	var system unix.Statfs_t
+	fd := int(f.Fd())
+	if unix.Fstat(fd, &file) == nil && file.Blocks*512 < file.Size+aheadBytes/2 && unix.Fstatfs(fd, &system) == nil && int64(system.Bavail)*system.Bsize >= ampleBytes {
+		_ = unix.Fallocate(fd, unix.FALLOC_FL_KEEP_SIZE, file.Size, aheadBytes) // not every file system can
+	}
 }
 
 // Truncate implements FS.
@@ -269,7 +285,13 @@ func (d *Dir) SyncEach(names []string) error {
 
 // Rename implements FS.
 func (d *Dir) Rename(from, to string) error {
-	return d.create(to, func(path string) error { return os.Rename(d.join(from), path) })
+	err := d.create(to, func(path string) error { return os.Rename(d.join(from), path) })
+	if err == nil && to == LabelFile {
+		d.mountMu.Lock()
+		defer d.mountMu.Unlock()
+		d.label = d.readLabel()
+	}
+	return err
 }
 
 // Remove implements FS.

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // A card that drops off its bus and is mounted again has the same path, but the old handle neither locks nor syncs it.
@@ -18,14 +21,32 @@ var (
 
 // mount is a folder as one mounting of its file system has it.
 type mount struct {
-	handle *os.File // holds the lock
-	info   os.FileInfo
-	same   folderID // in any mounting
+	handle   *os.File // holds the lock
+	info     os.FileInfo
+	id       folderID
+	mounting [2]uint64 // its device, and its number if the system gives that
 }
 
+// folderID is the same in any mounting of some file systems. Others number themselves by their block device, and FAT numbers its inodes anew.
 type folderID struct {
 	system syscall.Fsid
 	inode  uint64
+}
+
+// LabelFile has a text that only this folder and its copies have. For a folder inside that one, it is in the parent.
+const LabelFile = "format"
+
+func (d *Dir) readLabel() string {
+	text, err := os.ReadFile(filepath.Join(d.path, LabelFile))
+	if err != nil {
+		text, _ = os.ReadFile(filepath.Join(d.path, "..", LabelFile)) // without one it is known only by its ID
+	}
+	return string(text)
+}
+
+// isAgain reports whether m is this folder in another mounting. A copy that is moved into its place in the same one is not.
+func (d *Dir) isAgain(m mount) bool {
+	return m.id == d.id || d.label != "" && d.label == d.readLabel() && m.mounting != d.mounting
 }
 
 func openMount(path string) (m mount, err error) {
@@ -39,7 +60,10 @@ func openMount(path string) (m mount, err error) {
 	if err != nil {
 		return m, errors.Join(err, m.handle.Close())
 	}
-	m.same = folderID{system.Fsid, m.info.Sys().(*syscall.Stat_t).Ino}
+	var more unix.Statx_t
+	_ = unix.Statx(int(m.handle.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &more) // failing that, the device must tell
+	folder := m.info.Sys().(*syscall.Stat_t)
+	m.id, m.mounting = folderID{system.Fsid, folder.Ino}, [2]uint64{folder.Dev, more.Mnt_id}
 	return m, nil
 }
 
@@ -70,7 +94,7 @@ func (d *Dir) follow() (remounted bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if err = errReplaced; m.same == d.same {
+	if err = errReplaced; d.isAgain(m) {
 		err = m.lock()
 	}
 	if err != nil {

@@ -36,6 +36,12 @@ func Outlives(c, old *item.Commit, revoked Revoked) bool {
 	return c.Version > old.Version && (c.Follows(old) || MarkOf(c) == mark || c.Passes(mark) || restoredTwice)
 }
 
+// IsLaterThanRevoked reports whether signatures alone show that a commit was written after a revoked key's, though it does not outlive that.
+// It descends from it, as a finder's may too, or is a replacement's new write.
+func IsLaterThanRevoked(c, old *item.Commit, revoked Revoked) bool {
+	return c.Version > old.Version && revoked(old) && !c.IsRestored() && (c.Follows(old) && !c.Again || c.Supplants && !revoked(c))
+}
+
 // saysTheSame compares all that a writer gives. The digest covers only the body, and a deletion has that of an empty one.
 func saysTheSame(a, b *item.Commit) bool {
 	return a.Digest == b.Digest && a.Deleted == b.Deleted && a.Place == b.Place &&

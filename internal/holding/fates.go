@@ -174,6 +174,19 @@ func (s *Shelf) clearAncestors(b store.Body) {
 	}
 }
 
+// noticeOf returns what a holder can tell of a displaced body by itself. A lost device's may have no owner in reach to settle it.
+func (s *Shelf) noticeOf(b store.Body) notice {
+	if s.Host.RevokedKeys() == 0 || s.Notices.States[s.idOf(b)] > Kept {
+		return Kept
+	}
+	if old := s.Commit(b); old != nil && s.Host.Flags(old) {
+		if top := s.BodyOf(VersionID{old.Key(), s.Highest(old.Key())}); top != nil && history.IsLaterThanRevoked(&top.Commit, old, s.Host.Flags) {
+			return Settled
+		}
+	}
+	return Kept
+}
+
 // review makes the displaced bodies known, and drops what has been discarded or has had its time.
 func (s *Shelf) review() {
 	var displaced []store.Body
@@ -186,7 +199,7 @@ func (s *Shelf) review() {
 			s.seekEvidence(b) // the last run did not tell of it, and may have been asking, or failed to erase it
 		}
 		if displaced = append(displaced, b); !s.awaitsEvidence(b) {
-			s.Notices.Set(s.idOf(b), Kept)
+			s.Notices.Set(s.idOf(b), s.noticeOf(b))
 		}
 	}
 	s.askForEvidence(displaced)

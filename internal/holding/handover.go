@@ -30,6 +30,9 @@ type Holdup struct {
 	Missing []string // OWNER/NAME of the first few that are left
 	Leaving int      // devices in reach that do not count, since they hand over too, are low or have no sound disk
 	Full    int      // devices in reach that have had no room for a copy
+
+	// Of those that are left, so many cannot be read from the disk just now, and so many may be outdated and wait for news.
+	Unreadable, Doubted int
 }
 
 // handover gets all that this device holds pinned on devices that stay. Only their own word counts, see stocktake.
@@ -205,7 +208,7 @@ func (h *handover) renew(to []item.DeviceID) Progress {
 }
 
 func (h *handover) report() (report Progress) {
-	h.holdup = Holdup{}
+	h.holdup = Holdup{Unreadable: h.Store.Strays()}
 	cargo := h.cargo()
 	left := h.unshown(cargo)
 	if len(left) == 0 && h.Now >= h.checkedUntil {
@@ -221,6 +224,11 @@ func (h *handover) report() (report Progress) {
 	for _, b := range left {
 		if report.BytesLeft += int64(b.Bytes); len(h.holdup.Missing) < namedLeft {
 			h.holdup.Missing = append(h.holdup.Missing, h.Store.Owner(b.Index)+"/"+h.Store.Name(b.Index))
+		}
+		if _, here := h.Store.Body(b.Index, b.Version); !here && h.Store.Misses(b.Index, b.Version) {
+			h.holdup.Unreadable++
+		} else if h.Host.Doubts(b.Index) {
+			h.holdup.Doubted++
 		}
 		if h.shelf.isExtra(b) && h.needs(b) {
 			smallestCopy = min(cmp.Or(smallestCopy, b.Bytes), b.Bytes)

@@ -20,3 +20,9 @@ func (d *Device) Unbudgeted() int64 {
 
 // Unnamed counts the bodies that the disk fails to read, and of whose items nothing else is known.
 func (d *Device) Unnamed() int { return look(d, func(core.Clock) int { return d.core.Unnamed() }) }
+
+// UseFile keeps the chunks of the large versions that are imported or exported until done.
+func (d *Device) UseFile() (done func()) {
+	end := look(d, func(core.Clock) func() { return d.core.UseFile() })
+	return func() { d.do(func(core.Clock) { end() }) }
+}

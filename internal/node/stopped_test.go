@@ -122,3 +122,25 @@ func TestAStoppedImportKeepsToTheBudgetOfTheLastRun(t *testing.T) {
 		t.Errorf("it holds %d bytes", used)
 	}
 }
+
+// Bug 1417.
+func TestInspectingFindsAnOwnWriteThatTheCatalogListsBeforeItsFileIsPinned(t *testing.T) {
+	ada := must(must(identity.NewIncident("flood", rand.Reader)).Enroll("ada", rand.Reader))
+	old := ada.Seal(item.Commit{Name: "victims", Version: 5, Line: 1}, []byte("both well"))
+	edit := ada.Seal(item.Commit{Name: "victims", Version: 6, Line: 1}, []byte("one critical"))
+	for _, saved := range []*item.Sealed{old, edit} {
+		dir := t.TempDir()
+		folder := must(disk.Open(dir))
+		s := must(store.Open(folder, ada, time.Now(), 1))
+		i := must(s.Learn(store.ListingOf(saved, 0)))
+		must(0, errors.Join(
+			s.Put(store.Body{Index: i, Version: 5, Role: store.Pinned}, old), s.Put(store.Body{Index: i, Version: 6, Role: store.Pending, Partner: ada.DeviceID}, edit),
+			s.Close(), folder.Close(),
+		))
+		d := must(Inspect(ada, dir, false))
+		if got, _, ok := d.Export("ada", "victims"); !ok || got.Version != saved.Version {
+			t.Errorf("with version %d saved, it gives %+v", saved.Version, got)
+		}
+		must(0, d.Close())
+	}
+}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	formatName = "format"
+	formatName = disk.LabelFile
 	// Each format adds kinds of log record and of commit, which a program for the one before would take for damage.
 	formatVersion = 4
 	formatLine    = "cairn data format %d\n"

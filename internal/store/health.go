@@ -65,6 +65,7 @@ func (s *Store) noteSpace(space disk.Space) {
 	if space.Remounts != s.space.Remounts { // another process may have had the folder meanwhile
 		s.log.mustRewrite, s.flushes.due = true, s.clock.now
 		s.doubtAll()
+		s.suspectAll() // it may be an earlier copy of the folder
 	}
 	s.space = space
 }

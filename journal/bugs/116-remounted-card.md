@@ -9,6 +9,6 @@
 **Fix.** Each change and sync checks that the path still leads to the locked folder (`disk/mount.go`). If it leads to the same folder on a new mount, the node locks that, fails the sync that
 spans both, and writes its log afresh. Any other folder, such as the bare mount point, is left alone, and status says that the data folder is gone.
 
-**Cost.** One `stat` for each change. The folder is known by its file system's ID and its inode, so where a new mount changes those, as it may on FAT, the node must still be restarted. Only ext4 was tried.
+**Cost.** One `stat` for each change. A mount that changes the folder's ID is [1420](1420-remounted-card-has-another-id.md). Only ext4 was tried.
 
 **Test.** `TestACardThatIsMountedAgainNeedsNoRestart` in `internal/fieldtest`, and `TestNothingIsWrittenToAFolderThatHasTakenThePlace` in `internal/disk`, which failed before.

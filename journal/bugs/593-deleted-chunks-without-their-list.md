@@ -10,6 +10,6 @@
 | Write the version beside each chunk | A chunk belongs to several, and its standing is deliberately never stored |
 | Take the item's version at the time when the chunk is first seen | Chosen. The chunk is not from after a deletion that comes later |
 
-**Left.** A kill between logging such news and erasing, about a second, brings back the ten minutes.
+**Left.** A kill between logging such news and erasing, about a second, brought back the ten minutes: see [1419](1419-crash-brings-back-deleted-chunks.md).
 
 **Test.** `TestADeletionErasesChunksWhoseListWasLost` failed on each seed that was read before the fix, and passes on seeds 1 to 6.

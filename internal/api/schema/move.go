@@ -28,4 +28,7 @@ type Handover struct {
 	Refused int      `json:"refused"` // and those that it keeps because they were refused
 	Leaving int      `json:"leaving"` // devices in reach that do not count, since they hand over too, are low or have no sound disk
 	Full    int      `json:"full"`    // devices in reach that have no room for the copies
+
+	Unreadable int `json:"unreadable,omitempty"` // of those left, the bodies that the disk fails to read
+	Doubted    int `json:"doubted,omitempty"`    // and those that may be outdated, since the device lacks news
 }
