@@ -87,7 +87,7 @@ func (l *Ledger) VerifyAll() {
 
 // Check is VerifyParts for a read, which must not wait behind a disk's writes. So it reads a few chunks itself,
 // and reports whether all are now verified.
-func (l *Ledger) Check(parts []Part) bool {
+func (l *Ledger) Check(parts []Part, get func(store.Index, item.Version) (*item.Sealed, error)) bool {
 	bytes := 0
 	for _, p := range parts {
 		b, here := l.Held(p)
@@ -97,7 +97,7 @@ func (l *Ledger) Check(parts []Part) bool {
 		if !here || bytes >= checkBytes {
 			return false
 		}
-		if _, err := l.Store.Get(b.Index, b.Version); err != nil {
+		if _, err := get(b.Index, b.Version); err != nil {
 			return false
 		}
 		bytes += p.Size()

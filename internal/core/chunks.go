@@ -70,7 +70,7 @@ func (n *Node) Chunk(clock Clock, owner, name string, c item.Chunk) (*item.Seale
 	if !known {
 		return nil, ErrChunkGone
 	}
-	s, err := n.store.Get(i, item.ChunkVersion)
+	s, err := n.store.GetSoon(i, item.ChunkVersion)
 	if err != nil {
 		return nil, errors.Join(ErrChunkGone, err)
 	}

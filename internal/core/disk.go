@@ -2,10 +2,12 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -160,9 +162,19 @@ func (n *Node) heldByDisk(w *waiter, i store.Index, passing *item.Sealed) bool {
 	return true
 }
 
+// readerFor lets the node go on while a slow card reads. Once a read's time is up it waits for the card, rather than be refused.
+func (n *Node) readerFor(w *waiter) func(store.Index, item.Version) (*item.Sealed, error) {
+	if n.now < max(w.deadline, w.deadline-w.Wait+diskWait) {
+		return n.store.GetSoon
+	}
+	return n.store.Get
+}
+
 // awaitReadable has a read try again for a body that is held, but that the disk does not give just now.
 func (n *Node) awaitReadable(w *waiter, err error) {
-	if w.due = min(n.now+outlookPoll, w.deadline); n.now >= w.deadline {
+	if errors.Is(err, disk.ErrSlow) {
+		w.due = n.now + time.Millisecond
+	} else if w.due = min(n.now+outlookPoll, w.deadline); n.now >= w.deadline {
 		n.refuseForDisk(w, fmt.Sprintf("This device has the version, but cannot read it now: %v.", err))
 	}
 }

@@ -19,7 +19,7 @@ func (n *Node) Export(clock Clock, owner, name string) (s *item.Sealed, age time
 	}
 	e := n.store.Entry(i)
 	if s = n.store.Tombstone(i); s == nil && (n.holdsWhole(i) || n.hasSavedPending(i)) {
-		s, _ = n.store.Get(i, e.Version) // the store drops and reports a damaged body
+		s, _ = n.store.GetSoon(i, e.Version) // the store drops and reports a damaged body
 	}
 	n.hold(i, s)
 	return s, max(now-e.SavedAt, 0), s != nil

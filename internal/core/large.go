@@ -304,7 +304,7 @@ func (n *Node) hasChunks(w *waiter, i store.Index, s *item.Sealed) bool {
 		return false
 	}
 	f := n.fetchOf(i, s.Version, parts, false)
-	if f.sealed, f.heldUntil = s, n.now+heldFor; n.chunks.Check(parts) {
+	if f.sealed, f.heldUntil = s, n.now+heldFor; n.chunks.Check(parts, n.readerFor(w)) {
 		n.takeInHand(f)
 		w.servedBy = f
 		return true

@@ -227,7 +227,7 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 			version, savedAt = held.Version, held.SavedAt
 		}
 		var err error
-		if s, err = n.store.Get(i, version); err != nil && !errors.Is(err, store.ErrDamaged) { // the store drops and reports a damaged body
+		if s, err = n.readerFor(w)(i, version); err != nil && !errors.Is(err, store.ErrDamaged) { // the store drops and reports a damaged body
 			n.awaitReadable(w, err)
 			return true
 		} else if err == nil && !s.IsLarge() { // a list stays in use for its chunks

@@ -2,9 +2,11 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"example.com/cairn/internal/chunks"
+	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/plan"
 	"example.com/cairn/internal/store"
 )
@@ -138,9 +140,22 @@ func (n *Node) UncheckedOfPlans() (items []store.Index) {
 }
 
 // Check reads one of those.
-func (n *Node) Check(clock Clock, i store.Index) bool {
+func (n *Node) Check(clock Clock, i store.Index) {
 	n.at(clock)
-	return n.canServe(i)
+	n.checkSoon(i)
+}
+
+// checkSoon does the reading of canServe, and reports whether it has. A slow card goes on with it, to be asked again.
+func (n *Node) checkSoon(i store.Index) (checked bool) {
+	if !n.plans.read.has(i) && n.holdsCurrent(i) {
+		_, err := n.store.GetSoon(i, n.store.Entry(i).Version) // the store drops a damaged body, which is then fetched again
+		if err != nil {
+			return !errors.Is(err, disk.ErrSlow)
+		}
+		n.plans.read.set(i, true)
+	}
+	n.canServe(i)
+	return true
 }
 
 // checkLater has a planned copy from before the start read, so that a torn one is fetched again though nobody asks for it.
@@ -154,7 +169,9 @@ func (n *Node) checkPlannedCopies() {
 	h := &n.holdings
 	for bytes := 0; len(h.unchecked) > 0 && bytes < checkedPerTick; h.unchecked = h.unchecked[1:] {
 		bytes += max(int(n.store.Entry(h.unchecked[0]).Size), leastRead)
-		n.canServe(h.unchecked[0]) // the store drops a damaged body
+		if !n.checkSoon(h.unchecked[0]) {
+			return
+		}
 	}
 }
 
@@ -166,8 +183,8 @@ func (n *Node) followRemount() {
 	n.remounts, n.plans.read = n.store.Remounts(), nil
 	n.chunks.VerifyAll()
 	for _, b := range slices.Collect(n.store.Bodies()) {
-		if n.plans.kept.has(b.Index) || n.plans.expected.has(b.Index) {
-			n.canServe(b.Index) // the store drops a damaged body, which is then fetched again
+		if (n.plans.kept.has(b.Index) || n.plans.expected.has(b.Index)) && !n.checkSoon(b.Index) {
+			n.holdings.unchecked = append(n.holdings.unchecked, b.Index)
 		}
 	}
 }

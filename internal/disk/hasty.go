@@ -22,6 +22,7 @@ type Hasty struct {
 	mu      sync.Mutex
 	hurried bool
 	overdue map[string]<-chan readResult
+	behind
 }
 
 type readResult struct {
@@ -38,15 +39,15 @@ func (h *Hasty) Hurry() {
 
 // ReadFile implements FS. An overdue read goes on, so that a later one finds the file in the system's cache.
 func (h *Hasty) ReadFile(name string) ([]byte, error) {
-	return h.read(name, func() ([]byte, error) { return h.FS.ReadFile(name) })
+	return h.read(span{name, 0}, func() ([]byte, error) { return h.FS.ReadFile(name) })
 }
 
 // ReadPart implements FS, in the same way.
 func (h *Hasty) ReadPart(name string, at, size int) ([]byte, error) {
-	return h.read(name, func() ([]byte, error) { return h.FS.ReadPart(name, at, size) })
+	return h.read(span{name, at}, func() ([]byte, error) { return h.FS.ReadPart(name, at, size) })
 }
 
-func (h *Hasty) read(name string, read func() ([]byte, error)) ([]byte, error) {
+func (h *Hasty) read(of span, read func() ([]byte, error)) ([]byte, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !h.hurried {
@@ -57,7 +58,10 @@ func (h *Hasty) read(name string, read func() ([]byte, error)) ([]byte, error) {
 			delete(h.overdue, other)
 		}
 	}
-	if h.overdue[name] != nil || len(h.overdue) >= maxOverdue {
+	if r, decided := h.lookBehind(of); decided {
+		return r.data, r.err
+	}
+	if h.overdue[of.name] != nil || len(h.overdue) >= maxOverdue {
 		return nil, ErrStalled
 	}
 	result := make(chan readResult, 1)
@@ -68,6 +72,8 @@ func (h *Hasty) read(name string, read func() ([]byte, error)) ([]byte, error) {
 	waits := []time.Duration{readPatience, stalledPatience} // the second, in case the whole process was paused during the first
 	if len(h.overdue) > 0 {
 		waits = waits[1:]
+	} else if h.brief {
+		waits = []time.Duration{briefPatience}
 	}
 	for _, wait := range waits {
 		select {
@@ -76,6 +82,10 @@ func (h *Hasty) read(name string, read func() ([]byte, error)) ([]byte, error) {
 		case <-time.After(wait):
 		}
 	}
-	h.overdue[name] = result
+	if h.brief && len(h.overdue) == 0 {
+		h.running, h.putOff = &slowRead{of, result, time.Now()}, h.putOff+1
+		return nil, ErrSlow
+	}
+	h.overdue[of.name] = result
 	return nil, ErrStalled
 }

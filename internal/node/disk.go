@@ -81,3 +81,18 @@ func (d *Device) awaitDisk(change func(core.Clock) error, watch func() func() (b
 		return ErrDiskStalled
 	}
 }
+
+// withBody is do for a call that reads a body. It repeats it while a slow card has yet to give that, and waits without the lock.
+func (d *Device) withBody(read func(core.Clock)) {
+	const askEvery = 5 * time.Millisecond
+	for putOff := false; ; time.Sleep(askEvery) {
+		d.do(func(clock core.Clock) {
+			before := d.hasty.PutOff()
+			read(clock)
+			putOff = d.hasty.PutOff() > before
+		})
+		if !putOff {
+			return
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 
 // Export returns an item's current version or deletion, if it is here.
 func (d *Device) Export(owner, name string) (s *item.Sealed, age time.Duration, ok bool) {
-	d.do(func(clock core.Clock) { s, age, ok = d.core.Export(clock, owner, name) })
+	d.withBody(func(clock core.Clock) { s, age, ok = d.core.Export(clock, owner, name) })
 	return s, age, ok
 }
 

@@ -67,7 +67,7 @@ func (d *Device) Claim(request core.WriteRequest) (release func()) {
 
 // Chunk returns one chunk of an item.
 func (d *Device) Chunk(owner, name string, c item.Chunk) (s *item.Sealed, err error) {
-	d.do(func(clock core.Clock) { s, err = d.core.Chunk(clock, owner, name, c) })
+	d.withBody(func(clock core.Clock) { s, err = d.core.Chunk(clock, owner, name, c) })
 	return s, err
 }
 

@@ -36,7 +36,7 @@ func (d *Device) Plans() []core.Plan {
 // check lets go of the lock after each body, since a slow card takes minutes for them all.
 func (d *Device) check(unchecked func() []store.Index) {
 	for _, i := range look(d, func(core.Clock) []store.Index { return unchecked() }) {
-		look(d, func(clock core.Clock) bool { return d.core.Check(clock, i) })
+		d.withBody(func(clock core.Clock) { d.core.Check(clock, i) })
 	}
 }
 

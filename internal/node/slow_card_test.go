@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/radio"
 )
 
 // slowCard takes its time over each body while isSlow is set.
@@ -63,8 +65,58 @@ func TestTheNodeGoesOnWhileTheFirstReadyReadsASlowCard(t *testing.T) {
 	if held := (<-answer).Held.Items; held != items || waitedFor > items/2 {
 		t.Fatalf("%d items are ready, and a look at the catalog has waited for %d reads", held, waitedFor)
 	}
-	if waitedFor > 0 {
-		knownbug.Expect(t, 1386, "^the catalog has waited for the card$").Error("the catalog has waited for the card")
+}
+
+// looksWhileReading reports whether a look at the catalog has begun and ended within one of the card's reads for some work.
+func looksWhileReading(d *Device, card *slowCard, work func()) (looked bool) {
+	d.Sync(time.Minute)
+	card.isSlow.Store(true)
+	var done atomic.Bool
+	go func() { work(); done.Store(true) }()
+	for ; !done.Load(); time.Sleep(time.Millisecond) {
+		ended := card.ended.Load()
+		reading := card.begun.Load() > ended
+		if d.Entry("ada", "item0"); reading && card.ended.Load() == ended {
+			looked = true
+		}
+	}
+	return looked
+}
+
+// Bug 1386.
+func TestTheNodeGoesOnWhileASlowCardGivesOneBody(t *testing.T) {
+	const items = 5
+	for name, gets := range map[string]func(d *Device, name string) bool{
+		"a read": func(d *Device, name string) bool {
+			return must(d.Read(t.Context(), core.ReadRequest{Owner: "ada", Name: name, HasFloor: true, Min: 1, Wait: time.Minute})).Sealed != nil
+		},
+		"an export": func(d *Device, name string) bool { _, _, ok := d.Export("ada", name); return ok },
+		"ready":     func(d *Device, name string) bool { return d.Readiness(core.Selection{Prefix: name}).Held.Items == 1 },
+		"a repeated import": func(d *Device, name string) bool {
+			return !must(d.Import(d.identity.Seal(item.Commit{Name: name, Version: 1}, []byte("text")).Bytes, 0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			card := &slowCard{}
+			d := deviceWith(t, card, strings.Fields(strings.Repeat("text ", items))...)
+			var running sync.WaitGroup
+			running.Go(func() { must(0, d.Run(t.Context(), radio.None())) })
+			t.Cleanup(running.Wait)
+			var judge testing.TB = t
+			if name == "a repeated import" {
+				judge = knownbug.Always(t, 1386, "^the catalog has waited for the card$")
+			}
+			if !looksWhileReading(d, card, func() {
+				for n := range items {
+					if !gets(d, fmt.Sprint("item", n)) {
+						t.Errorf("item %d is not given", n)
+					}
+				}
+			}) {
+				judge.Error("the catalog has waited for the card")
+			}
+		})
 	}
 }
 

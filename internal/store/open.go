@@ -37,6 +37,7 @@ func openSharing(t *Template, folder disk.FS, id *identity.Identity, wall time.T
 		fs: bundles.Over(names.Watch(folder)), unsynced: names, tidying: tidying{bundles: bundles}, id: id, catalog: newCatalog(), shelf: shelf{slotOf: map[bodyID]slotNumber{}},
 		notebook: notebook{notes: map[string][]byte{}, unloggedNotes: map[string]bool{}},
 	}
+	s.hasty, _ = folder.(*disk.Hasty)
 	files, err := s.fs.List()
 	if err != nil {
 		return nil, err

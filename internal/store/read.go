@@ -32,6 +32,20 @@ func (s *Store) Get(i Index, version item.Version) (*item.Sealed, error) {
 	return sealed, err
 }
 
+// GetSoon is Get for a caller that asks again after disk.ErrSlow.
+func (s *Store) GetSoon(i Index, version item.Version) (*item.Sealed, error) {
+	if n := s.slotOf[bodyID{i, version}]; n != 0 && s.hasty != nil {
+		var data []byte
+		var err error
+		s.hasty.Briefly(func() { data, err = s.load(s.slot(n)) })
+		// The file may have been written again since that read began, so only a fresh one can condemn it.
+		if sealed, err := s.check(s.slot(n), s.Entry(i).Key, data, err); !errors.Is(err, ErrDamaged) {
+			return sealed, err
+		}
+	}
+	return s.Get(i, version)
+}
+
 // Recycler returns a function that gives a version's memory to a later Get, or nil if that is shared. The version must
 // have just come from Get. Any thread may call the function, once, when nothing uses the version any more.
 func (s *Store) Recycler(i Index, sealed *item.Sealed) func() {

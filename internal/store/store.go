@@ -34,6 +34,7 @@ type Store struct {
 	fs       bundle.Folder
 	unsynced *disk.Names                  // only the running batch uses it, if there is one
 	stamp    func(name string) disk.Stamp // nil if the disk has none
+	hasty    *disk.Hasty                  // nil if the folder is none
 	id       *identity.Identity
 	header   header
 

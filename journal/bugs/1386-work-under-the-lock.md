@@ -8,8 +8,10 @@ Partly fixed. This is the remnant R3.12, which a model found by reading the jour
 
 **Fix.** `ready`, `keep` and `next` let go of the lock after each body. The saved version of a layer is parsed before its edit takes the lock, and the device remembers the place by the body's hash.
 
-**Left, and not tried.** Each small body is still read under the lock, so a card that takes just under 1 s for one slows the whole node. A member's first answer to its crew's roll call, and the check after a remount, still read all theirs at once. Reads on the disk's thread would end that, but every caller of `Store.Get` would then have to wait for an answer. A crafted layer still allocates as much as in [428](428-packed-layers-lose-place.md).
+A client's read, a large answer, an export, `ready` and the checks of kept copies wait for the card only 50 ms. The read then goes on without the lock, and they ask again (`disk/behind.go`, `Store.GetSoon`). One such read runs at a time. A client's read whose time is up waits under the lock as before, rather than be refused.
 
-**Cost.** One more walk over the selection. One more read of a layer's saved version for each edit, and up to 400 KB of memory.
+**Left.** Bodies that are sent to another device, audited, edited or imported again are still read under the lock, as are those of a member's first answer to a roll call. Their callers take a body that they cannot have at once for a lost one. With every opening of a body held up for 0.7 s, and so no cache, a node with 29 bodies and a partner in reach stood still for 20 s at a time, and served nothing, before and after. A crafted layer still allocates as much as in [428](428-packed-layers-lose-place.md).
 
-**Test.** `slow_card_test.go` in `internal/node`. The end of its first test is marked for what is left.
+**Cost.** One more walk over the selection. One more read of a layer's saved version for each edit, and up to 400 KB of memory. On a slow card, up to 16 bodies wait in memory for their callers.
+
+**Tests.** `slow_card_test.go` in `internal/node`. Three cases of `TestTheNodeGoesOnWhileASlowCardGivesOneBody` failed before, and the fourth is marked for what is left.
