@@ -38,7 +38,9 @@ func TestAQueuedWriteOfAnOwnerInMemoryIsFlaggedUntilTwoDisksHaveIt(t *testing.T)
 // Bug 1419. The chunks are put back, as a crash does with removals that were not yet synced.
 func TestChunksOfADeletedBodyThatACrashBringsBackGoWithinTheMinute(t *testing.T) {
 	t.Run("a reader", func(t *testing.T) { bringChunksBack(t, t, 5) })
-	t.Run("the owner", func(t *testing.T) { bringChunksBack(t, knownbug.Expect(t, 1419, "^chunks are left after a minute$"), owner) })
+	t.Run("the owner", func(t *testing.T) {
+		bringChunksBack(t, knownbug.Expect(t, 1419, "^chunks are left after a minute$"), owner)
+	})
 }
 
 func bringChunksBack(t *testing.T, judge testing.TB, reader int) {
