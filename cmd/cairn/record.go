@@ -124,6 +124,12 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	if isOfEarlier || record.Item != nil && record.Item.Deleted {
 		reply.OfDeleted = about
 	}
+	if reply.OfNewer = record.Item != nil && !isOfEarlier && about > record.Item.Version; reply.OfNewer {
+		record.Place = nil
+	}
+	if record.Fields != nil {
+		reply.Own = record.Fields.Status
+	}
 	floorOf := userFloors{}.ofMany(self.IncidentID)
 	reply.Read = func(it client.Item) uint64 {
 		floor, id := floorOf(it.Owner, it.Name), client.ItemID{Incident: self.IncidentID, Owner: it.Owner, Name: it.Name}

@@ -48,6 +48,14 @@ func newOrder(words []word) order {
 	return o
 }
 
+// below notes the steps back from the status in the record's body, which has this rank.
+func (o order) below(own int) order {
+	for i, w := range o.words {
+		o.stepsBack[i] = o.stepsBack[i] || w.rank < own && !w.BeforeEdit
+	}
+	return o
+}
+
 // answers reports whether the writer of word i had seen word j. Where a word does not say what its writer saw, that is all that came before it.
 func (o order) answers(i, j int) bool {
 	later, w := o.words[i], o.words[j]

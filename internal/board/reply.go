@@ -20,6 +20,11 @@ type Reply struct {
 	// OfDeleted is the version that it is about, if that record is deleted. The thread then mixes the follow-ups of all deleted records of its name.
 	OfDeleted uint64
 
+	// OfNewer says that it is about a version that its device has yet to hear of, which may be another record.
+	OfNewer bool
+	// Own is the status in the record's body, if that is known.
+	Own string
+
 	// Read gives the version of a follow-up that the writer last read or wrote, or 0.
 	Read func(schema.Item) uint64
 	// UnreadQueued are the IDs of the follow-ups that other users of the device have put in its outbox, and that the writer has not read.
@@ -41,11 +46,18 @@ func Before(r schema.Record) schema.Record {
 }
 
 // Label returns the first for its status that the device can write without erasing what another follow-up does:
-// that may be about an earlier record of this name, take back more than this one does, or have another user's note.
+// that may be about an earlier record of this name, take back more than this one does, name words that this one cannot, or have another user's note.
 func (r Reply) Label() string {
 	over := slices.Index(r.Kind.Statuses, r.Over)
+	o := r.order()
 	for n := 1; ; n++ {
 		label := r.NthLabel(n)
+		if o.any(func(i int) bool {
+			w := o.words[i]
+			return w.By == r.Device && item.Look(w.follow.Label) == item.Look(label) && (r.OfNewer || len(w.saw) >= mostNames || o.stepsBack[i] && w.rank > 0 && !r.hasRead(w))
+		}) {
+			continue
+		}
 		if !slices.ContainsFunc(r.Thread, func(f schema.FollowUp) bool {
 			w, stands := wordOf(r.Kind, f)
 			return stands && w.By == r.Device && item.Look(f.Label) == item.Look(label) &&
@@ -54,6 +66,17 @@ func (r Reply) Label() string {
 			return label
 		}
 	}
+}
+
+func (r Reply) order() order {
+	return newOrder(wordsOf(r.Kind, r.Thread)).below(slices.Index(r.Kind.Statuses, r.Own))
+}
+
+func (r Reply) hasRead(w word) bool {
+	if w.Waiting {
+		return !slices.Contains(r.UnreadQueued, w.follow.Queued.ID)
+	}
+	return r.Read(*w.follow.Item) >= w.follow.Item.Version
 }
 
 // NthLabel returns one of the labels that give its status, counting from 1.
@@ -79,12 +102,11 @@ func (r Reply) mayBeOfAnother(f schema.FollowUp) bool {
 // It names the words that its writer has read. It also names those that it is a plain step onward from, read or not,
 // since the device knows them to be earlier even where the ages do not tell.
 func (r Reply) Parameters() (_ string, unread []schema.Claim) {
-	o, rank := newOrder(wordsOf(r.Kind, r.Thread)), slices.Index(r.Kind.Statuses, r.Status)
+	o, rank := r.order(), slices.Index(r.Kind.Statuses, r.Status)
 	meant := r.meantByOver(o)
 	isKnown := func(i int) bool {
 		w := o.words[i]
-		isRead := w.Waiting && !slices.Contains(r.UnreadQueued, w.follow.Queued.ID) || !w.Waiting && r.Read(*w.follow.Item) >= w.follow.Item.Version
-		return isRead || i == meant || w.rank <= rank && r.Status != cancelled && !o.stepsBack[i]
+		return r.hasRead(w) || i == meant || w.rank <= rank && r.Status != cancelled && !o.stepsBack[i]
 	}
 	known := make([]bool, len(o.words))
 	for i := range known {

@@ -80,7 +80,7 @@ func (m *markup) read(tokens *html.Tokenizer) error {
 		case html.StartTagToken, html.SelfClosingTagToken:
 			if m.root == "" && formats[name] == "" {
 				return nil
-			} else if m.root == "" {
+			} else if m.root == "" || m.root == name && kind == html.StartTagToken { // a second document has to end too
 				m.root, ended = name, kind == html.SelfClosingTagToken
 			}
 			if err = m.open(name, tokens); err == nil && kind == html.SelfClosingTagToken {

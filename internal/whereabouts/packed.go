@@ -5,7 +5,6 @@ import (
 	"bufio"
 	"bytes"
 	"compress/gzip"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"path"
@@ -79,6 +78,9 @@ func (l *layer) readZip(file []byte) (isLayer bool, _ error) {
 		if (found || named) && err != nil {
 			return true, err
 		}
+		if named && !found && extension != ".cot" { // an event need have no position
+			l.skip(func() error { return fmt.Errorf("its file %.60q is no map layer", member.Name) })
+		}
 		isLayer = isLayer || found || named
 	}
 	return isLayer, nil
@@ -101,11 +103,16 @@ func (l *layer) readGzip(file []byte) (isLayer bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	size := binary.LittleEndian.Uint32(file[len(file)-4:]) // as its end states
+	// Its end states only the size of its last member. What is cut short shows as that in its layer.
+	size, _ := io.Copy(io.Discard, io.LimitReader(content, int64(maxUnpackedBytes-l.unpacked)+1))
 	if !l.mayUnpack(uint64(size)) {
+		l.unpacked = maxUnpackedBytes // or each further member could take as long
 		return false, errUnpacksTooFar
 	}
-	return l.readUnpacked(io.LimitReader(content, int64(size)))
+	if err := content.Reset(bytes.NewReader(file)); err != nil {
+		return false, err
+	}
+	return l.readUnpacked(io.LimitReader(content, size))
 }
 
 // mayUnpack counts a member against the one limit of the whole file, however deep it lies.

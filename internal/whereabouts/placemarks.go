@@ -23,11 +23,13 @@ type placemarks struct {
 	from    int            // the first position of the open shape
 	began   int            // and of the open feature
 	field   string         // the name of the open Data
+	data    [][2]string    // the open feature's names and values of those
 
 	inWaypoint, inAuthor bool
 
 	style, kind string                    // the id of the open style, and which of its parts is open
 	styles      map[string]map[string]any // by id; a StyleMap has only a styleKey
+	styleMap    string                    // the id of the open one
 	key         string                    // of the open Pair of a StyleMap
 	styled      map[*Feature]string
 }
@@ -35,11 +37,14 @@ type placemarks struct {
 // styleKey is no property, but leads from one style to another.
 const styleKey = "styleUrl"
 
+// highlight is the key of a style that shows only under the pointer.
+const highlight = "highlight"
+
 // open must come before the markup reads the tag, and leaves it the attributes that it needs.
 func (p *placemarks) open(name string, tokens *html.Tokenizer) {
 	p.linksOut, p.hasOverlay = p.linksOut || name == "networklink", p.hasOverlay || isOverlay(name)
 	if isFeature(name) {
-		p.feature, p.parts, p.rings = &Feature{Properties: map[string]any{}}, nil, nil
+		p.feature, p.parts, p.rings, p.data = &Feature{Properties: map[string]any{}}, nil, nil, nil
 		p.from, p.began, p.inWaypoint, p.inAuthor = len(p.positions), len(p.positions), name == "wpt", false
 	}
 	switch name {
@@ -55,7 +60,11 @@ func (p *placemarks) open(name string, tokens *html.Tokenizer) {
 		p.field = p.words([]byte(attributes(tokens, "name")[0]))
 	case "style", "stylemap", "cascadingstyle": // the last is Google Earth's, and holds a Style without an id
 		if id := cmp.Or(attributes(tokens, "id", "kml:id")...); id != "" && p.feature == nil && len(p.styles) < maxFeatures {
-			p.style, p.styles[id] = id, map[string]any{}
+			if p.style, p.styles[id] = id, map[string]any{}; name == "stylemap" {
+				p.styleMap = id
+			} else if p.styleMap != "" && p.key != highlight {
+				p.styles[p.styleMap][styleKey] = id
+			}
 		}
 	}
 }
@@ -71,7 +80,7 @@ func (p *placemarks) close(name string, text []byte) error {
 		p.inAuthor = false
 	case "value", "simpledata":
 		if p.field != "" {
-			p.feature.Properties[p.field], p.field = p.words(text), ""
+			p.data, p.field = append(p.data, [2]string{p.field, p.words(text)}), ""
 		}
 	case "point", "location", "wpt":
 		for _, point := range p.shape() {
@@ -99,10 +108,24 @@ func (p *placemarks) close(name string, text []byte) error {
 	}
 	if isFeature(name) {
 		done := p.feature
+		p.addData()
 		done.Geometry, p.feature = joined(p.parts), nil
 		return p.addFeature(done)
 	}
 	return nil
+}
+
+// addData leaves a feature its own name and description. Data of the same name get another.
+func (p *placemarks) addData() {
+	properties := p.feature.Properties
+	for _, field := range p.data {
+		name, value := field[0], field[1]
+		if own, _ := properties[name].(string); own == "" || textProperties[name] != name {
+			properties[name] = value
+		} else if value != "" && value != own {
+			properties["data_"+name] = value
+		}
+	}
 }
 
 func isFeature(name string) bool {
@@ -159,7 +182,13 @@ func (p *placemarks) closeStyle(name string, raw []byte) {
 	if p.feature != nil {
 		style = p.feature.Properties
 	}
-	if style == nil {
+	switch name {
+	case "pair":
+		p.style, p.key = p.styleMap, ""
+	case "stylemap":
+		p.style, p.key, p.styleMap = "", "", ""
+	}
+	if style == nil || p.key == highlight {
 		return
 	}
 	switch text := strings.TrimSpace(string(raw[:min(len(raw), 256)])); name {
@@ -178,13 +207,13 @@ func (p *placemarks) closeStyle(name string, raw []byte) {
 	case "styleurl":
 		if _, id, _ := strings.Cut(text, "#"); p.feature != nil {
 			p.styled[p.feature] = id
-		} else if p.key != "highlight" {
+		} else {
 			style[styleKey] = id
 		}
 	case "linestyle", "polystyle", "iconstyle", "labelstyle":
 		p.kind = ""
-	case "style", "stylemap":
-		p.style, p.key = "", ""
+	case "style":
+		p.style = p.styleMap
 	}
 }
 
