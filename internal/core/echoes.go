@@ -28,12 +28,26 @@ func (n *Node) awaitsEchoes(w *waiter, i store.Index, known bool) bool {
 	return !w.OlderOK && !n.needsNoEcho(i)
 }
 
-// fetchMeanwhile asks for the item of a read that is held, since little of its wait may be left afterwards.
+// fetchMeanwhile has the radio and the disk do their part for a read that is held, since none of its wait may be left afterwards.
 func (n *Node) fetchMeanwhile(w *waiter, i store.Index) {
-	if !w.fetchedEarly && n.news.Level() && !n.doubts(i) && !n.holdsCurrent(i) && !n.store.Entry(i).Deleted {
+	switch {
+	case !n.news.Level() || n.doubts(i):
+	case n.holdsCurrent(i) || n.store.Entry(i).Deleted:
+		if !w.flushedEarly {
+			w.flushedEarly = true
+			n.store.BeforeServing(i)
+		}
+	case !w.fetchedEarly:
 		w.fetchedEarly = true
 		n.exchange.Await(n.now, i, w.deadline)
 		n.uplinks.Stir()
+	}
+}
+
+// askOwner ends the hold of a read that could not wait it out, as on a slow channel, if its owner is at hand.
+func (n *Node) askOwner(w *waiter) {
+	if n.news.MayHearMore(w.deadline, w.Owner) {
+		n.news.AskForEcho(n.now, item.IDOf(w.Owner))
 	}
 }
 

@@ -44,7 +44,7 @@ type waiter struct {
 	fetch    *fetch // of the chunks that it lacked at its last try, or nil
 	servedBy *fetch // of those that it had, or nil
 
-	fetchedEarly bool // see echoes.go
+	fetchedEarly, flushedEarly bool // see echoes.go
 }
 
 // reads are those that could not be answered at once.
@@ -136,6 +136,7 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 			n.refuse(w, CatchingUp)
 		} else if known {
 			n.fetchMeanwhile(w, i)
+			n.askOwner(w)
 		}
 		return
 	}

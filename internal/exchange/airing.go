@@ -16,6 +16,9 @@ const objectEvery = 8
 // spendShare is the part of a run that a bystander hears, at the least.
 const spendShare = 0.6
 
+// A run that a read waits for has been broken off after awaitedSilence. Its deadline is no later on a slow channel.
+const awaitedSilence = 750 * time.Millisecond
+
 // airing is a run of pieces from one sender.
 type airing struct {
 	transfer.Airing
@@ -88,6 +91,9 @@ func (x *Exchange) endAirings(now time.Duration) time.Duration {
 			end = min(end, a.at+hazardSilence*x.Air.Pace(now))
 		} else if x.Air.Busy(now) {
 			end = a.at + x.Air.Period()*3/2
+		}
+		if a.entry != nil && end > a.at+awaitedSilence && a.entry.awaited(now) {
+			end = max(a.at+awaitedSilence, a.at+2*x.Air.Pace(now))
 		}
 		if now < end {
 			due = min(due, end)

@@ -138,6 +138,9 @@ func (x *Exchange) Arrived(now time.Duration, i store.Index) {
 		if e.pursued && now > e.pursuedAt+wantLife {
 			x.telling.metAt = now
 		}
+		if now < e.deadline {
+			x.waits.quickTries = 0
+		}
 		e.pursued, e.deadline, e.hunger = false, wire.LongAgo, hunger{}
 	}
 	if x.offer(e); x.owesWord(now, e) || now < x.fresh[i] {

@@ -37,6 +37,7 @@ const listPeriods, listenersPerPeriod, ownFramePeriods = 3, 3, 9
 // telling is the state of this device's own lists.
 type telling struct {
 	list      wire.Writer
+	earned    bool // the list is not charged to the allowance, see in_a_row.go
 	lines     []line
 	listedAt  time.Duration
 	floorAt   time.Duration // when the wants for the floor were last told
@@ -219,9 +220,11 @@ func (x *Exchange) flush() {
 	if len(t.list) == 0 {
 		return
 	}
-	if x.Air.Spend(len(t.list)); !x.Out.Open() {
-		x.Air.Spend(air.FrameCost)
+	if !t.earned {
+		if x.Air.Spend(len(t.list)); !x.Out.Open() {
+			x.Air.Spend(air.FrameCost)
+		}
 	}
 	x.Out.Add(wire.Wants, t.list)
-	t.list = t.list[:0]
+	t.list, t.earned = t.list[:0], false
 }

@@ -90,8 +90,13 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 		allowed = allowed || x.Air.Allowance(now) > -overdueDebt
 		same = same && w.size() <= e.told.size()+sameWorth
 	}
+	quick := x.mayAskQuickly(now, e, from)
 	switch again := e.toldAt + pause*(1+time.Duration(e.inVain))/2; {
 	case e.onAir > 0, same && !spare && !unspent && grade < air.Urgent:
+	case quick && same && now < min(again, e.toldAt+quickPause):
+		return min(again, e.toldAt+quickPause)
+	case quick && (!allowed || same && now < again):
+		x.askQuickly(now, e, w)
 	case same && now < again:
 		return again
 	case allowed && x.affordable(now, e, &w, from) && (x.prospect(now, e, &w, from) > 0 || x.worthRetrying(now, e, &w)):
@@ -101,6 +106,8 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 	}
 	if !w.waits(now) && !x.justLost(now, e) && (e.inVain > 3 || !x.Host.Urgent(e.index) && (!spare || e.toldAt != now)) {
 		return 0 // the lists take over
+	} else if quick {
+		return now + quickPause
 	}
 	return now + pause
 }

@@ -70,6 +70,11 @@ func (t *table) entry(i store.Index) *entry {
 	return *slot
 }
 
+// awaited reports whether a read waits for the item, here or nearby.
+func (e *entry) awaited(now time.Duration) bool {
+	return now < e.deadline || slices.ContainsFunc(e.wants, func(w want) bool { return w.waits(now) })
+}
+
 // put replaces a device's want. If there are too many, the one that is worth least goes.
 func (e *entry) put(now time.Duration, w want) {
 	at := slices.IndexFunc(e.wants, func(old want) bool { return old.from == w.from })

@@ -33,6 +33,8 @@ const mostReads = leastVital / (2 * maxWants)
 type waits struct {
 	count float64
 	at    time.Duration
+
+	quickTries int // used since the last of them was answered
 }
 
 // Await fetches an item for a read that waits until the deadline.
@@ -125,7 +127,11 @@ func (x *Exchange) mayBeNear(i store.Index) bool {
 
 // MayBeUntold reports whether busy air may be all that keeps a holder from being known: a neighbour has yet to tell of the item, or owns it.
 func (x *Exchange) MayBeUntold(now time.Duration, i store.Index) bool {
-	return (!x.Air.Spare(now) || x.Air.Busy(now)) && (x.mayBeNear(i) || x.Links.Quality(x.Store.Entry(i).OwnerID) >= usableLink)
+	return (!x.Air.Spare(now) || x.Air.Busy(now)) && x.mayBeHeldNear(i)
+}
+
+func (x *Exchange) mayBeHeldNear(i store.Index) bool {
+	return x.mayBeNear(i) || x.Links.Quality(x.Store.Entry(i).OwnerID) >= usableLink
 }
 
 // affordable reports whether a want stands a chance of getting the air soon.

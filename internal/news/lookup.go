@@ -196,12 +196,7 @@ func (n *News) sendLookups(now time.Duration, open []*lookup) {
 	asked := slices.DeleteFunc(slices.Clone(n.start.echoers), func(id item.DeviceID) bool {
 		return !slices.ContainsFunc(open, func(l *lookup) bool { return n.asks(now, l, id) })
 	})
-	w := n.writer()
-	w.Fixed(uint64(n.start.token+uint32((now-n.start.at)/tokenStep)), 4)
-	w.Uint(uint64(len(asked)))
-	for _, id := range asked {
-		w.Fixed(uint64(id), 4)
-	}
+	w := n.beginLookup(n.start.token+uint32((now-n.start.at)/tokenStep), asked...)
 	for _, l := range open {
 		_, mine := n.find(l.key)
 		w.Fixed(uint64(l.key), 8)
@@ -209,6 +204,20 @@ func (n *News) sendLookups(now time.Duration, open []*lookup) {
 		w.Uint(n.followUpsSum(l.key))
 		l.due = now + n.round()/4
 	}
+	n.sendLookup(now, w)
+}
+
+func (n *News) beginLookup(token uint32, asked ...item.DeviceID) *wire.Writer {
+	w := n.writer()
+	w.Fixed(uint64(token), 4)
+	w.Uint(uint64(len(asked)))
+	for _, id := range asked {
+		w.Fixed(uint64(id), 4)
+	}
+	return w
+}
+
+func (n *News) sendLookup(now time.Duration, w *wire.Writer) {
 	n.lookups.sentAt = now
 	n.Out.Add(wire.Lookup, *w)
 	n.Air.Said(now, wire.OfStates, 1, len(*w))
@@ -219,6 +228,9 @@ func (n *News) hearLookup(now time.Duration, from item.DeviceID, r *wire.Reader)
 	ls, token, asked, due := &n.lookups, uint32(r.Fixed(4)), false, now+n.turn(0, 0.125)
 	for range r.Uint(maxEchoes) {
 		asked = item.DeviceID(r.Fixed(4)) == n.self || asked
+	}
+	if asked && r.OK() && !r.More() {
+		n.oweEcho(token, due) // see AskForEcho
 	}
 	for r.More() {
 		owed := owedLookup{token, item.Key(r.Fixed(8)), asked}

@@ -111,6 +111,14 @@ func (n *News) MayHearMore(now time.Duration, owner string) bool {
 	return now < n.start.at+n.echoesLast() && !n.NoRadio && !slices.Contains(n.start.answered, item.IDOf(owner))
 }
 
+// AskForEcho asks a neighbour for the echo that it has left to others. A lookup of no item says so.
+func (n *News) AskForEcho(now time.Duration, id item.DeviceID) {
+	if l := n.Links.Link(id); !n.start.level || l == nil || l.OneWay() || now < n.lookups.sentAt+helloInterval || n.Air.MaySayAt(now, wire.OfStates) > now {
+		return
+	}
+	n.sendLookup(now, n.beginLookup(n.start.token, id))
+}
+
 // Overlooked reports whether a neighbour's first echo showed news that has yet to come, and may be of this item.
 func (n *News) Overlooked(now time.Duration, key item.Key) bool {
 	l := n.lookups.find(key)

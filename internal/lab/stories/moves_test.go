@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 )
 
@@ -12,9 +13,10 @@ import (
 const moveReader, movedMaps = 4, 150
 
 // beginMoves returns once such moves are under way, with so many notes that the reader lacks.
-func beginMoves(t *testing.T, count int) (s story, notes []int) {
+func beginMoves(t *testing.T, count, bitsPerS int) (s story, notes []int) {
 	const wiped, writer = 7, 9
 	sc := crew(0)
+	sc.Radio.BitsPerS = bitsPerS
 	addCrew(sc, 10, camp)
 	addMaps(sc, owner, movedMaps)
 	notes = addItems(sc, writer, "notes/", count, 4000)
@@ -26,7 +28,7 @@ func beginMoves(t *testing.T, count int) (s story, notes []int) {
 
 func TestReadsDoNotWaitForBackupsThatAreOnlyMoved(t *testing.T) {
 	t.Parallel()
-	s, notes := beginMoves(t, 4)
+	s, notes := beginMoves(t, 4, 2_000_000)
 	for _, item := range notes {
 		before := s.Counters()["thirds_made"]
 		s.Get(moveReader, item)
@@ -35,4 +37,23 @@ func TestReadsDoNotWaitForBackupsThatAreOnlyMoved(t *testing.T) {
 		}
 	}
 	s.End()
+}
+
+// Bug 1452. A period of this channel lasts 2 s, so a read cannot wait for one in four.
+func TestReadsOnASlowChannelDoNotWaitForMoves(t *testing.T) {
+	t.Parallel()
+	s, notes := beginMoves(t, 12, 400_000)
+	before, refused := s.Counters()["thirds_made"], 0
+	for _, item := range notes {
+		if s.Await(s.Read(moveReader, moveReader, item)).Outcome != record.OK {
+			refused++
+		}
+		s.RunFor(time.Second)
+	}
+	if refused > 1 { // a lost beacon starts precautions, which rightly go first for some seconds
+		t.Errorf("%d of %d reads were refused", refused, len(notes))
+	}
+	if s.Counters()["thirds_made"] == before {
+		t.Fatal("no backups are being moved")
+	}
 }
