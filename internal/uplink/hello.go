@@ -44,9 +44,10 @@ func (u *Uplinks) admits(l *link) bool {
 		var w wire.Writer
 		if u.writeRevocation(l, &w); isLong(list) {
 			l.greeting.list.begin(w)
-		} else {
-			l.post(kindRevocation, w)
+			w = nil
+			sumUp(&w, list) // its hello may have named an earlier one
 		}
+		l.post(kindRevocation, w)
 		return true
 	default:
 		return true

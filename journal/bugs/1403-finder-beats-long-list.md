@@ -7,9 +7,10 @@
 **Cause.** What a hello said of the list, and the parts that had come, belonged to that one connection.
 
 **Fix.** Both are now kept for each far end (`uplink/long_list.go`). A new connection says how much has come, and the sender goes on from there. While a list that a hello has named is on its way, no link begins to work to a device that has a shorter one. Such a device may still hand over its own list.
+A second tester found that a list which is imported while the link is up was named by no hello, so the finder got in. Its sender now sums it up ahead of the parts.
 
 **Cost.** A sound device without the list that dials meanwhile is hung up on too, until the list is whole or its sender has been silent for 35 s. Links that already work go on. A hello's count is not signed, so an altered program with an unrevoked identity could hold up new links. Links have one new message, and each part has about 7 more bytes. The radio is unchanged.
 
 **Left.** If the sender stays away for those 35 s, the base trusts callers again, as it does one that dials first ([1320](1320-wiped-device-hears-finder-first.md)). Otherwise one van that drove off would cut it off for good. A restart of the receiver, or a further revocation, begins the list anew.
 
-**Tests.** `TestAWipedBaseAdmitsNoFinderWhileALongListIsOnItsWay` and `TestALongListCrossesConnectionsThatAreTooShortForIt` failed before. `TestASoundLatecomerWaitsOnlyWhileALongListIsOnItsWay` bounds the wait.
+**Tests.** `TestAWipedBaseAdmitsNoFinderWhileALongListIsOnItsWay`, `TestABaseAdmitsNoFinderWhileAListComesOverALinkThatWasUp` and `TestALongListCrossesConnectionsThatAreTooShortForIt` failed before. `TestASoundLatecomerWaitsOnlyWhileALongListIsOnItsWay` bounds the wait.

@@ -162,3 +162,25 @@ func TestASoundLatecomerWaitsOnlyWhileALongListIsOnItsWay(t *testing.T) {
 		b.Within(50*time.Second, "the latecomer's link works", func() bool { return b.linkTo(wiped, westVan).Working })
 	})
 }
+
+// Bug 1403.
+func TestABaseAdmitsNoFinderWhileAListComesOverALinkThatWasUp(t *testing.T) {
+	t.Parallel()
+	sc := twoSites(simtest.Together, 1000)
+	sc.Links = nil
+	hub := addBase(sc, eastVan, owner)
+	sc.Links[0].BitsPerS = 9600
+	b := onDemand(t, sc).withBase()
+	b.Play(owner, scenario.Unlink)
+	b.RunFor(time.Minute)
+	b.revokeStrangers(3700)
+	b.revoke(owner, eastVan)
+	b.RunFor(5 * time.Second)
+	b.Play(owner, scenario.Relink)
+	b.Within(3*time.Minute, "the base has the list", func() bool {
+		if b.linkTo(hub, owner).Working {
+			t.Fatal("the finder's link works")
+		}
+		return len(b.Status(hub).Revoked) > 0
+	})
+}
