@@ -62,3 +62,27 @@ func TestARepeatIsSupersededOnceAnUndatedEditNamesALaterVersion(t *testing.T) { 
 		owner.expectUnconfirmed(reason, c.repeatOf(refused, sent))
 	}
 }
+
+func TestAnOwnersClockJumpBetweenAVersionsNewsAndItsBodyPutsNoOlderOneOnTop(t *testing.T) { // bug 1456
+	c := newCrew(t, 1, 3)
+	owner, backup, stranger := c.devices[0], c.devices[1], c.devices[2]
+	stranger.island = 1
+	owner.save("note", "empty")
+	c.run(10 * time.Second)
+	owner.island = 1
+	owner.wipe()
+	owner.save("note", "2 trapped")
+	c.run(10 * time.Second)
+	owner.wipe()
+	owner.hearNews(stranger)
+	c.must(owner.Store.Sync())
+	owner.restartWithClock(100 * time.Hour)
+	backup.restart()
+	stranger.restart()
+	c.run(10 * time.Second)
+	backup.island = 1
+	c.run(time.Minute)
+	if top := string(owner.head(0).Body()); top != "2 trapped" {
+		t.Errorf("readers get %q", top)
+	}
+}

@@ -215,7 +215,7 @@ func (s *Shelf) Timing(b store.Body) history.Timing {
 		t.Trust = r.before
 	case s.Store.AgeAtLeast(b.Index, b.Version, t.At) || b.Version != e.Version && s.cameSetBack(b):
 		t.Trust = history.SetBack
-	case r.atStart && s.Owns(b.Index):
+	case s.Owns(b.Index) && (r.atStart || b.Version == e.Version && s.Store.OnOwnClock(b.Index)): // its news may have come before the start
 		t.Trust = history.OwnClock
 	}
 	if r.timing.Trust >= t.Trust {

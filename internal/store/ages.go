@@ -158,6 +158,9 @@ func (s *Store) runs() (guessed []Guess) {
 	return guessed
 }
 
+// OnOwnClock reports whether an item's age was right in an earlier run, and has since rested on this device's wall clock alone.
+func (s *Store) OnOwnClock(i Index) bool { return slices.Contains(s.runs(), s.Entry(i).measuredAt) }
+
 func (s *Store) noteRun(guessed Guess) {
 	var w wire.Writer
 	runs := append(s.runs(), guessed)

@@ -139,6 +139,9 @@ func (s *Store) install(next slot, data []byte) error {
 	if next.Role.servable() && (next.Role != Copy || next.Bytes > smallCopyBytes) && !s.cannotGoBack(i) {
 		s.flushSoon()
 	}
+	if next.Version == e.Version && !next.listed && s.Guess(i).AtLeast() && !s.IsChunk(i) { // the file has its age, but only the log has that mark
+		s.flushes.due = s.clock.now
+	}
 	s.announceChange(i, held)
 	return s.catchUp()
 }

@@ -1,0 +1,44 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+func TestACrashJustAfterACopyCameBendsNoOthersLowerBound(t *testing.T) { // bug 1453
+	t.Parallel()
+	begin(t, crew(5, 1000)).jumpAfterALowerBound(func() {})
+}
+
+func TestALostLogBendsNoOthersLowerBound(t *testing.T) {
+	t.Parallel()
+	s := begin(t, crew(5, 1000))
+	s.T = knownbug.Expect(t, 1453, `^its owner gives an age of 100h|^violations: \d+, whole/wrong-age \d+\n`)
+	s.jumpAfterALowerBound(func() {
+		s.RunFor(10 * time.Second)
+		s.Play(backup, scenario.Kill)
+		s.Spoil(backup, "log", true)
+		s.setClock(backup, 100*time.Hour)
+		s.Play(backup, scenario.Start)
+	})
+}
+
+func (s story) jumpAfterALowerBound(before func()) {
+	s.RunFor(20 * time.Second)
+	edit := s.Edit(owner, note)
+	edit.WriteRequest.Trust = history.SetBack
+	s.Expect(edit, record.Saved)
+	s.RunFor(300 * time.Millisecond)
+	before()
+	s.restartWithClock(100*time.Hour, colleague, newcomer, spare)
+	s.RunFor(time.Minute)
+	if got := s.Get(owner, note).ReadResult; got.Age > 2*time.Minute || !got.AgeAtLeast {
+		s.T.Errorf("its owner gives an age of %v, with %+v", got.Age, got.Caveats)
+	}
+	s.EndTogether()
+}
