@@ -15,7 +15,7 @@ It found [bug 1296](bugs/1296-repeat-moves-pipelined-edit.md).
 ## What it lets pass
 
 - A conflict between two writes from one pause, if the second came in several packets. The earlier may then be on top, if readers are told. No other plan has such a write.
-- A deleted item's displaced bytes, if its owner lost a disk or had a twin, and a tiny table or a commit's full list of refused writes lacks the names of that disk's. Readers must be told of them. That was 8 of the first 4,400 seeds.
+- A deleted item's displaced bytes, if its owner lost a disk or had a twin, and a write with no base came after 15 others with tiny tables, or after over 40 refused ones. For a deletion it takes six earlier deletions too. Readers must be told of them.
 - With tiny tables, an item that gets 15 writes does not exist at the start. The lab's first versions have no receipts, so they look like a lost disk's.
 
 ## New seeds
@@ -29,6 +29,8 @@ Each run was on a later tree than the one before, and later changes redraw its s
 | 63000000 | 20,000 | 3 |
 | 64000000 | 18,874 | 4 |
 | 65000000 | 20,000 | 7, three by a new rule |
+| 66000000, without the excuse for deleted bytes | 6,000 | 6, two by that |
+| 67000000, at 936cc0c1 | 20,000 | 11, six by `level-too-soon` |
 
 | Seeds | Rule | Whose mistake |
 | --- | --- | --- |
@@ -49,3 +51,8 @@ Each run was on a later tree than the one before, and later changes redraw its s
 | 64012879 | `one-holder-at-end` | **Not traced.** A device adopted a lost owner's copy, and had no partner 115 s later |
 | 65004572, 65007288, 65012572 | `level-too-soon` | **Not traced here** |
 | 65018843 | `unreported-copy` | The product's: [bug 1414](bugs/1414-read-before-first-step.md) |
+| 66003922 | `signed-out-of-order` | The product's: [bug 1429](bugs/1429-pipelined-edit-passes-forerunners.md) |
+| 67003681 | `wrong-age` | The product's: [bug 1453](bugs/1453-crash-drops-a-lower-bounds-mark.md) |
+| 67016623 | `latest-not-on-top` | The product's: [bug 1456](bugs/1456-own-clock-passes-for-anothers.md) |
+| 67005574 | `unreadable-at-end` | The product's: displaced bodies leave no room for a read, as in [bug 1048](bugs/1048-read-without-room.md) |
+| 67019383 | `let-go-early` | The checker's, which is left as it is. A third gave way 4 s after its owner had lost its disk unnoticed. The checker allows for that only if the owner had reported its pin, or nothing |
