@@ -71,16 +71,17 @@ type device struct {
 
 // air carries frames between devices a tick later, with loss but no contention.
 type air struct {
-	t       testing.TB
-	now     time.Duration
-	rand    *rand.Rand
-	devices []*device
-	loss    float64
-	period  time.Duration
-	noisy   bool                                    // bulk is heard in the quiet windows
-	frames  int                                     // allowed in each step
-	blocked func(from, to int, kind wire.Kind) bool // blocking beacons cuts the link
-	bytes   map[wire.Kind]int                       // sent
+	t          testing.TB
+	now        time.Duration
+	rand       *rand.Rand
+	devices    []*device
+	loss       float64
+	period     time.Duration
+	noisy      bool                                    // bulk is heard in the quiet windows
+	introduces bool                                    // a beacon rides with each call, as on a whole device
+	frames     int                                     // allowed in each step
+	blocked    func(from, to int, kind wire.Kind) bool // blocking beacons cuts the link
+	bytes      map[wire.Kind]int                       // sent
 }
 
 func newAir(t testing.TB, seed uint64, catalogs ...[]store.Listing) *air {
@@ -139,14 +140,20 @@ func (a *air) step() {
 			d.Tick(a.now)
 		}
 		if (int(a.now/tick)+37*i)%beaconTicks == 0 {
-			var w wire.Writer
-			d.Links.AppendBeacon(a.now, &w, beaconTicks*tick)
-			d.Out.Add(wire.Beacon, w)
+			d.addBeacon(a.now)
 			d.SendBeacon(a.now)
 		}
-		d.Step(a.now, a.frames, true)
+		if d.Step(a.now, a.frames, true); a.introduces && d.Out.Open() && d.Straining(a.now) {
+			d.addBeacon(a.now)
+		}
 		d.Out.Flush()
 	}
+}
+
+func (d *device) addBeacon(now time.Duration) {
+	var w wire.Writer
+	d.Links.AppendBeacon(now, &w, beaconTicks*tick)
+	d.Out.Add(wire.Beacon, w)
 }
 
 func (a *air) carry(from int, packed []byte) {

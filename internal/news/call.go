@@ -13,7 +13,7 @@ import (
 // which, so a device that may lack its news calls it by name in each hush, and it answers in the next.
 const (
 	// unansweredCalls, all made while the hushes were kept, show that a neighbour has left.
-	// It takes drownedCalls if it has said that it hears this device well, while it was hardly heard itself.
+	// It takes drownedCalls if it has said that it hears this device well, or has stood close, while it was hardly heard itself.
 	unansweredCalls, drownedCalls = 7, 21
 	// callShare of the channel would go to calls if a device and all its neighbours called as often as they may.
 	callShare = 0.02
@@ -62,7 +62,7 @@ func (n *News) wantsCall(now time.Duration, g *gap) bool {
 func (n *News) owesAnswer(g *gap) bool { return g.credible || n.Links.Link(g.peer).OneWay() }
 
 func (e *evidence) callsLeft() int {
-	if e.drowned {
+	if e.drowned || e.faint {
 		return drownedCalls - e.calls
 	}
 	return unansweredCalls - e.calls

@@ -1,6 +1,7 @@
 package news
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -61,5 +62,35 @@ func TestUnansweredCallsOverAPoorLinkExcuseNoGap(t *testing.T) {
 		if !approach(t, seed, true)[0].InDoubt() {
 			t.Errorf("seed %d: the holder may have been drowned all along, and an outdated copy would be served", seed)
 		}
+	}
+}
+
+// Bug 1450. Both ends are drowned: after their first beacons, a frame crosses only in a hush, and there half of the time. No notice does.
+func TestDoubtOutlastsTheLostCallsOfACloseNeighbourThatIsHardlyHeard(t *testing.T) {
+	const seeds, p = 200, 0.5
+	failed := 0
+	for seed := range uint64(seeds) {
+		a := newAir(t, seed, catalogOf(10), catalogOf(10), catalogOf(10))
+		met := wire.Never
+		a.introduces = true
+		a.blocked = func(from, to int, kind wire.Kind) bool {
+			switch {
+			case from+to != 1:
+				return from+to == 2
+			case kind != wire.Beacon: // which stands for the whole frame
+				return kind != wire.Level
+			}
+			return a.now < met || a.now > met+3*time.Second && (a.now%a.HushEvery() > 4*tick || a.rand.Float64() > p)
+		}
+		a.standInARow(120)
+		a.announce(0, listing(3, 600))
+		a.standInARow(30)
+		met = a.now
+		a.standInARow(59)
+		failed += b2i(!a.devices[1].InDoubt())
+	}
+	expected := seeds * math.Pow(1-p*p, 20)
+	if t.Logf("%d failed; the bound is %.1f", failed, expected); float64(failed) > expected+3*math.Sqrt(expected) {
+		t.Fail()
 	}
 }

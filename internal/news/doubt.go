@@ -42,6 +42,7 @@ type evidence struct {
 	calls    int  // unanswered
 	sudden   bool // it was already close when it was first sighted, and has not been level with this device since
 	drowned  bool // its frames are known to have been lost to interference
+	faint    bool // when it was last heard, that was seldom, though it stood close
 	// A sudden one that was hardly heard even so is smothered, and may have been there before its first frame.
 	smothered  bool
 	firstHeard time.Duration
@@ -180,13 +181,18 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 	}
 	regard := l.Regard()
 	g.drowned = g.drowned && !n.Links.Far(l)
+	if n.Links.Far(l) || l.Placeless() {
+		g.faint = false
+	} else if l.Located && now < l.HeardAt()+time.Second { // or the frames with its position have only been lost
+		g.faint = n.Links.Close(l) && !n.Links.Steady(l)
+	}
 	firstHeard, levelAt := now-l.Age, n.gaps.included[g.peer].at
 	g.sudden = g.sudden || l.Sudden() && levelAt < firstHeard && g.excusedAt < firstHeard
 	near, live := regard.Well || n.Links.Close(l), g.richer || n.Proven(g.peer)
 	smothered := g.sudden && l.Smothered() && n.Links.Close(l) && !n.Links.Steady(l)
 	// Without positions, or a good link to go by, one that interference spoils at both ends looks like a long one.
 	// So any counts that is worth asking over.
-	sound := n.sound(l) || (l.Placeless() || n.Links.Good().Empty()) && now < g.heardAt+silentAfter && l.Quality() >= usableLink
+	sound := n.sound(l) || g.faint && !l.Located || (l.Placeless() || n.Links.Good().Empty()) && now < g.heardAt+silentAfter && l.Quality() >= usableLink
 	switch {
 	case l.OneWay():
 		if !n.sound(l) {

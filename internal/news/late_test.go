@@ -106,30 +106,32 @@ func TestDoubtAllowsForTheTimeBeforeACloseNeighbourIsFirstHeard(t *testing.T) {
 	}
 }
 
+// standInARow runs three devices that send many frames besides.
+func (a *air) standInARow(seconds int) {
+	for range seconds {
+		for n, d := range a.devices {
+			d.Links.Fix(a.now, item.PlaceAt(50+[]float64{0, 0.001, 0.003}[n], 10))
+			d.counter += []uint64{10, 10, 100}[n]
+		}
+		a.runFor(time.Second)
+	}
+}
+
 func doubtsLateNeighbour(t *testing.T, seed uint64, statesLateBy time.Duration, unproven bool) bool {
 	a := newAir(t, seed, catalogOf(10), catalogOf(10), catalogOf(10))
-	standFor := func(seconds int) {
-		for range seconds {
-			for n, d := range a.devices {
-				d.Links.Fix(a.now, item.PlaceAt(50+[]float64{0, 0.001, 0.003}[n], 10))
-				d.counter += []uint64{10, 10, 100}[n]
-			}
-			a.runFor(time.Second)
-		}
-	}
 	heardFrom := wire.Never
 	a.blocked = func(from, to int, kind wire.Kind) bool {
 		return from+to == 2 || from+to == 1 && (a.now < heardFrom || kind != wire.Beacon && a.now-statesLateBy < heardFrom) || (from == 0 || unproven) && kind == wire.Notices
 	}
-	standFor(120)
+	a.standInARow(120)
 	a.announce(0, listing(3, 600))
 	if unproven {
 		a.devices[1].Proven = func(item.DeviceID) bool { return false }
 		a.announce(1, listing(4, 900))
 	}
-	standFor(30)
+	a.standInARow(30)
 	heardFrom = a.now + 30*time.Second
-	standFor(59)
+	a.standInARow(59)
 	return a.devices[1].InDoubt()
 }
 

@@ -34,6 +34,8 @@ type start struct {
 	heardAt, echoAt time.Duration
 	gatherUntil     time.Duration   // wire.Never before the first echo of this attempt
 	joinedAt        time.Duration   // the first echo since the device last heard nobody
+	heldUntil       time.Duration   // see start_behind.go
+	vouched         bool            // the same
 	target          uint64          // the most mass heard while gathering
 	targetAt        time.Duration   // when a neighbour last had that much
 	lostTarget      bool            // from then on only echoers set one
@@ -200,8 +202,8 @@ func (n *News) oweEcho(token uint32, due time.Duration) {
 	n.levelDue = min(n.levelDue, due)
 }
 
-func (n *News) hearEcho(now time.Duration, from item.DeviceID, token uint32, theirs *state, catchingUp bool) {
-	s := &n.start
+func (n *News) hearEcho(now time.Duration, from item.DeviceID, token uint32, theirs *state, e echoed) {
+	s, catchingUp := &n.start, e.catchingUp
 	if token == s.token {
 		n.hearOwnEcho(from, theirs)
 	}
@@ -211,11 +213,15 @@ func (n *News) hearEcho(now time.Duration, from item.DeviceID, token uint32, the
 		if catchingUp {
 			s.gatherUntil, s.matchedAt = max(s.gatherUntil, min(now+gatherFor, s.joinedAt+deafAfter)), wire.Never
 		}
+		s.heldUntil, s.vouched = max(s.heldUntil, now+e.holdsFor-tokenStep), s.vouched || e == echoed{}
+		if s.isHeld(now) {
+			s.gatherUntil, s.matchedAt = max(s.gatherUntil, s.heldUntil), wire.Never
+		}
 		if !slices.Contains(s.echoers, from) && len(s.echoers) < maxEchoes {
 			s.echoers = append(s.echoers, from)
 		}
 	case at >= 0:
-		if n.speaksFor(from, theirs) && (catchingUp || !n.catchingUp(now)) {
+		if n.speaksFor(from, theirs) && (catchingUp || !n.catchingUp(now)) && (e.holdsFor > 0 || e == echoed{} || n.holdsStartsFor(now) == 0) {
 			if s.echoes = slices.Delete(s.echoes, at, at+1); len(s.echoes) == 0 {
 				n.levelDue = wire.Never
 			}
@@ -228,13 +234,15 @@ func (n *News) hearEcho(now time.Duration, from item.DeviceID, token uint32, the
 
 // catchingUp reports whether this device knows of news that is not just in flight, and so should not yet vouch for one that starts.
 func (n *News) catchingUp(now time.Duration) bool {
-	return n.Items.AwaitsDisplaced() || n.lacksFarNews(now) || slices.ContainsFunc(n.gaps.list, func(g *gap) bool {
-		l := n.Links.Link(g.peer)
-		if l == nil || l.OneWay() || l.Silent() || g.greeting || g.theirs.mass <= n.order.mass {
-			return false
-		}
-		return l.Age < overdueAfter || g.counts && now > g.since+behindAfter
-	})
+	return n.Items.AwaitsDisplaced() || n.lacksFarNews(now) || slices.ContainsFunc(n.gaps.list, func(g *gap) bool { return n.isAhead(now, g) })
+}
+
+func (n *News) isAhead(now time.Duration, g *gap) bool {
+	l := n.Links.Link(g.peer)
+	if l == nil || l.OneWay() || l.Silent() || g.greeting || g.theirs.mass <= n.order.mass {
+		return false
+	}
+	return l.Age < overdueAfter || g.counts && now > g.since+behindAfter
 }
 
 // speaksFor reports whether a neighbour's echo makes this device's needless. More mass

@@ -15,6 +15,7 @@ var thirdNote = item.KeyOf(owner.Device, listing(3, 0).Name)
 // items says the same of every item.
 type items struct {
 	displaced, held bool
+	awaits          bool
 	followUps       []store.Index
 	holders         []item.DeviceID
 }
@@ -23,7 +24,7 @@ func (s *items) Displaced(store.Index) bool                   { return s.displac
 func (s *items) DisplacedSum() uint32                         { return 0 }
 func (s *items) HearDisplacedSum(item.DeviceID, uint32, bool) {}
 func (s *items) ForgoDisplaced(func(item.DeviceID) bool)      {}
-func (s *items) AwaitsDisplaced() bool                        { return false }
+func (s *items) AwaitsDisplaced() bool                        { return s.awaits }
 func (s *items) FollowUps(store.Index) []store.Index          { return s.followUps }
 func (s *items) Holds(store.Index) bool                       { return s.held }
 func (s *items) HeldBy(id item.DeviceID, _ store.Index)       { s.holders = append(s.holders, id) }

@@ -28,6 +28,7 @@ const (
 	hasOneWayWord
 	hasOpenTally
 	hasSecondLooks
+	hasHold
 	headBits = iota
 )
 
@@ -73,6 +74,11 @@ func (n *News) SendLevel(now time.Duration) {
 		writeHails(&riders, hails)
 	}
 	rides(isCatchingUp, len(n.start.echoes) > 0 && n.catchingUp(now))
+	if len(n.start.echoes) > 0 {
+		if holdsFor := n.holdsStartsFor(now); rides(hasHold, holdsFor > 0) {
+			writeHold(&riders, holdsFor)
+		}
+	}
 	late := n.witness(now)
 	if rides(hasWitness, late.waited > 0) {
 		late.write(&riders)
@@ -165,6 +171,10 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if head&hasHails != 0 {
 		hails = readHails(r)
 	}
+	echo := echoed{starting: head&isStarting != 0, catchingUp: head&isCatchingUp != 0}
+	if head&hasHold != 0 {
+		echo.holdsFor = readHold(r)
+	}
 	if head&hasWitness != 0 {
 		late = readWitness(r)
 	}
@@ -211,7 +221,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		return false
 	}
 	for r.More() {
-		n.hearEcho(now, from, uint32(r.Fixed(4)), &theirs, head&isCatchingUp != 0)
+		n.hearEcho(now, from, uint32(r.Fixed(4)), &theirs, echo)
 	}
 	if l := n.Links.Link(from); theirs.displaced != 0 && l != nil && !l.OneWay() { // or it could not be asked
 		n.Items.HearDisplacedSum(from, theirs.displaced, slices.Contains(n.start.echoers, from))

@@ -25,7 +25,7 @@ A notice whose item has not come yet is put aside, and taken with the item's new
 
 **Cost.** Writes wait too. On the black box's seed 1, with 46 starts, 18 of 592 writes got `catching-up`, and 6 of 591 when only reads waited. Each is one run, on a busy machine.
 
-**Limit.** As for the catalog, a start waits at most 10 s for a neighbour that is itself catching up.
+**Limit.** As for the catalog, a start waits at most 10 s for a neighbour that is itself catching up, [unless none is level](1449-start-behind-a-start.md).
 
 **Tests.** `TestAStartIsBehindUntilItKnowsOfDisplacedVersions` passes on 20 seeds of 20. At 5e93438e three of its four cases fail on the first.
 The end of `TestARepeatOnAWipedSpareIsInConflictWithAFindersLaterWrite` has 30 more starts.
