@@ -360,8 +360,8 @@ func (n *Node) evictableBytes() (bytes int64) {
 
 // movedAt returns when a read's chunks were last on their way, as far as this device can tell.
 func (n *Node) movedAt(f *fetch) time.Duration {
-	cameFromAfar := n.now < f.cameAt+byLinkWithin && !n.presence.Near(n.store.Entry(f.item).OwnerID)
-	if n.now < min(f.wantedUntil, f.fedAt+byLinkWithin) && (cameFromAfar || n.uplinks.Expects(f.item)) {
+	mayBeAfar := (n.now < f.cameAt+byLinkWithin || n.news.SiteIsLinked(n.now)) && !n.presence.Near(n.store.Entry(f.item).OwnerID)
+	if n.now < min(f.wantedUntil, f.fedAt+byLinkWithin) && (mayBeAfar || n.uplinks.Expects(f.item)) {
 		return n.now
 	}
 	return f.cameAt

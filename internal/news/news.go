@@ -113,6 +113,7 @@ type News struct {
 	levelDue    time.Duration // when the state is told ahead of the next beacon
 	mendedAt    time.Duration // when a version last came that was long overdue
 	feedingAt   time.Duration // when a level neighbour last asked for part of a backlog
+	linkedUntil time.Duration // see link_word.go
 	recital     recital
 	jam         float64         // as of the last Tick
 	tellings    int             // the same

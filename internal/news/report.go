@@ -29,6 +29,7 @@ const (
 	hasOpenTally
 	hasSecondLooks
 	hasHold
+	hasLinkWord
 	headBits = iota
 )
 
@@ -78,6 +79,9 @@ func (n *News) SendLevel(now time.Duration) {
 		if holdsFor := n.holdsStartsFor(now); rides(hasHold, holdsFor > 0) {
 			writeHold(&riders, holdsFor)
 		}
+	}
+	if left := n.linkWordLeft(now); rides(hasLinkWord, left > 0) {
+		riders.Age(left, time.Second)
 	}
 	late := n.witness(now)
 	if rides(hasWitness, late.waited > 0) {
@@ -174,6 +178,9 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	echo := echoed{starting: head&isStarting != 0, catchingUp: head&isCatchingUp != 0}
 	if head&hasHold != 0 {
 		echo.holdsFor = readHold(r)
+	}
+	if head&hasLinkWord != 0 {
+		n.hearLinkWord(now, r)
 	}
 	if head&hasWitness != 0 {
 		late = readWitness(r)

@@ -12,6 +12,6 @@
 
 **Not tried.** The time in every piece. It only brings the first frame sooner, from which the promise counts.
 
-**Cost.** If such a neighbour is switched off with its news untold, doubt can come, and last until 42 s after its last frame. PRICE
+**Cost.** If such a neighbour is switched off with its news untold, doubt can come, and last until 42 s after its last frame. `lab sim edits --crews 12 --seconds 500` refused 0.001% of reads as `catching-up` before and 0.002% after, in one run each.
 
 **Test.** `TestDoubtOutlastsTheLostCallsOfACloseNeighbourThatIsHardlyHeard`.

@@ -15,6 +15,9 @@ With only the first condition, 3 of 20 seeds failed: the reader's estimate of it
 | Each link's end tells the next what is arriving | Exact, but takes new messages on both the link and the radio |
 | Relay pieces through a link's end as they come | It would also be quicker, but a link carries plain bytes and the radio coded pieces |
 
-**Left.** A reader that is not beside the van waits only 5 s for its first chunk, and any reader a minute for the next. Reading again goes on from there.
+**Second fix.** A reader that was not beside the van still waited only 5 s for its first chunk (R3.13). States now say for how much longer a link's end counts as working, up to 30 s, and pass that on (`news/link_word.go`). With that word, a reader waits as one beside the van does. It costs three bytes a state at a linked site.
+`TestALargeReadThreeHopsFromASlowLinkWaitsForItsFirstChunk` failed on 4 seeds of 4, and passes on 30.
+
+**Left.** A reader waits a minute for each chunk. Reading again goes on from there.
 
 **Tests.** `TestALargeReadBesideASlowLinkWaitsForItsChunks` and `TestALargeReadBesideALinkEndsOnceNothingCanCome` pass on 40 seeds. The first failed before.

@@ -47,6 +47,16 @@ func TestALargeReadBesideASlowLinkWaitsForItsChunks(t *testing.T) {
 	}
 }
 
+func TestALargeReadThreeHopsFromASlowLinkWaitsForItsFirstChunk(t *testing.T) { // bug 940
+	t.Parallel()
+	sc := twoSites(simtest.Hop, 1000)
+	sc.Links[0].BitsPerS = 64_000
+	s, body := onDemand(t, sc), noise.Bytes(600_000)
+	s.awaitNews(time.Minute, eastReader, s.saveLarge(body))
+	s.Expect(s.readWhileMoving(eastReader), record.OK)
+	s.expectLarge(body, eastReader)
+}
+
 func TestALargeReadBesideALinkEndsOnceNothingCanCome(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
