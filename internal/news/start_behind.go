@@ -16,13 +16,9 @@ func (n *News) holdsStartsFor(now time.Duration) time.Duration {
 	if n.Level() {
 		return 0
 	}
-	began := s.joinedAt
-	if s.level {
-		began = s.linkedAt
-	}
 	answeredWithMore := func(g *gap) bool { return slices.Contains(s.answered, g.peer) && n.isAhead(now, g) }
 	// In the end doubt guards the reads, but it says nothing of displaced versions.
-	if n.Items.AwaitsDisplaced() || now-overdueAfar < began && (n.lacksFarNews(now) || slices.ContainsFunc(n.gaps.list, answeredWithMore)) {
+	if n.Items.AwaitsDisplaced() || !s.level && now-overdueAfar < s.joinedAt && slices.ContainsFunc(n.gaps.list, answeredWithMore) {
 		return gatherFor
 	}
 	if !s.isHeld(now) {
