@@ -53,6 +53,7 @@ func TestALargeReadThreeHopsFromASlowLinkWaitsForItsFirstChunk(t *testing.T) { /
 	sc.Links[0].BitsPerS = 64_000
 	s, body := onDemand(t, sc), noise.Bytes(600_000)
 	s.awaitNews(time.Minute, eastReader, s.saveLarge(body))
+	s.RunFor(30 * time.Second) // until the west has placed its backups, behind which the list would wait
 	s.Expect(s.readWhileMoving(eastReader), record.OK)
 	s.expectLarge(body, eastReader)
 }
