@@ -1,6 +1,7 @@
 package holding
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,35 +47,40 @@ func (p Peer) rank() int {
 	return bestRank - 1
 }
 
-// takes returns how long a far end's link needs for so many bytes more.
-func (p Peer) takes(bytes int) time.Duration {
-	if p.BytesPerSecond == 0 {
-		return 0
+// pace is the bytes a second that a far end's link carries. One that has shown no limit may be as slow as any, so it is
+// taken for no quicker than the radio: worth a try only in place of a link that would break the promise.
+func (pl *Placer) pace(peer Peer) int { return cmp.Or(peer.BytesPerSecond, pl.Host.BitsPerSecond()/8) }
+
+// takes returns how long a far end would keep a version waiting.
+func (pl *Placer) takes(p *Placement, peer Peer) time.Duration {
+	bytes := peer.WaitingBytes
+	if !p.working || p.peer != peer.ID { // or it is among those
+		bytes += p.Size
 	}
-	return time.Duration(p.WaitingBytes+bytes) * time.Second / time.Duration(p.BytesPerSecond)
+	return time.Duration(bytes) * time.Second / time.Duration(pl.pace(peer))
 }
 
-// isOutpaced reports whether a far end would keep a version waiting much longer than another that has yet to be asked.
-func (p *Placement) isOutpaced(peer Peer, peers []Peer) bool {
-	takes := peer.takes(p.Size)
-	if p.working && p.peer == peer.ID { // it is among those that wait
-		takes = peer.takes(0)
-	}
-	return takes > time.Second && slices.ContainsFunc(peers, func(other Peer) bool {
-		return other.Quality >= GoodLink && !slices.Contains(p.tried, other.ID) && takes > time.Second+2*(other.takes(p.Size)+other.RoundTrip)
-	})
+// outpaces reports whether another far end would be done much sooner than one whose link has shown its limit.
+// A placement goes back only to a link that is itself much quicker, or it could follow the shorter queue to and fro.
+func (pl *Placer) outpaces(p *Placement, other, peer Peer) bool {
+	open := !slices.Contains(p.tried, other.ID) || slices.Contains(p.left, other.ID) && pl.pace(other) > 2*pl.pace(peer)
+	return open && other.Quality >= GoodLink && pl.takes(p, peer) > time.Second+2*(pl.takes(p, other)+other.RoundTrip)
+}
+
+func (pl *Placer) isOutpaced(p *Placement, peer Peer, peers []Peer) bool {
+	return peer.BytesPerSecond != 0 && slices.ContainsFunc(peers, func(other Peer) bool { return pl.outpaces(p, other, peer) })
 }
 
 // choose prefers a device that is likely to hold the item. Of the others that rank alike it takes
-// the least burdened, so that no lost disk leaves much to repair.
-func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bool) {
+// the least burdened, so that no lost disk leaves much to repair. Of those that have been asked, it takes only one that may be again.
+func (pl *Placer) choose(p *Placement, peers []Peer, again ...item.DeviceID) (id item.DeviceID, found bool) {
 	best, lightest := 0, 0
 	for _, peer := range peers {
 		s := pl.shunned[peer.ID]
 		shunned := s.until > pl.Now && p.Size >= s.bytes
 		unwilling := peer.Quality < usableLink || shunned && !(s.write && p.isRepair()) || p.Motive == forRelief && pl.isCrowded(peer.ID) ||
 			p.Motive == forThird && pl.isShort(peer.ID) && !p.need.Presses() // that word may be minutes old
-		if slices.Contains(p.tried, peer.ID) || p.suits != nil && !p.suits(peer) || unwilling && !p.Awaited {
+		if slices.Contains(p.tried, peer.ID) && !slices.Contains(again, peer.ID) || p.suits != nil && !p.suits(peer) || unwilling && !p.Awaited {
 			continue
 		}
 		rank, share := peer.rank(), pl.share(p, peer)
@@ -85,7 +91,7 @@ func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bo
 			rank = lowRank
 		case unwilling || shunned, (p.Motive == ForWrite || p.isRepair()) && place < 0 && pl.isPastShare(peer.ID, p.Size):
 			rank = unwillingRank
-		case (p.Motive == ForWrite || p.isRepair() && place < 0) && p.isOutpaced(peer, peers):
+		case (p.Motive == ForWrite || p.isRepair() && place < 0) && pl.isOutpaced(p, peer, peers):
 			rank = poorRank
 		case p.Awaited && peer.Shaky && (place < 0 || !pl.needsDelta(p, peers)):
 			rank, share = poorRank, 0 // so the best link is taken, which comes first
@@ -137,15 +143,25 @@ func (pl *Placer) noteShort(id item.DeviceID) { SetBounded(pl.short, id, pl.Now+
 
 func (pl *Placer) isShort(id item.DeviceID) bool { return pl.Now < pl.short[id] || pl.isCrowded(id) }
 
-// leavePoorLinks turns a pressing transfer to another peer, if its first has walked off while it waited for the air, or its link turns out to be slow.
+// leavePoorLinks turns a pressing transfer to another peer: once if its first has walked off while it waited for the air, and whenever its link turns out to be slow.
 func (s *spread) leavePoorLinks(peers []Peer) {
 	for _, p := range s.underWay {
-		peer := findPeer(peers, p.peer)
-		if p.need.Pace < aim.Soon || !p.working || len(p.tried) > 1 || peer.Quality >= poorLink && !p.isOutpaced(peer, peers) || s.Host.Channel() == Jammed {
-			continue
+		switch peer := findPeer(peers, p.peer); {
+		case p.need.Pace < aim.Soon || !p.working || s.Host.Channel() == Jammed:
+		case s.placer.isOutpaced(p, peer, peers):
+			s.placer.turnToQuicker(p, peer, peers)
+		case len(p.tried) <= 1 && peer.Quality < poorLink:
+			if id, found := s.placer.choose(p, peers); found && findPeer(peers, id).Quality >= GoodLink {
+				p.engaged, p.sendAt = false, s.Now
+			}
 		}
-		if id, found := s.placer.choose(p, peers); found && findPeer(peers, id).Quality >= GoodLink {
-			p.engaged, p.sendAt = false, s.Now
-		}
+	}
+}
+
+func (pl *Placer) turnToQuicker(p *Placement, slow Peer, peers []Peer) {
+	quicker := slices.DeleteFunc(slices.Clone(peers), func(other Peer) bool { return !pl.outpaces(p, other, slow) })
+	if id, found := pl.choose(p, quicker, p.left...); found {
+		p.left, p.sendAt = append(p.left, slow.ID), pl.Now
+		pl.engage(p, id, peers)
 	}
 }

@@ -103,6 +103,7 @@ type Placement struct {
 
 	// A round asks each peer once.
 	tried              []item.DeviceID
+	left               []item.DeviceID // of those, the ones that were only slow, and may be asked again
 	Refusals, Silences int
 
 	sendAt     time.Duration
@@ -238,7 +239,7 @@ func (pl *Placer) WaitsForAir(p *Placement) bool {
 		return false
 	} else if p.Motive == ForWrite {
 		peer := pl.Peer(p.peer)
-		return peer.Quality >= GoodLink && !p.isOutpaced(peer, pl.Host.Peers())
+		return peer.Quality >= GoodLink && !pl.isOutpaced(p, peer, pl.Host.Peers())
 	}
 	last, _, _, _ := pl.Host.Word(p.peer)
 	return pl.Now < last+patientRetry || pl.burdens.onTime(p.peer)
@@ -335,7 +336,7 @@ func (pl *Placer) engageNext(p *Placement) bool {
 		p.Ticket, p.Refusals, p.Refused = 0, p.Refusals+1, true
 		return false
 	}
-	id, found := pl.choose(p, peers)
+	id, found := pl.choose(p, peers, p.left...)
 	if p.Awaited && pl.Host.Alone() {
 		found = false // links outlast a silence, and asking each in turn would take seconds
 	}
@@ -343,15 +344,19 @@ func (pl *Placer) engageNext(p *Placement) bool {
 		id, found = Anyone, true
 	}
 	if p.Ticket, p.working = 0, false; found {
-		p.turn, p.tried = turn{peer: id, engaged: true, retries: AskRetries}, append(p.tried, id)
-		if p.Motive == ForWrite && id != Anyone && slices.Contains(p.Preferred, id) {
-			p.retries *= 2 // any other would need the whole body instead of a delta
-		} else if p.need.Abroad && p.need.Pace == aim.Fair && findPeer(peers, id).Quality >= GoodLink {
-			p.retries *= 2 // it may be the only stranger with room, and the meeting may not outlast abroadRest
-		}
-		p.retries += int(findPeer(peers, id).RoundTrip / (SlowestRetry / 2))
+		pl.engage(p, id, peers)
 	}
 	return found
+}
+
+func (pl *Placer) engage(p *Placement, id item.DeviceID, peers []Peer) {
+	p.turn, p.tried, p.left = turn{peer: id, engaged: true, retries: AskRetries}, append(Without(p.tried, id), id), Without(p.left, id)
+	if p.Motive == ForWrite && id != Anyone && slices.Contains(p.Preferred, id) {
+		p.retries *= 2 // any other would need the whole body instead of a delta
+	} else if p.need.Abroad && p.need.Pace == aim.Fair && findPeer(peers, id).Quality >= GoodLink {
+		p.retries *= 2 // it may be the only stranger with room, and the meeting may not outlast abroadRest
+	}
+	p.retries += int(findPeer(peers, id).RoundTrip / (SlowestRetry / 2))
 }
 
 func (pl *Placer) NextRound(p *Placement) {

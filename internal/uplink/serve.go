@@ -218,8 +218,16 @@ func (q *request) isNote() bool {
 // Pace returns about how many bytes a second go to a far end, or 0 if no limit has shown, and how many of writes and repairs wait for that.
 func (u *Uplinks) Pace(id item.DeviceID) (perSecond, waiting int) {
 	l := u.to(id)
+	lacking := map[item.Key]int{} // of large versions, whose chunks are asked for a few at a time
 	for _, q := range l.requests.list {
-		waiting += max(q.bytes-q.offset, 0)
+		if q.of.key != 0 {
+			lacking[q.of.key] = q.of.lacking
+		} else {
+			waiting += max(q.bytes-q.offset, 0)
+		}
+	}
+	for _, bytes := range lacking {
+		waiting += bytes
 	}
 	return l.bytesPerSecond(), waiting
 }

@@ -2,11 +2,11 @@ package stories
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/noise"
 )
@@ -63,8 +63,25 @@ func TestABaseRepairsOverItsFasterLinkBesideTwoSlowOnes(t *testing.T) {
 	s.saveLargeOnTheBackup(bytes)
 	s.loseFarBackup()
 	s.Within(6*time.Minute, "two have the photo", func() bool { return len(s.pinners(bytes)) >= 2 })
-	s.T = knownbug.Expect(t, 1372, `^violations: 1, survives/late-repair 1\n`)
 	s.End()
+}
+
+// Whichever far end is drawn first, and also if the best link is too slow to keep the others from being tried.
+func TestABaseEndsUpOnTheFastestOfManyLinks(t *testing.T) {
+	t.Parallel()
+	const bytes = 2_000_000
+	for _, fastest := range []int{10_000_000, 600_000} {
+		for place := range 4 {
+			rates := slices.Insert([]int{64_000, 64_000, 64_000}, place, fastest)
+			t.Run(fmt.Sprint(rates), func(t *testing.T) {
+				s := onDemand(t, baseWithFarEnds(rates...))
+				s.saveLargeOnTheBackup(bytes)
+				s.loseFarBackup()
+				s.Within(time.Minute+16*time.Second, "two have the photo", func() bool { return len(s.pinners(bytes)) >= 2 }) // with twice its airtime
+				s.End()
+			})
+		}
+	}
 }
 
 func TestABaseRepairsOverItsSlowLinkIfTheFasterLeadsToNoRoom(t *testing.T) {
