@@ -408,7 +408,9 @@ func (pl *Placer) hearWorking(p *Placement) {
 		return
 	}
 	p.retries = patientRetries
-	if p.Motive != ForWrite && !pl.Host.Pulled(p.Staged.Key()) || p.Motive == ForWrite && pl.Now > p.Began+retriesPerAge*calmRetry {
+	// A lost receipt holds up a write's answer, or the next holder of a version that is short of two.
+	brisk := (p.Motive == ForWrite || p.need.Short) && pl.Now <= p.Began+retriesPerAge*calmRetry
+	if !brisk && (p.Motive == ForWrite || !pl.Host.Pulled(p.Staged.Key())) {
 		p.sendAt = pl.patientBeat.After(pl.Now, patientRetry, pl.Rand)
 	}
 	if pl.Host.Pulled(p.Staged.Key()) {

@@ -3,6 +3,7 @@ package uplink
 import (
 	"time"
 
+	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/wire"
 )
 
@@ -72,8 +73,9 @@ type flight struct {
 
 // cargo is what must be sent again, on the next connection, if a packet is not acknowledged.
 type cargo struct {
-	told []pending
-	said []errand // of the comparison
+	told   []pending
+	said   []errand       // of the comparison
+	pushed []transfer.Ref // writes that end in it, which their keeper would ask for
 }
 
 // farClock is the best measure of the far end's clock: the one with the quickest round trip, allowing for drift since.

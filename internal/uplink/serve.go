@@ -36,7 +36,8 @@ type request struct {
 	arrived bool // since it was last sought
 	absent  bool // it could not be sent, and nobody waits, so it is passed over until the next look
 	isChunk bool
-	bytes   int // of a version that is Written
+	pushed  bool // it was made before the far end asked
+	bytes   int  // of a version that is Written
 
 	// A request that has begun goes on to its end, since the read that waited for it is likely to be tried again.
 	data   []byte // nil until then
@@ -84,10 +85,35 @@ func (u *Uplinks) hearWant(l *link, sentAt time.Duration, r *wire.Reader) {
 	if !(q.reads >= 0) {
 		r.Fail()
 	}
+	// A want that has crossed the last piece is met by it, or is taken back and made anew.
+	crossed := q.class == Written && slices.ContainsFunc(l.flying, func(f flight) bool { return slices.Contains(f.pushed, q.Ref) })
+	if r.OK() && !crossed {
+		u.admit(l, q)
+	}
+}
+
+// Push sends a short write right behind its offer. That spares one of three round trips, which behind a slow link's backlog take all of its wait.
+// It does not while other letters wait, since the body might pass its offer.
+func (u *Uplinks) Push(now time.Duration, ref transfer.Ref, to item.DeviceID) {
+	l := u.to(to)
+	if bytes := u.bytesHere(ref); l != nil && bytes > 0 && bytes <= wire.MaxMessageBytes && l.mail.count(false) == 1 {
+		u.now = now
+		u.admit(l, &request{claim: claim{Ref: ref, class: Written, until: now + askLife}, pushed: true})
+	}
+}
+
+// bytesHere is 0 for a version that is not.
+func (u *Uplinks) bytesHere(ref transfer.Ref) int {
+	if i, known := u.Store.Find(ref.Key); known {
+		b, _ := u.Store.Body(i, ref.Version)
+		return b.Bytes
+	}
+	return 0
+}
+
+func (u *Uplinks) admit(l *link, q *request) {
 	rs := &l.requests
-	if old := rs.of[q.Key]; !r.OK() {
-		return
-	} else if old != nil && old.Ref == q.Ref && old.data != nil {
+	if old := rs.of[q.Key]; old != nil && old.Ref == q.Ref && old.data != nil {
 		old.claim = q.claim
 		return
 	} else if old != nil {
@@ -95,9 +121,9 @@ func (u *Uplinks) hearWant(l *link, sentAt time.Duration, r *wire.Reader) {
 	}
 	if i, known := u.Store.Find(q.Key); known {
 		q.perByte = u.perByte(i, q.reads)
-		if b, held := u.Store.Body(i, q.Version); held && q.class == Written {
-			q.bytes = b.Bytes
-		}
+	}
+	if q.class == Written {
+		q.bytes = u.bytesHere(q.Ref)
 	}
 	if q.yield(); rs.of == nil {
 		rs.of = map[item.Key]*request{}
@@ -264,6 +290,9 @@ func (u *Uplinks) sendPiece(l *link, d *draft, q *request) {
 	if q.offset += len(piece); q.offset == len(q.data) {
 		if rs.remove(q.Ref); q.class == Written {
 			rs.sent = append(rs.sent, sending{cmp.Or(q.of.key, q.Key), u.now})
+		}
+		if q.pushed {
+			d.pushed = append(d.pushed, q.Ref)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -193,9 +192,6 @@ func TestADisplacedVersionIsHandedOverLikeAnyOther(t *testing.T) {
 			s.walk(camp, staying...)
 			for device := range 3 {
 				end(s, device)
-			}
-			if seed == 40 || seed == 112 || seed == 125 {
-				s.T = knownbug.Expect(t, 1404, "after 5s, it is still not true that both who stay keep it")
 			}
 			s.Within(5*time.Second, "both who stay keep it", func() bool {
 				keepers := s.keepers(first)

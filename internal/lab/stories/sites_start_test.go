@@ -6,7 +6,6 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -297,10 +296,7 @@ func TestABaseGoesOnAndSavesBehindItsOnlyLinksBacklog(t *testing.T) { // bug 129
 	s.editMany(0, manyNames)
 	s.Play(base, scenario.Start)
 	s.Within(50*time.Second, "the base goes on", func() bool { return s.Status(base).Level })
-	if s.Expect(s.Edit(base, manyNames), record.Saved, record.Unconfirmed).Outcome != record.Saved {
-		knownbug.Expect(t, 1292, "^it is saved just after its wait$").Errorf("it is saved just after its wait")
-		s.Within(2*time.Second, "it is saved", func() bool { return s.listedAt(base, manyNames) > 0 })
-	}
+	s.Save(base, manyNames)
 	if !s.Status(base).Behind || s.linkTo(westVan, base).NewsToSend == 0 {
 		t.Error("it is not behind")
 	}
