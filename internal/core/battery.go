@@ -11,7 +11,7 @@ import (
 const (
 	// A battery that gives no time is low from lowPercent down.
 	lowPercent = 10
-	// A shutdown is told in so many beacons, about farewellGap apart. One may be lost, above all when a whole crew stops at once.
+	// A shutdown or a low battery is told in so many beacons, about farewellGap apart. One may be lost, above all when a whole crew stops at once.
 	farewells, farewellGap = 4, 60 * time.Millisecond
 	// MaxBatteryLeft bounds a reading's time.
 	MaxBatteryLeft = 10_000 * time.Hour
@@ -35,6 +35,7 @@ type power struct {
 	Battery
 	readAt, offAt time.Duration
 	falling       bool // its charge was last seen to go down, as it does on a weak charger
+	warned        bool // the neighbours have been told that it is low
 	farewells     int  // beacons that are still to go in haste
 }
 
@@ -46,6 +47,11 @@ func (n *Node) SetBattery(clock Clock, b Battery) {
 	n.power.Battery, n.power.readAt = b, n.at(clock)
 	n.presence.Own.SetBattery(b.Percent, b.Percent >= 0)
 	n.keeper.EndsAt(n.now, n.power.endsAt())
+	low := n.power.isLow(n.now)
+	if low && !n.power.warned { // until a partner hears that, it counts on this device
+		n.beacons.due, n.power.farewells = n.now, farewells
+	}
+	n.power.warned = low
 }
 
 // SwitchOffIn does the same for a shutdown, and tells the neighbours at once.
@@ -57,6 +63,8 @@ func (n *Node) SwitchOffIn(clock Clock, left time.Duration) {
 
 // HandedOver reports whether the device has told them, and has done what it can since.
 func (n *Node) HandedOver() bool { return n.power.farewells == 0 && n.keeper.HandedOver() }
+
+func (p power) isLow(now time.Duration) bool { return p.endsAt() <= now+holding.LowWithin }
 
 func (p power) endsAt() time.Duration {
 	switch {
@@ -74,7 +82,7 @@ func (n *Node) describePower(s *Status) {
 	if s.Battery = n.power.Battery; s.Battery.Left >= 0 {
 		s.Battery.Left = max(n.power.readAt+n.power.Left-n.now, 0)
 	}
-	if s.BatteryLow = n.power.endsAt() <= n.now+holding.LowWithin; s.BatteryLow && s.OnlyHere.Items > 0 {
+	if s.BatteryLow = n.power.isLow(n.now); s.BatteryLow && s.OnlyHere.Items > 0 {
 		s.Risks = append(s.Risks, fmt.Sprintf("The battery is low, so stay near a device that has charge. Saved versions that no such device is known to keep: %d.", s.OnlyHere.Items))
 	}
 }
