@@ -37,6 +37,7 @@ type Device struct {
 	flushes        []flush // oldest first
 	effects        []Effect
 	hops           []*hop
+	bookings       *bookings
 	Counters       map[string]uint64
 }
 

@@ -62,7 +62,10 @@ func (Hurry) effect()     {}
 // Emit leaves an effect for the node.
 func (d *Device) Emit(e Effect) { d.effects = append(d.effects, e) }
 
-func (d *Device) broadcast(payload []byte) { d.Emit(Broadcast(payload)) }
+func (d *Device) broadcast(payload []byte) {
+	d.bookings.follow(ReadHead(d.Self, payload), d.Now)
+	d.Emit(Broadcast(payload))
+}
 
 // say broadcasts a message of a placement.
 func (d *Device) say(payload []byte, awaited bool) {

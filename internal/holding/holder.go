@@ -47,6 +47,7 @@ func New(c Config, now time.Duration, newOwner func(*Holder) Owner) *Holder {
 	d.resume()
 	h := &Holder{Device: d, Notices: newNotices(d), relayed: map[uint64]bool{}, recheckAt: now, restedAt: now}
 	h.Shelf = newShelf(d, h.Notices)
+	h.bookings = &bookings{d, h.Shelf.burdens, map[uint64]booking{}}
 	h.Partners = newPartners(h.Shelf)
 	h.Placer = newPlacer(h.Shelf, h.Partners)
 	h.Intake = newIntake(h.Shelf)
@@ -111,6 +112,7 @@ func (h *Holder) review() {
 	}
 	h.Shelf.review()
 	h.Shelf.reviewReceipts()
+	h.bookings.forgetOld()
 	h.reviewTies()
 	h.Partners.review()
 	h.Auditor.review()

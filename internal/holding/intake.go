@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 const (
@@ -76,8 +77,13 @@ func (in *intake) reservationOf(m *Heard) *reservation {
 	return First(in.reservations, func(v *reservation) bool { return v.from == m.From && v.token == m.Token })
 }
 
+// readAsk leaves the terms, and what follows them.
+func readAsk(r *wire.Reader) (id VersionID, size int, why motive) {
+	return readVersionID(r), int(r.Uint(2 * item.MaxLargeBytes)), motive(r.Uint(uint64(forDisplaced)))
+}
+
 func (in *intake) hearAsk(m *Heard) {
-	id, size, motive := readVersionID(&m.Reader), int(m.Uint(2*item.MaxLargeBytes)), motive(m.Uint(uint64(forDisplaced)))
+	id, size, motive := readAsk(&m.Reader)
 	terms, v, fresh := m.Byte(), in.reservationOf(m), 0
 	if m.More() {
 		fresh = int(m.Uint(2 * item.MaxLargeBytes))
@@ -196,7 +202,7 @@ func (in *intake) hasRoom(v *reservation, signed bool, backups int64) bool {
 		noOther := v.motive != ForWrite && v.terms&termLastRoom != 0
 		return backups <= min(allowance, in.shelf.uncrowdedBytes()) || v.motive != forRelief && backups <= in.budget && (noOther || in.lastResort(v.from))
 	}
-	if v.terms&termLastRoom != 0 && v.size <= item.MaxHeadBytes+item.MaxUrgentBytes {
+	if v.terms&termLastRoom != 0 && v.size <= noteBytes {
 		allowance = in.budget
 	} else if v.terms&termLastRoom != 0 {
 		allowance = int64(lastShare * float64(in.budget))

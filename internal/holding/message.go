@@ -71,6 +71,9 @@ func ReadHead(from item.DeviceID, payload []byte) Heard {
 // the sender holds room for this device, which lapses unless the next Step comes soon.
 func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (awaited bool) {
 	head := ReadHead(from, payload)
+	if from != h.Self {
+		h.bookings.follow(head, now)
+	}
 	if head.Op == OpStored && head.To != h.Self && from != h.Self {
 		h.Now = now
 		h.Shelf.overhearStored(head)

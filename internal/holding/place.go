@@ -84,6 +84,7 @@ type Placement struct {
 	Motive    motive
 	StandsFor item.Version                // a saved version whose claim to room an unsigned write has
 	Awaited   bool                        // a client waits for it
+	Urgent    bool                        // it may take the room of repairs
 	Preferred []item.DeviceID             // best first
 	suits     func(Peer) bool             // nil if any peer will do
 	Stored    func(item.DeviceID, uint32) // is told the peer and its disk
@@ -166,6 +167,7 @@ func (p *Placement) needsStaging() bool { return p.Motive == ForWrite || p.Motiv
 
 // End also has the peers that lost the race compare, so that they can be released.
 func (pl *Placer) End(p *Placement) {
+	delete(pl.bookings.byToken, p.token)
 	if delete(pl.active, p.token); p.Staged == nil {
 		return
 	}
@@ -324,7 +326,7 @@ func (pl *Placer) request(p *Placement) []byte {
 }
 
 func (pl *Placer) needsLastRoom(p *Placement) bool {
-	return p.Motive == ForWrite && pl.isPastShare(p.peer, p.Size) && pl.leavesRoomForRepairs(p) || p.isRepair() && pl.allPastShare(p.Size)
+	return p.Motive == ForWrite && pl.isPastShare(p.peer, p.Size) && pl.mayTakeLastRoom(p) || p.isRepair() && pl.allPastShare(p.Size)
 }
 
 func (pl *Placer) engageNext(p *Placement) bool {

@@ -4,21 +4,28 @@ import (
 	"slices"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
 )
 
-// roomForRepairs leaves out half of the reserve, since the last body seldom fits exactly.
+// noteBytes is the most that a write can add and yet be a note.
+const noteBytes = item.MaxHeadBytes + item.MaxUrgentBytes
+
+// roomForRepairs leaves out half of the reserve. That is for the last photo, which seldom fits exactly, and for notes.
 func (s *Shelf) roomForRepairs() int64 { return max(s.budget-s.reserve/2-s.backupBytes(), 0) }
 
-// leavesRoomForRepairs reports whether, after a write, the devices in reach could still take all that any one of them keeps.
-// A write that adds no more than a note is never held back. Nor is any where that would gain nothing: in a pair, or for a disk
-// that outweighs the budgets of all but the largest other, which may be its partner.
-func (pl *Placer) leavesRoomForRepairs(p *Placement) bool { return pl.leavesRoomWith(p, 0, 0) }
+// growth is what a write adds to its item.
+func (pl *Placer) growth(p *Placement) int64 { return int64(p.Size - pl.HeldOf(p.Key).Bytes) }
+
+// mayTakeLastRoom reports whether a write may go past the backups' share. Only the devices in reach count for that.
+func (pl *Placer) mayTakeLastRoom(p *Placement) bool {
+	return pl.growth(p) <= noteBytes || pl.shortfall(p, 0, 0) <= 0
+}
 
 // takesRoomOfRepairs reports whether a new write is to be refused, though it may fit the backups' share. A few who walk
 // away from their crew will rejoin it, so here the room counts of all who are not yet presumed lost, and of any that has yet to tell it.
 func (pl *Placer) takesRoomOfRepairs(p *Placement, peers []Peer) bool {
 	untold := func(peer Peer) bool { return pl.burdens.told[peer.ID].room == 0 }
-	if p.Motive != ForWrite || p.Staged != nil || p.StandsFor != 0 || pl.leavesRoomForRepairs(p) || slices.ContainsFunc(peers, untold) {
+	if p.Motive != ForWrite || p.Staged != nil || p.StandsFor != 0 || p.Urgent || pl.growth(p) <= item.MaxHeadBytes || slices.ContainsFunc(peers, untold) {
 		return false
 	}
 	var away int64
@@ -27,53 +34,99 @@ func (pl *Placer) takesRoomOfRepairs(p *Placement, peers []Peer) bool {
 			away += b.free
 		}
 	}
-	return !pl.leavesRoomWith(p, away, pl.carrier(peers))
+	// Notes outlast photos, and the shortest outlast the rest. A crew that has shrunk may be short of more than
+	// all its reserves. To refuse its notes could not bring that room back.
+	switch short := pl.shortfall(p, away, pl.carrier(peers)); {
+	case pl.growth(p) > noteBytes:
+		return short > 0
+	case short > pl.reserve:
+		return false
+	case pl.growth(p) > item.MaxHeadBytes+wire.MaxMessageBytes:
+		return short > pl.reserve/4
+	default:
+		return short > pl.reserve/2
+	}
 }
 
 // carrier returns the device whose budget is half as large again as any other in reach, or 0.
 // It has been given that to keep more than the others could, so waiting for their room would make it useless.
 func (pl *Placer) carrier(peers []Peer) item.DeviceID {
-	// Beacons show a budget by its part beyond the backups' share.
-	id, largest, next := pl.Self, pl.budget-pl.reserve/2-pl.shelf.backupAllowance(), int64(0)
+	id, largest, next := pl.Self, pl.beyondShare(pl.Self), int64(0)
 	for _, peer := range peers {
-		b := pl.burdens.told[peer.ID]
-		if part := b.free - b.room; part > largest {
+		if part := pl.beyondShare(peer.ID); part > largest {
 			id, largest, next = peer.ID, part, largest
 		} else {
 			next = max(next, part)
 		}
 	}
-	if 2*largest < 3*next {
+	if !isMuchLarger(largest, next) {
 		return 0
 	}
 	return id
 }
 
-// leavesRoomWith counts so much room beside that in reach, and leaves out the loss of one device.
-func (pl *Placer) leavesRoomWith(p *Placement, elsewhere int64, except item.DeviceID) bool {
-	grows := int64(p.Size - pl.weighed(pl.HeldOf(p.Key)).Bytes)
-	crew := []burden{{pinned: pl.shelf.boundBytes(), free: pl.shelf.roomForRepairs()}}
-	ids := []item.DeviceID{pl.Self}
-	free := crew[0].free + elsewhere - grows
+func isMuchLarger(budget, than int64) bool { return 2*budget >= 3*than }
+
+// beyondShare returns the part of a budget that lies beyond the backups' share, by which beacons show how large it is.
+func (pl *Placer) beyondShare(id item.DeviceID) int64 {
+	if id == pl.Self {
+		return pl.budget - pl.reserve/2 - pl.shelf.backupAllowance()
+	}
+	return pl.burdens.told[id].free - pl.burdens.told[id].room
+}
+
+// member is what a device in reach will keep, and have free for repairs, once the writes under way have ended.
+type member struct {
+	id           item.DeviceID
+	pinned, free int64
+	shared       int64 // with this device
+	budget       int64 // see beyondShare
+}
+
+// crewBeside lists them, this device first. It leaves out one of its writes.
+func (pl *Placer) crewBeside(p *Placement) []member {
+	crew := []member{{id: pl.Self, pinned: int64(pl.shelf.boundBytes()), free: pl.shelf.roomForRepairs(), budget: pl.beyondShare(pl.Self)}}
 	for _, peer := range pl.Host.Peers() {
-		if peer.Quality >= usableLink {
-			member := burden{pinned: pl.burdens.pinned(peer.ID) + burdenUnit, free: pl.burdens.free(peer.ID)}
-			crew, ids, free = append(crew, member), append(ids, peer.ID), free+member.free
+		if id := peer.ID; peer.Quality >= usableLink {
+			crew = append(crew, member{id, int64(pl.burdens.pinned(id) + burdenUnit), pl.burdens.free(id), pl.shelf.sums().partnered[id], pl.beyondShare(id)})
 		}
 	}
-	if grows <= item.MaxHeadBytes+item.MaxUrgentBytes || len(crew) <= 2 {
-		return true
+	pl.bookings.addTo(crew, p.token)
+	return crew
+}
+
+// shortfall returns how much room each survivor would lack, if a write were saved and then the worst of the devices in reach were lost.
+// It counts so much room beside theirs. It leaves out the losses for which holding writes back would gain nothing: the carrier's,
+// those in a pair, and that of a disk that outweighs the budgets of all but the largest other, which may be its partner.
+func (pl *Placer) shortfall(p *Placement, elsewhere int64, carrier item.DeviceID) int64 {
+	crew, grows := pl.crewBeside(p), pl.growth(p)
+	survivors, free := len(crew)-1, elsewhere-grows
+	if survivors < 2 {
+		return 0
 	}
+	var budgets int64
+	for _, m := range crew {
+		free, budgets = free+m.free, budgets+m.budget
+	}
+	var short int64
 	for n, lost := range crew {
 		hopeless := takersBudgets(crew, n)
-		if ids[n] == pl.Self { // or its own writes could carry it there between two beacons
+		if lost.id == pl.Self { // or its own writes could carry it there between two beacons
 			hopeless += hopeless / 2
 		}
-		if bytes := int64(lost.pinned); ids[n] != except && bytes+misplaced(bytes, len(crew)-1)+grows > free-lost.free && bytes <= hopeless {
-			return false
+		if lost.id == carrier || lost.pinned > hopeless {
+			continue
+		}
+		short = max(short, lost.pinned+misplaced(lost.pinned, survivors)+grows-(free-lost.free))
+		// A survivor's room is of no use for what it has already. This device knows how much that is in its own pairs.
+		// They are held back only if the rest could take much more than the lost one's budget. Otherwise they are nearly a pair.
+		for k, partner := range crew {
+			if rest := budgets - lost.budget - partner.budget; (n == 0) != (k == 0) && isMuchLarger(rest, lost.budget) {
+				short = max(short, lost.shared+partner.shared-(free-lost.free-partner.free))
+			}
 		}
 	}
-	return true
+	return (short + int64(survivors) - 1) / int64(survivors)
 }
 
 // misplaced is the room that survivors who have a choice of takers may leave on the last of them, which cannot use it.
@@ -85,10 +138,10 @@ func misplaced(bytes int64, survivors int) int64 {
 }
 
 // takersBudgets reckons each budget from what its device keeps and has free, since beacons tell no more.
-func takersBudgets(crew []burden, lost int) int64 {
+func takersBudgets(crew []member, lost int) int64 {
 	var sum, largest int64
-	for n, member := range crew {
-		if budget := int64(member.pinned) + member.free; n != lost {
+	for n, m := range crew {
+		if budget := m.pinned + m.free; n != lost {
 			sum, largest = sum+budget, max(largest, budget)
 		}
 	}

@@ -7,8 +7,9 @@ import (
 
 // tally is the sums of the shelf's bytes. Every handshake changes them and asks for them, so only the items that have changed are counted again.
 type tally struct {
-	backups, thirds int64                 // that are kept for other owners
-	shared          map[item.DeviceID]int // by partner
+	backups, thirds int64                   // that are kept for other owners
+	shared          map[item.DeviceID]int   // by partner
+	partnered       map[item.DeviceID]int64 // the same, without the thirds
 
 	counted map[store.Index][]tallied // nil if all must be counted again
 	stale   []store.Index
@@ -24,7 +25,7 @@ type tallied struct {
 func (t *tally) add(c tallied, sign int) {
 	if t.shared[c.partner] += sign * c.bytes; c.third {
 		t.thirds += int64(sign * c.bytes)
-	} else if !c.own {
+	} else if t.partnered[c.partner] += int64(sign * c.bytes); !c.own {
 		t.backups += int64(sign * c.bytes)
 	}
 }
@@ -44,7 +45,7 @@ func (s *Shelf) markThird(id VersionID, on bool) {
 func (s *Shelf) sums() *tally {
 	t := &s.tally
 	if t.counted == nil {
-		*t = tally{shared: map[item.DeviceID]int{}, counted: map[store.Index][]tallied{}}
+		*t = tally{shared: map[item.DeviceID]int{}, partnered: map[item.DeviceID]int64{}, counted: map[store.Index][]tallied{}}
 		for _, b := range s.Bodies() {
 			s.count(b)
 		}

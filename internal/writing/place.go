@@ -67,7 +67,7 @@ func (wr *Writer) startPlacing(w *write) (started bool) {
 	}
 	w.placement = &holding.Placement{
 		Key: w.key, Size: whole + wr.Chunks.Count(w.parts()).Stored, Fresh: wr.freshBytes(w), Sends: sends, Motive: holding.ForWrite, StandsFor: standsFor,
-		Preferred: []item.DeviceID{last.Partner, wr.HeldOf(w.key).Partner},
+		Urgent: item.IsUrgent(w.Type), Preferred: []item.DeviceID{last.Partner, wr.HeldOf(w.key).Partner},
 		Stored: func(by item.DeviceID, disk uint32) {
 			w.body.Partner, w.body.PartnerDisk = by, disk
 			wr.settle(w)

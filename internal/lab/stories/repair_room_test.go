@@ -8,7 +8,9 @@ import (
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/noise"
 )
 
 // fillAndLoseOne has a crew save photos until none is taken, and then lose a device for good.
@@ -31,11 +33,7 @@ func fillAndLoseOne(t *testing.T, devices, budget, bytes int) (filled float64, s
 	}
 	s.Expect(s.Write(owner, owner, note, 200), record.Saved)
 
-	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
-	s.Disk(owner).SetFull(true) // so it only tells of its loss
-	s.RunFor(10 * time.Second)
-	s.Play(owner, scenario.Kill)
-	s.RunFor(50 * time.Second)
+	s.loseForGood(owner, 0)
 	for n, version := range versions {
 		if len(s.Holders(n, version)) < 2 {
 			single++
@@ -64,9 +62,154 @@ func TestWritesLeaveASmallCrewThatRoomToo(t *testing.T) {
 func TestNotesLeaveACrewThatRoomToo(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
-	judge := knownbug.Always(t, 1277, `^[1-3]?\d\d notes have one holder$`)
-	if _, single := fillAndLoseOne(t, 5, 2_000_000, 9000); single > 0 {
-		judge.Errorf("%d notes have one holder", single)
+	if filled, single := fillAndLoseOne(t, 5, 2_000_000, 9000); filled <= 0.5 || single > 0 {
+		t.Errorf("writes filled %.2f of the budgets, and %d notes have one holder", filled, single)
+	}
+}
+
+// loseForGood returns how many items have one holder a minute after a device has told of its lost disk, and so much longer.
+func (s story) loseForGood(device int, besides time.Duration) (single int) {
+	s.Play(device, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Disk(device).SetFull(true) // so it only tells of its loss
+	s.RunFor(10 * time.Second)
+	s.Play(device, scenario.Kill)
+	s.RunFor(50*time.Second + besides)
+	for _, holders := range s.filesOf() {
+		if len(holders) == 1 {
+			single++
+		}
+	}
+	return single
+}
+
+// saveUntilRefused returns how many of the items were saved, each by its owner.
+func (s story) saveUntilRefused(items []int) int {
+	for saved, n := range items {
+		if it := s.Items[n]; s.Await(s.Write(it.Owner, it.Owner, n, it.Bytes)).Outcome != record.Saved {
+			return saved
+		}
+		s.RunFor(time.Second)
+	}
+	return len(items)
+}
+
+// inTurn adds items that the first few devices own by turns.
+func inTurn(sc *scenario.Scenario, owners int, folder string, count, bytes int) (items []int) {
+	for n := range count {
+		items = append(items, addItems(sc, n%owners, folder, 1, bytes)...)
+	}
+	return items
+}
+
+func TestNotesOutlastPhotosAndAHazardOutlastsNotes(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	sc := crew(3)
+	sc.CopyBudgetBytes = 4_000_000
+	photos, reports, marks := inTurn(sc, 3, "photos/", 100, 100_000), inTurn(sc, 3, "reports/", 100, 9000), inTurn(sc, 3, "marks/", 1000, 200)
+	hazard := addItems(sc, owner, "hazards/", 1, 9000)[0]
+	sc.Items[hazard].Urgent = true
+	s := beginUnder(t, "lru", unwritten(sc))
+	t.Cleanup(s.Close)
+	for _, items := range [][]int{photos, reports, marks} {
+		if saved := s.saveUntilRefused(items); saved < 5 || saved == len(items) {
+			t.Fatalf("%d of %d like %s were saved", saved, len(items), sc.Items[items[0]].Name)
+		}
+	}
+	s.Save(owner, hazard)
+	s.Save(owner, marks[0]) // an edit takes no room
+	s.Expect(s.Delete(owner, owner, marks[0]), record.Saved)
+	if single := s.loseForGood(owner, 0); single > 0 {
+		t.Errorf("%d items have one holder", single)
+	}
+}
+
+// Refusing them could not bring that room back.
+func TestACrewThatHasShrunkFarPastThatRoomStillSavesNotes(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	sc := crew(8)
+	sc.CopyBudgetBytes = 4_000_000
+	photos, marks := inTurn(sc, 3, "photos/", 79, 100_000), inTurn(sc, 3, "marks/", 30, 2000)
+	s := beginUnder(t, "lru", unwritten(sc))
+	t.Cleanup(s.Close)
+	s.walk(hill, upTo(0, 3)...)
+	s.RunFor(time.Minute)
+	saved := s.saveUntilRefused(photos[1:])
+	s.RunFor(31 * time.Minute)
+	if late, notes := s.saveUntilRefused(photos[:1]), s.saveUntilRefused(marks); saved != len(photos)-1 || late > 0 || notes != len(marks) {
+		t.Errorf("%d photos were saved, and half an hour later %d and %d notes", saved, late, notes)
+	}
+}
+
+// Bug 1423.
+func TestPhotosThatAreSentAtOnceLeaveThatRoomToo(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const budget, bytes = 5_000_000, 800_000
+	for _, writers := range []int{1, 3} {
+		sc := crew(3)
+		sc.CopyBudgetBytes = budget
+		photos := inTurn(sc, writers, "photos/", 12, 100)
+		s := beginUnder(t, "lru", unwritten(sc))
+		var writes []*sim.Call
+		for n, photo := range photos {
+			write, err := s.WriteLarge(n%writers, n%writers, photo, noise.Bytes(bytes), time.Minute, 2*time.Minute)
+			if err != nil {
+				t.Fatal(err)
+			}
+			writes = append(writes, write)
+		}
+		saved := len(slices.DeleteFunc(writes, func(w *sim.Call) bool { return s.Await(w).Outcome != record.Saved }))
+		if single := s.loseForGood(owner, 20*time.Second); single > 0 || saved*bytes < budget*3/4 {
+			t.Errorf("%d writers saved %d photos, and %d have one holder", writers, saved, single)
+		}
+		s.Close()
+	}
+}
+
+func crewWithVan(devices, budget int) *scenario.Scenario {
+	sc := crew(devices)
+	sc.CopyBudgetBytes = int64(budget)
+	sc.Specials = []scenario.Special{{Device: devices - 1, CopyBudgetBytes: 4 * int64(budget)}}
+	return sc
+}
+
+// Bug 1397. After a handheld's loss, each of its items and of the van's needs a backup on another handheld.
+// So two thirds of all budgets cannot be saved safely, but most of what those handhelds could take must be.
+func TestACrewWhoseVanWritesTooSavesWhatItCanRepair(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const budget, bytes = 4_000_000, 100_000
+	for _, devices := range []int{4, 5} {
+		sc := crewWithVan(devices, budget)
+		photos := inTurn(sc, devices, "photos/", (devices+3)*budget*2/3/bytes, bytes)
+		s := beginUnder(t, "lru", unwritten(sc))
+		saved, most := s.saveUntilRefused(photos), min((devices-2)*budget*devices/2/bytes, len(photos))
+		t.Log(saved, most)
+		if single := s.loseForGood(owner, 0); single > 0 || saved < most*2/3 {
+			t.Errorf("%d devices saved %d photos of a possible %d, and %d have one holder", devices, saved, most, single)
+		}
+		s.Close()
+	}
+}
+
+// The van has let the handhelds save more than those that are left could back up.
+func TestACrewThatLeansOnOneLargeBudgetRepairsAnyLoss(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	for name, c := range map[string]struct{ handhelds, photos, lost int }{"the van": {3, 126, 3}, "one of two handhelds": {2, 108, owner}} {
+		t.Run(name, func(t *testing.T) {
+			sc := crewWithVan(c.handhelds+1, 4_000_000)
+			photos := inTurn(sc, c.handhelds, "photos/", c.photos, 100_000)
+			s := beginUnder(t, "lru", unwritten(sc))
+			t.Cleanup(s.Close)
+			s.saveUntilRefused(photos)
+			judge := knownbug.Always(t, 1277, `^[12]?\d photos have one holder$`)
+			if single := s.loseForGood(c.lost, time.Minute); single > 0 {
+				judge.Errorf("%d photos have one holder", single)
+			}
+		})
 	}
 }
 
@@ -76,9 +219,7 @@ func TestALargeBudgetOnOneMemberLetsASmallCrewSave(t *testing.T) {
 	longtest.Slow(t)
 	const budget, bytes = 4_000_000, 100_000
 	for _, devices := range []int{3, 4} {
-		sc := crew(devices)
-		sc.CopyBudgetBytes = budget
-		sc.Specials = []scenario.Special{{Device: devices - 1, CopyBudgetBytes: 4 * budget}}
+		sc := crewWithVan(devices, budget)
 		photos := (devices + 3) * budget * 9 / 20 / bytes // from about half, the loss of a handheld would not fit
 		for n := range photos {
 			addItems(sc, n%(devices-1), "photos/", 1, bytes)
