@@ -17,10 +17,11 @@ type bookings struct {
 }
 
 type booking struct {
-	from, to           item.DeviceID
-	bytes              int64         // that it adds to its item
-	signedAt, storedAt time.Duration // wire.Never until then
-	heardAt            time.Duration
+	from, to item.DeviceID
+	bytes    int64 // that it adds to its item
+	signed   bool
+	storedAt time.Duration // wire.Never until then
+	heardAt  time.Duration
 }
 
 // follow takes any message that is sent or heard.
@@ -32,16 +33,16 @@ func (bs *bookings) follow(m Heard, now time.Duration) {
 		if size -= bs.sizeOf(id.Key); !m.OK() || motive != ForWrite || id.Version != 0 || size <= item.MaxHeadBytes {
 			return
 		}
-		b = booking{from: m.From, to: m.To, bytes: int64(size), signedAt: wire.Never, storedAt: wire.Never}
+		b = booking{from: m.From, to: m.To, bytes: int64(size), storedAt: wire.Never}
 	case !known:
 		return
 	case m.Op == opRefuse && m.From == b.to:
 		delete(bs.byToken, m.Token)
 		return
 	case m.Op == OpOffer:
-		b.to, b.signedAt = m.To, min(b.signedAt, now)
+		b.to, b.signed = m.To, true
 	case m.Op == OpStored:
-		b.signedAt, b.storedAt = min(b.signedAt, now), min(b.storedAt, now)
+		b.signed, b.storedAt = true, min(b.storedAt, now)
 	}
 	b.heardAt = now
 	SetBounded(bs.byToken, m.Token, b)
@@ -62,29 +63,27 @@ func (bs *bookings) sizeOf(key item.Key) int {
 // forgetOld lets them lapse as their reservations do.
 func (bs *bookings) forgetOld() {
 	maps.DeleteFunc(bs.byToken, func(_ uint64, b booking) bool {
-		return bs.Now > b.heardAt+offerLapse || b.signedAt == wire.Never && bs.Now > b.heardAt+askLapse
+		return bs.Now > b.heardAt+offerLapse || !b.signed && bs.Now > b.heardAt+askLapse
 	})
 }
 
-// addTo counts all but one of them against the devices whose own sums did not yet have them.
+// addTo counts all but one of them against the members whose sums do not have them yet.
 func (bs *bookings) addTo(crew []member, except uint64) {
-	for n := range crew {
-		m, countedAt := &crew[n], bs.burdens.told[crew[n].id].heardAt
-		if m.id == bs.Self {
-			countedAt = bs.Now
+	for token, b := range bs.byToken {
+		here := b.from == bs.Self || b.to == bs.Self
+		if token == except || here && b.storedAt != wire.Never { // the shelf has it
+			continue
 		}
-		for token, b := range bs.byToken {
-			here := b.from == bs.Self || b.to == bs.Self
-			if token == except || m.id != b.from && m.id != b.to || here && b.storedAt != wire.Never { // burdens then has it
+		for n := range crew {
+			m := &crew[n]
+			if m.id != b.from && m.id != b.to || bs.burdens.told[m.id].heardAt >= b.storedAt {
 				continue
+			}
+			if m.pinned += b.bytes; m.id == b.to {
+				m.free -= b.bytes
 			}
 			if here && m.id != bs.Self {
 				m.shared += b.bytes
-			}
-			if m.id == b.from && countedAt < b.signedAt {
-				m.pinned += b.bytes
-			} else if m.id == b.to && countedAt < b.storedAt {
-				m.pinned, m.free = m.pinned+b.bytes, m.free-b.bytes
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 // tally is the sums of the shelf's bytes. Every handshake changes them and asks for them, so only the items that have changed are counted again.
 type tally struct {
 	backups, thirds int64                   // that are kept for other owners
+	unsaved         int                     // own writes
 	shared          map[item.DeviceID]int   // by partner
 	partnered       map[item.DeviceID]int64 // the same, without the thirds
 
@@ -20,9 +21,13 @@ type tallied struct {
 	partner    item.DeviceID
 	bytes      int
 	own, third bool
+	unsaved    bool
 }
 
 func (t *tally) add(c tallied, sign int) {
+	if c.unsaved {
+		t.unsaved += sign * c.bytes
+	}
 	if t.shared[c.partner] += sign * c.bytes; c.third {
 		t.thirds += int64(sign * c.bytes)
 	} else if t.partnered[c.partner] += int64(sign * c.bytes); !c.own {
@@ -66,7 +71,7 @@ func (s *Shelf) sums() *tally {
 }
 
 func (s *Shelf) count(b store.Body) {
-	c := tallied{b.Partner, b.Bytes, s.Owns(b.Index), s.isThird(b)}
+	c := tallied{b.Partner, b.Bytes, s.Owns(b.Index), s.isThird(b), s.Owns(b.Index) && b.Role == store.Pending}
 	s.tally.counted[b.Index] = append(s.tally.counted[b.Index], c)
 	s.tally.add(c, 1)
 }
@@ -79,10 +84,10 @@ func (s *Shelf) pinnedBytes() (backups, thirds int64) {
 	return t.backups, t.thirds
 }
 
-// boundBytes is all that is kept but the thirds.
+// boundBytes is all that is kept but the thirds, and the own writes that bookings still count.
 func (s *Shelf) boundBytes() int {
 	t := s.sums()
-	bytes := -int(t.thirds)
+	bytes := -int(t.thirds) - t.unsaved
 	for _, shared := range t.shared {
 		bytes += shared
 	}

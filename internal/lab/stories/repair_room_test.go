@@ -186,7 +186,6 @@ func TestACrewWhoseVanWritesTooSavesWhatItCanRepair(t *testing.T) {
 		photos := inTurn(sc, devices, "photos/", (devices+3)*budget*2/3/bytes, bytes)
 		s := beginUnder(t, "lru", unwritten(sc))
 		saved, most := s.saveUntilRefused(photos), min((devices-2)*budget*devices/2/bytes, len(photos))
-		t.Log(saved, most)
 		if single := s.loseForGood(owner, 0); single > 0 || saved < most*2/3 {
 			t.Errorf("%d devices saved %d photos of a possible %d, and %d have one holder", devices, saved, most, single)
 		}
