@@ -1,0 +1,47 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/scenario"
+)
+
+// beginPairApart has a version's only two holders part, each with one device that lacks it.
+func beginPairApart(t *testing.T) story {
+	sc := crew(2, 30_000)
+	addCrew(sc, 1, harbour)
+	addCrew(sc, 1, hill)
+	s := beginUnder(t, "lru", sc)
+	s.walk(harbour, owner)
+	s.walk(hill, backup)
+	return s
+}
+
+// Bug 1443. The survivor cannot tell this from a split.
+func TestAVersionWhoseOtherHolderIsLostOutOfReachGetsAnother(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ lost, survivor, mate int }{"owner": {owner, backup, newcomer}, "backup": {backup, owner, colleague}} {
+		t.Run(name, func(t *testing.T) {
+			s := beginPairApart(t)
+			s.Play(c.lost, scenario.Kill, scenario.Wipe)
+			s.Within(3*time.Minute, "the survivor's mate keeps it", func() bool { return s.backupsOn(c.mate) == 1 })
+			s.Play(c.survivor, scenario.Kill, scenario.Wipe)
+			s.Get(c.mate, note)
+			s.End()
+		})
+	}
+}
+
+func TestAPairThatIsOnlyApartSendsItsVersionOnce(t *testing.T) {
+	t.Parallel()
+	s := beginPairApart(t)
+	s.Within(3*time.Minute, "each has a second holder at hand", func() bool { return s.backupsOn(colleague, newcomer) == 2 })
+	sent := s.sentByAll()
+	s.RunFor(10 * time.Minute)
+	s.walk(camp, upTo(0, s.Devices())...)
+	if s.RunFor(15 * time.Minute); s.sentByAll() > sent {
+		t.Error("it was sent again")
+	}
+	s.End()
+}
