@@ -129,7 +129,7 @@ func (n *Node) tellFar(to item.DeviceID, message holding.Broadcast) {
 
 func (n *Node) collect(ref transfer.Ref, from item.DeviceID, eager bool) {
 	if n.isFar(from) {
-		n.uplinks.Collect(n.now, ref, from)
+		n.uplinks.Collect(n.now, ref, from, eager)
 	} else {
 		n.exchange.Collect(n.now, ref, from, eager)
 	}

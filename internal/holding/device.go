@@ -28,6 +28,8 @@ type Device struct {
 	session         uint32
 	inMemory        bool
 	tableRows       int
+	// Far, if set, reports whether a device is reached by a link over IP.
+	Far func(item.DeviceID) bool
 
 	Now, StartedAt time.Duration
 	Wall           time.Time
@@ -147,6 +149,8 @@ func (d *Device) Enter(c *item.Commit) (store.Index, error) {
 
 // Peer returns a device in direct reach, or the zero Peer.
 func (d *Device) Peer(id item.DeviceID) Peer { return findPeer(d.Host.Peers(), id) }
+
+func (d *Device) isFar(id item.DeviceID) bool { return d.Far != nil && d.Far(id) }
 
 func findPeer(peers []Peer, id item.DeviceID) Peer {
 	if n := slices.IndexFunc(peers, func(p Peer) bool { return p.ID == id }); n >= 0 {

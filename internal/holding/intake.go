@@ -106,7 +106,9 @@ func (in *intake) hearAsk(m *Heard) {
 		}
 		in.reservations = append(in.reservations, v)
 	}
-	v.lapses = max(v.lapses, in.Now+askLapse)
+	if v.lapses = max(v.lapses, in.Now+askLapse); motive != ForWrite && in.isFar(v.from) { // see repeatAt
+		v.lapses = max(v.lapses, in.Now+offerLapse)
+	}
 	if motive != forThird {
 		in.shelf.receipts.meet(v.from)
 	}

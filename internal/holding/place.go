@@ -71,8 +71,6 @@ type Placer struct {
 	short             map[item.DeviceID]time.Duration // those that take no thirds
 	burdens           *burdens
 	beat, patientBeat wire.Beat
-	// Far, if set, reports whether a device is reached by a link over IP.
-	Far func(item.DeviceID) bool
 }
 
 // Placement asks a peer for room, offers a version once the peer accepts, and ends when any peer has stored it.
@@ -264,6 +262,9 @@ func (m motive) patience() time.Duration {
 
 // repeatAt returns when a placement sends its request again.
 func (pl *Placer) repeatAt(p *Placement) time.Duration {
+	if p.Motive != ForWrite && pl.isFar(p.peer) { // a link loses only what has waited for it that long
+		return pl.After(askLapse + 2*pl.Peer(p.peer).RoundTrip)
+	}
 	retry := p.Motive.retry()
 	slowest, byAge := SlowestRetry, (pl.Now-p.Began)/retriesPerAge
 	if p.Awaited && byAge < SlowestRetry {

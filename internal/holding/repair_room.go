@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
@@ -108,7 +109,7 @@ func (pl *Placer) shortfall(p *Placement, elsewhere int64, carrier item.DeviceID
 	for _, m := range crew {
 		free, budgets = free+m.free, budgets+m.budget
 	}
-	var short int64
+	short, coarse := int64(0), pl.keepsMostlyLike(grows)
 	for n, lost := range crew {
 		hopeless := takersBudgets(crew, n)
 		if lost.id == pl.Self { // or its own writes could carry it there between two beacons
@@ -118,15 +119,49 @@ func (pl *Placer) shortfall(p *Placement, elsewhere int64, carrier item.DeviceID
 			continue
 		}
 		short = max(short, lost.pinned+misplaced(lost.pinned, survivors)+grows-(free-lost.free))
+		if coarse {
+			short = max(short, unplaced(crew, n, grows)-elsewhere)
+		}
 		// A survivor's room is of no use for what it has already. This device knows how much that is in its own pairs.
-		// They are held back only if the rest could take much more than the lost one's budget. Otherwise they are nearly a pair.
+		// But two who far outweigh the rest are nearly a pair, and to wait for that little room would make theirs useless.
 		for k, partner := range crew {
-			if rest := budgets - lost.budget - partner.budget; (n == 0) != (k == 0) && isMuchLarger(rest, lost.budget) {
+			rest := budgets - lost.budget - partner.budget
+			if nearlyPair := isMuchLarger(max(lost.budget, partner.budget), rest) && !isMuchLarger(rest, lost.budget); (n == 0) != (k == 0) && !nearlyPair {
 				short = max(short, lost.shared+partner.shared-(free-lost.free-partner.free))
 			}
 		}
 	}
 	return (short + int64(survivors) - 1) / int64(survivors)
+}
+
+// keepsMostlyLike reports whether a write is large, and most bytes here are in versions of about its size or more.
+func (pl *Placer) keepsMostlyLike(size int64) bool {
+	if size <= item.MaxSealedBytes {
+		return false
+	}
+	var lead int64
+	for _, b := range pl.shelf.Bodies() {
+		if bytes := int64(b.Bytes); bytes > size/2 {
+			lead += bytes
+		} else if b.Role != store.Pending {
+			lead -= bytes
+		}
+	}
+	return lead >= 0
+}
+
+// unplaced returns what a loss would leave without room after a write, if all versions had its size. None can be split between two devices.
+func unplaced(crew []member, lost int, size int64) int64 {
+	versions := (crew[lost].pinned+size/2)/size + 1
+	if lost == 0 { // the write takes one place now, and another then
+		versions++
+	}
+	for n, m := range crew {
+		if n != lost {
+			versions -= m.free / size
+		}
+	}
+	return versions * size
 }
 
 // misplaced is the room that survivors who have a choice of takers may leave on the last of them, which cannot use it.

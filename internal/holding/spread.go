@@ -22,6 +22,8 @@ const (
 	repairBytesAtOnce = 1_000_000
 	// maxOpenLarge bounds those of more than a frame, with the ones that are not being pulled, since they are repeated for longer.
 	maxOpenLarge = 64
+	// The shortest note takes about leastRepairBytes of a link, and its three round trips take up to linkRound.
+	leastRepairBytes, linkRound = 500, 5 * time.Second
 	// What can wait has one part in so many, since every neighbour may have some.
 	calmPart = 4
 	// Transfers at the pace aim.Fair take one part in fairPart of the channel, among all neighbours, or a burst of writes would shut out reads.
@@ -223,8 +225,11 @@ func (s *spread) survey(jobs []job, peers []Peer) {
 
 // load returns what share of the places for a step is taken. Slower ones take none, nor do those whose peer has stopped asking, up to a limit.
 func (s *spread) load(n aim.Need) float64 {
-	var large, small, open, bytes float64
+	var large, small, open, bytes, link float64
 	for _, p := range s.underWay {
+		if p.need.Pace >= n.Pace {
+			link += s.shareOfLink(p)
+		}
 		if open++; p.Size > wire.MaxMessageBytes {
 			open += maxOpenPerSender/maxOpenLarge - 1
 		}
@@ -240,7 +245,7 @@ func (s *spread) load(n aim.Need) float64 {
 			bytes += float64(min(p.Size, item.MaxSealedBytes)) // or a large one would hold up all that are small
 		}
 	}
-	switch load := max((large+small/smallPerRepair)/maxRepairsAtOnce, open/maxOpenPerSender); {
+	switch load := max((large+small/smallPerRepair)/maxRepairsAtOnce, open/maxOpenPerSender, link); {
 	case n.Free():
 		return load
 	case n.Pace >= aim.Soon || n.Step == aim.HandOver:
@@ -250,6 +255,20 @@ func (s *spread) load(n aim.Need) float64 {
 	default:
 		return max(load*calmPart, bytes*calmPart/repairBytesAtOnce)
 	}
+}
+
+// shareOfLink returns how much of a link's places a placement takes. With more than it carries in linkRound, their handshakes
+// would wait so long that it carried little but repeats. One that has yet to choose counts as on the slowest link.
+func (s *spread) shareOfLink(p *Placement) (share float64) {
+	if len(s.peers) == 0 || !s.isFar(s.peers[0].ID) { // all are far ends, or none
+		return 0
+	}
+	for _, peer := range s.peers {
+		if !p.engaged || peer.ID == p.peer {
+			share = max(share, leastRepairBytes/(float64(s.placer.pace(peer))*linkRound.Seconds()))
+		}
+	}
+	return share
 }
 
 // needsNoAir reports whether a placement's peer has stopped asking. A small repair leaves as soon as it is pulled, and then
@@ -355,7 +374,7 @@ func (s *spread) redirect(peers []Peer) {
 // placeOn makes one neighbour a body's partner.
 func (s *spread) placeOn(id item.DeviceID, b store.Body) {
 	p := &Placement{Motive: forSafety, suits: func(peer Peer) bool { return peer.ID == id }}
-	if !s.shelf.current(b) && s.placer.Far != nil && s.placer.Far(id) {
+	if !s.shelf.current(b) && s.isFar(id) {
 		p.far = id
 	}
 	if len(s.underWay) < maxRepairsAtOnce+claimsPerMessage {

@@ -323,11 +323,15 @@ func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
 	return true
 }
 
-// Collect fetches a version that a far end has offered for keeping, and that the catalog may not know yet.
-func (u *Uplinks) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID) {
+// Collect fetches a version that a far end has offered for keeping, and that the catalog may not know yet. A write passes the repairs.
+func (u *Uplinks) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID, write bool) {
+	c := claim{Ref: ref, class: Written, until: now + askLife}
+	if write {
+		c.deadline = c.until
+	}
 	if l := u.to(from); l != nil {
 		u.now = now
-		u.askOn(l, claim{Ref: ref, class: Written, until: now + askLife})
+		u.askOn(l, c)
 	}
 }
 

@@ -95,7 +95,12 @@ func (u *Uplinks) tellLetters(l *link, d *draft, bulletins bool) {
 func (u *Uplinks) serveNotes(l *link, d *draft) int {
 	before := len(d.Writer)
 	for l.mail.lead < maxLead/2 && d.room() >= leastPiece {
-		note := first(l.requests.list, func(q *request) bool { return q.isNote() && u.canSend(q) })
+		var note *request
+		for _, q := range l.requests.list {
+			if q.isNote() && (note == nil || l.requests.turns.before(u.now, q, note)) && u.canSend(q) {
+				note = q
+			}
+		}
 		if note == nil {
 			break
 		}

@@ -98,7 +98,7 @@ func (u *Uplinks) Push(now time.Duration, ref transfer.Ref, to item.DeviceID) {
 	l := u.to(to)
 	if bytes := u.bytesHere(ref); l != nil && bytes > 0 && bytes <= wire.MaxMessageBytes && l.mail.count(false) == 1 {
 		u.now = now
-		u.admit(l, &request{claim: claim{Ref: ref, class: Written, until: now + askLife}, pushed: true})
+		u.admit(l, &request{claim: claim{Ref: ref, class: Written, until: now + askLife, deadline: now + askLife}, pushed: true})
 	}
 }
 
@@ -231,11 +231,16 @@ func (t *turns) before(now time.Duration, q, other *request) bool {
 		return q.class == Written
 	case q.isNote() != other.isNote():
 		return q.isNote()
+	case q.isNote() && q.isWrite(now) != other.isWrite(now):
+		return q.isWrite(now)
 	case (q.data == nil) != (other.data == nil):
 		return q.data != nil
 	}
 	return q.class > AtRisk && q.perByte > other.perByte
 }
+
+// isWrite is false for a repair.
+func (q *request) isWrite(now time.Duration) bool { return q.class == Written && now < q.deadline }
 
 func (q *request) isNote() bool {
 	return q.bytes > 0 && q.bytes <= item.MaxUrgentBytes+item.MaxHeadBytes

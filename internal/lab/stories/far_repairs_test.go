@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/noise"
 )
 
@@ -93,4 +94,32 @@ func TestABaseRepairsOverItsSlowLinkIfTheFasterLeadsToNoRoom(t *testing.T) {
 	s.saveLargeOnTheBackup(bytes)
 	s.loseFarBackup()
 	s.Within(time.Minute, "two have the photo", func() bool { return len(s.pinners(bytes)) >= 2 })
+}
+
+// Bug 1448. They need about three quarters of what the link carries in the minute.
+func TestABaseRepairsManyNotesOverASlowLinkAndSavesMeanwhile(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	for _, c := range []struct{ rate, limit, count int }{{32_000, 32_000, 250}, {19_200, 19_200, 140}, {9600, 9600, 60}, {32_000, 0, 250}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			count := c.count
+			sc := baseWithFarEnds()
+			items := addItems(sc, owner, "n", count, 100)
+			hazard := addItems(sc, owner, "hazards/", 1, 100)[0]
+			sc.Links[0].RoundTrip = 600 * time.Millisecond
+			s := onDemand(t, unwritten(sc))
+			for _, n := range items {
+				s.Save(owner, n)
+			}
+			s.Play(backup, scenario.Kill, scenario.Wipe)
+			s.Paths[0].BitsPerS, s.Paths[0].Limit = c.rate, c.limit
+			s.Play(backup, scenario.Start)
+			s.Within(30*time.Second, "the base knows of the loss", func() bool { return s.singles(owner) > 0 })
+			s.RunFor(20 * time.Second)
+			s.Save(owner, hazard)
+			s.Within(40*time.Second, "the far end keeps all", func() bool { return s.backupsOn(backup) > count })
+			s.End()
+		})
+	}
 }

@@ -168,6 +168,28 @@ func TestPhotosThatAreSentAtOnceLeaveThatRoomToo(t *testing.T) {
 	}
 }
 
+// Bug 1423. No budget has room for two, however much is free in all.
+func TestLargePhotosLeaveThatRoomInOnePiece(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const devices, bytes = 6, 2_700_000
+	sc := crew(devices)
+	sc.CopyBudgetBytes = 5_000_000
+	photos := inTurn(sc, devices, "photos/", devices, 100)
+	s := beginUnder(t, "lru", unwritten(sc))
+	t.Cleanup(s.Close)
+	saved := 0
+	for n, photo := range photos {
+		if write, err := s.WriteLarge(n, n, photo, noise.Bytes(bytes), time.Minute, time.Minute); err == nil && s.Await(write).Outcome == record.Saved {
+			saved++
+		}
+		s.RunFor(20 * time.Second)
+	}
+	if single := s.loseForGood(owner, time.Minute); single > 0 || saved < devices/2 {
+		t.Errorf("%d photos were saved, and %d have one holder", saved, single)
+	}
+}
+
 func crewWithVan(devices, budget int) *scenario.Scenario {
 	sc := crew(devices)
 	sc.CopyBudgetBytes = int64(budget)
@@ -197,10 +219,17 @@ func TestACrewWhoseVanWritesTooSavesWhatItCanRepair(t *testing.T) {
 func TestACrewThatLeansOnOneLargeBudgetRepairsAnyLoss(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
-	for name, c := range map[string]struct{ handhelds, photos, lost int }{"the van": {3, 126, 3}, "one of two handhelds": {2, 108, owner}} {
+	for name, c := range map[string]struct{ devices, vans, writers, photos, lost int }{
+		"the van":              {4, 1, 3, 126, 3},
+		"one of two handhelds": {3, 1, 2, 108, owner},
+		"one of two vans":      {4, 2, 4, 160, 3},
+	} {
 		t.Run(name, func(t *testing.T) {
-			sc := crewWithVan(c.handhelds+1, 4_000_000)
-			photos := inTurn(sc, c.handhelds, "photos/", c.photos, 100_000)
+			sc := crewWithVan(c.devices, 4_000_000)
+			if c.vans > 1 {
+				sc.Specials = append([]scenario.Special{{Device: c.devices - 2, CopyBudgetBytes: sc.Specials[0].CopyBudgetBytes}}, sc.Specials...)
+			}
+			photos := inTurn(sc, c.writers, "photos/", c.photos, 100_000)
 			s := beginUnder(t, "lru", unwritten(sc))
 			t.Cleanup(s.Close)
 			s.saveUntilRefused(photos)
