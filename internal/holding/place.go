@@ -419,7 +419,7 @@ func (pl *Placer) hearWorking(p *Placement) {
 	if pl.Host.Pulled(p.Staged.Key()) {
 		p.pulledAt = pl.Now
 	} else if p.Motive != ForWrite && pl.Now > p.pulledAt+unpulledFor {
-		if _, another := pl.choose(p, pl.Host.Peers()); another || !p.isRepair() { // or it would only shun the one card that there is
+		if _, another := pl.choose(p, pl.Host.Peers(), Without(p.tried, p.peer)...); another || !p.isRepair() { // or it would only shun the one card that there is
 			p.collectBy, p.sendAt = pl.Now, pl.Now
 		}
 	} else if p.Motive != ForWrite {

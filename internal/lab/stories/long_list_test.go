@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
 )
@@ -183,4 +184,15 @@ func TestABaseAdmitsNoFinderWhileAListComesOverALinkThatWasUp(t *testing.T) {
 		}
 		return len(b.Status(hub).Revoked) > 0
 	})
+}
+
+// The rest of bug 1403. The base hears just what it does from the sound latecomer above.
+func TestAWipedBaseAdmitsNoFinderThoughTheListsSenderStaysAway(t *testing.T) {
+	t.Parallel()
+	b, wiped := wipedBaseAwaitingALongList(t, owner)
+	b.Play(eastVan, scenario.Unlink)
+	judge := knownbug.Always(t, 1403, "^the finder's link works$")
+	if b.RunUntil(2*time.Minute, func() bool { return b.linkTo(wiped, owner).Working }) {
+		judge.Error("the finder's link works")
+	}
 }

@@ -10,6 +10,8 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
@@ -123,4 +125,26 @@ func TestAHeavyDiskIsRepairedInTimeBesideAWriterOutOfEarshot(t *testing.T) {
 		t.Errorf("after a minute, %d maps have one holder, though all needed only 40 s of the channel", s.singles(owner))
 	}
 	s.EndTogether()
+}
+
+// Bug 1451.
+func TestARepairLeavesAStalledCardForATakerThatHasComeBack(t *testing.T) {
+	t.Parallel()
+	const bytes = 3_000_000
+	sc := crew(2, 1000)
+	addCrew(sc, 1, hill)
+	s := beginUnder(t, "lru", sc)
+	s.saveLarge(noise.Bytes(bytes))
+	takes := func(device int) func() bool { return func() bool { return s.chunkBytes(device, store.Pinned) > 0 } }
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Within(time.Minute, "the repair has begun", takes(backup))
+	s.Place(colleague, beside(camp, colleague))
+	s.RunFor(3 * time.Second)
+	s.Place(backup, harbour)
+	s.Within(time.Minute, "it has turned to the colleague", takes(colleague))
+	s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: colleague, Arg: 600_000})
+	s.RunFor(15 * time.Second)
+	s.Place(backup, beside(camp, backup))
+	s.Within(time.Minute, "two have the photo", func() bool { return len(s.pinners(bytes)) >= 2 })
+	s.Close()
 }
