@@ -43,6 +43,7 @@ type mail struct {
 type letter struct {
 	Letter
 	postedAt time.Duration
+	awaited  bool // by a write's client
 }
 
 // Tell sends a letter to a far end, or to all if that is 0. It may be lost.
@@ -52,11 +53,30 @@ func (u *Uplinks) Tell(now time.Duration, to item.DeviceID, message Letter) {
 			continue
 		}
 		if old := first(l.mail.waiting, func(old *letter) bool { return old.Subject == message.Subject }); old != nil {
-			*old = letter{message, now}
+			old.Letter, old.postedAt = message, now
 		} else if l.mail.count(message.Bulletin) < maxLetters {
-			l.mail.waiting = append(l.mail.waiting, &letter{message, now})
+			l.mail.waiting = append(l.mail.waiting, &letter{Letter: message, postedAt: now})
 		}
 	}
+}
+
+// Hasten lets the letter on a subject pass those that no client waits for.
+func (u *Uplinks) Hasten(subject string) {
+	for l := range u.working {
+		m := &l.mail
+		if e := first(m.waiting, func(e *letter) bool { return e.Subject == subject }); e != nil && !e.awaited {
+			m.waiting = slices.Insert(without(m.waiting, e), m.awaited(), e)
+			e.awaited = true
+		}
+	}
+}
+
+// awaited counts those letters, which come first.
+func (m *mail) awaited() (n int) {
+	for n < len(m.waiting) && m.waiting[n].awaited {
+		n++
+	}
+	return n
 }
 
 func (m *mail) count(bulletins bool) (n int) {

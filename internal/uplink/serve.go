@@ -93,10 +93,10 @@ func (u *Uplinks) hearWant(l *link, sentAt time.Duration, r *wire.Reader) {
 }
 
 // Push sends a short write right behind its offer. That spares one of three round trips, which behind a slow link's backlog take all of its wait.
-// It does not while other letters wait, since the body might pass its offer.
+// It does not while other writes' letters wait, since the body might pass its offer.
 func (u *Uplinks) Push(now time.Duration, ref transfer.Ref, to item.DeviceID) {
 	l := u.to(to)
-	if bytes := u.bytesHere(ref); l != nil && bytes > 0 && bytes <= wire.MaxMessageBytes && l.mail.count(false) == 1 {
+	if bytes := u.bytesHere(ref); l != nil && bytes > 0 && bytes <= wire.MaxMessageBytes && l.mail.awaited() == 1 {
 		u.now = now
 		u.admit(l, &request{claim: claim{Ref: ref, class: Written, until: now + askLife, deadline: now + askLife}, pushed: true})
 	}
