@@ -84,8 +84,6 @@ func (s *spread) need(b store.Body) aim.Need {
 		}
 		if e.Deleted { // every catalog has it whole
 			v.Own, v.Air = false, 0
-		} else if current && len(v.Holders) == 2 {
-			v.Apart = s.Now > s.StartedAt+nearlyInReach && !s.partners.HeardOfLately(b.Partner)
 		}
 	}
 	if s.surveys.findings[s.idOf(b)].holder != 0 {

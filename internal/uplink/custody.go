@@ -22,6 +22,8 @@ const (
 	newsPerBulletin, maxCredit = 3, 1000
 	// Other letters go first, but while anything waits behind them they get a byte for each of its, and may be so far ahead.
 	maxLead = 2 * wire.MaxMessageBytes
+	// A write that a client waits for may go further, since repairs use up all of that.
+	awaitedLead = maxLead + wire.MaxMessageBytes
 )
 
 // Letter is a message about backups.
@@ -44,6 +46,13 @@ type letter struct {
 	Letter
 	postedAt time.Duration
 	awaited  bool // by a write's client
+}
+
+func (e *letter) mayLead() int {
+	if e.awaited {
+		return awaitedLead
+	}
+	return maxLead
 }
 
 // Tell sends a letter to a far end, or to all if that is 0. It may be lost.
@@ -96,7 +105,7 @@ func (u *Uplinks) tellLetters(l *link, d *draft, bulletins bool) {
 		if !e.Bulletin && u.now > e.postedAt+letterWait {
 			return true
 		}
-		if _, rests := m.pauses[e.Subject]; rests || e.Bulletin != bulletins || d.room() <= 0 || !e.Bulletin && m.lead+len(e.Bytes) > maxLead {
+		if _, rests := m.pauses[e.Subject]; rests || e.Bulletin != bulletins || d.room() <= 0 || !e.Bulletin && m.lead+len(e.Bytes) > e.mayLead() {
 			return false
 		}
 		var w wire.Writer
@@ -109,6 +118,15 @@ func (u *Uplinks) tellLetters(l *link, d *draft, bulletins bool) {
 		}
 		return true
 	})
+}
+
+// servePushed sends those writes as it does their offers, even while the path is full.
+func (u *Uplinks) servePushed(l *link, d *draft) {
+	before := len(d.Writer)
+	if q := first(l.requests.list, func(q *request) bool { return q.pushed }); q != nil && l.mail.awaited() == 0 && l.mail.lead < awaitedLead && d.room() >= leastPiece && u.canSend(q) {
+		u.sendPiece(l, d, q)
+	}
+	l.mail.lead += len(d.Writer) - before
 }
 
 // serveNotes lets the notes that are being saved use the letters' lead, since a backlog of news can take minutes. It returns their bytes.

@@ -89,6 +89,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 	if l.far == nil || len(l.errands) > 0 || listing {
 		return
 	}
+	u.servePushed(l, d)
 	if u.tellWants(l, d, Written); l.full() { // a few bytes, for a body that comes the other way
 		return
 	}

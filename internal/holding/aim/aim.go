@@ -63,7 +63,6 @@ type Version struct {
 	Air     int           // the bytes that another holder would cost: none if a neighbour has them
 	Leads   bool          // it falls to this device to find another holder, if fewer than two are sound
 	Own     bool          // and to find a third in any case
-	Apart   bool          // it has one other holder, whose loss it would not hear of
 	Large   bool          // it has time of its own to be repaired in
 	Extra   bool          // it is a copy that is handed over, and its holders are elsewhere
 }
@@ -129,7 +128,7 @@ func Of(v Version, s Scene) Need {
 		n.Step, n.Pace = Move, Soon
 	case v.count(Crowded) > 0:
 		n.Step, n.Pace = Move, Ahead
-	case v.Leads && (v.count(Sound) < saved || (v.Own || v.Apart) && v.lasting() < safe):
+	case v.Leads && (v.count(Sound) < saved || v.Own && v.lasting() < safe):
 		n.Step, n.AtRisk, n.Short = Third, v.count(Sound) < saved, v.lasting()-v.count(Unproven) < saved
 		likely := v.count(Sound) + v.count(Unproven)
 		for _, h := range v.Holders {
@@ -143,9 +142,6 @@ func Of(v Version, s Scene) Need {
 		// No schedule can make up for such a disk once it has gone. A crowd's would take its one channel for so long that readers starved.
 		if n.Pace == Idle && !s.Crowd && !n.AtRisk && !v.Large && v.Air > 0 && count == saved && slices.ContainsFunc(v.Holders, func(h Holder) bool { return h.Overdrawn }) {
 			n.Pace, n.Debt = Ahead, true
-		}
-		if v.Apart { // a split leaves many such, and must start no storm
-			n.Pace = max(n.Pace, Fair)
 		}
 		if likely == 0 && v.count(Fading) > 0 {
 			n.Burden = race(n.riskPerByte)
