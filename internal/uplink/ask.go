@@ -69,6 +69,9 @@ type claim struct {
 
 func (c *claim) stands(now time.Duration) bool { return now < c.until }
 
+// isWrite is false for a repair. Reservations bound the writes, so they need no place among maxAsks.
+func (c *claim) isWrite(now time.Duration) bool { return c.class == Written && now < c.deadline }
+
 // rank is a claim's class, but for a read that no longer waits.
 func (c *claim) rank(now time.Duration) Class {
 	if c.class == Awaited && now >= c.deadline {
@@ -295,7 +298,7 @@ func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
 	case c.class <= Wanted && as.inVain(u.now, c.Ref) && u.now > as.fedAt+askLife && c.reads < a.reads*echoShare && u.now < a.until+echoFor:
 		return true // an idle link has not brought it for more, and this may be that want come round a ring
 	}
-	if as.standing[c.class] >= maxAsks || a == nil && len(as.of) >= maxRemembered && c.class <= Wanted {
+	if as.standing[c.class] >= maxAsks && !c.isWrite(u.now) || a == nil && len(as.of) >= maxRemembered && c.class <= Wanted {
 		return false
 	}
 	if as.inVain(u.now, c.Ref) && !a.stands(u.now) {

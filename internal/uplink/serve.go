@@ -239,9 +239,6 @@ func (t *turns) before(now time.Duration, q, other *request) bool {
 	return q.class > AtRisk && q.perByte > other.perByte
 }
 
-// isWrite is false for a repair.
-func (q *request) isWrite(now time.Duration) bool { return q.class == Written && now < q.deadline }
-
 func (q *request) isNote() bool {
 	return q.bytes > 0 && q.bytes <= item.MaxUrgentBytes+item.MaxHeadBytes
 }
