@@ -38,7 +38,7 @@ func (n *Node) latestAt(i store.Index) time.Duration {
 		return wire.LongAgo
 	}
 	vouchedAt, byItsRun := n.vouchedAt(i)
-	if !byItsRun && n.news.HadForgotten(e.OwnerID, vouchedAt) {
+	if !byItsRun && (n.news.HadForgotten(e.OwnerID, vouchedAt) || n.news.MayBeForgottenAfar(e.OwnerID)) {
 		vouchedAt = wire.LongAgo
 	}
 	if at, signed := n.signedAt[i]; signed && n.doubted != nil && e.OwnerID == n.self {

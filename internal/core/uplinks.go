@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/exchange"
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/presence"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/uplink"
@@ -187,6 +188,8 @@ func (n uplinkHost) Fetch(i store.Index, deadline time.Duration) {
 }
 
 func (n uplinkHost) NeedsNews() bool { return len(n.reads.list)+len(n.links.Neighbours()) > 0 }
+
+func (n uplinkHost) Vouching() presence.Vouching { return n.vouching() }
 
 func (n uplinkHost) BesideLink() bool { return n.exchange.BesideLink() }
 

@@ -83,6 +83,9 @@ func (n *News) Behind() bool { return n.verdict.behindFor > behindAfter }
 
 func (n *News) late() bool { return n.verdict.behindFor > overdueAfter }
 
+// NearsDoubt reports whether news has been lacking for half of the time that doubt takes.
+func (n *News) NearsDoubt() bool { return n.verdict.behindFor > quoteAfter }
+
 // InDoubt reports whether the device Doubts any owner's items. Only Tick changes it.
 func (n *News) InDoubt() bool { return n.doubted|n.beyondAsking != 0 || len(n.deafAhead) > 0 }
 
@@ -121,6 +124,7 @@ func (n *News) judge(now time.Duration) {
 	if n.doubted = n.doubtedNow(now); n.doubted != 0 {
 		v.behindFor = max(v.behindFor, doubtAfter)
 	}
+	n.weighForgotten(now)
 	n.keepTelling()
 	n.planTelling(now)
 }

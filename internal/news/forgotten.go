@@ -16,6 +16,7 @@ type forgotten struct {
 	named  lateVersion // by this device, until nextAt
 	nextAt time.Duration
 	lacked map[item.DeviceID]lateVersion // the oldest witness of each owner
+	afar   owners
 }
 
 // forgottenWitness returns one of them while a neighbour is stuck. They take turns, since a new item's key shows nobody its owner.
@@ -77,4 +78,14 @@ func (n *News) HadForgotten(owner item.DeviceID, at time.Duration) bool {
 	i, _ := n.find(v.key)
 	_, unconfirmed := n.Store.Body(i, v.version) // on the owner itself
 	return !unconfirmed
+}
+
+// MayBeForgottenAfar reports whether tallies show that news of an owner's lot is stuck, perhaps at another site.
+// The owner's word does not reach there, so nobody would name a version that it has forgotten. Only Tick changes it.
+func (n *News) MayBeForgottenAfar(owner item.DeviceID) bool { return n.forgotten.afar.has(owner) }
+
+func (n *News) weighForgotten(now time.Duration) {
+	if n.forgotten.afar = 0; n.doubted != allOwners && n.SiteIsLinked(now) {
+		n.forgotten.afar = n.alarm.standing(now)
+	}
 }

@@ -161,6 +161,17 @@ func (t *Table) Dissents(now time.Duration) (dissents []Dissent) {
 	return dissents
 }
 
+// Vouchings returns the owners' words that are recent enough to spare their versions from doubt, or soon may be again.
+func (t *Table) Vouchings(now time.Duration) map[item.DeviceID]Vouching {
+	words := map[item.DeviceID]Vouching{}
+	for owner, l := range t.ledgers {
+		if now < l.word.at+2*time.Minute {
+			words[owner] = l.word.Vouching
+		}
+	}
+	return words
+}
+
 func (l *ledger) stateOf(sum uint32) int {
 	return slices.IndexFunc(l.states, func(s state) bool { return s.sum == sum })
 }

@@ -31,6 +31,7 @@ const (
 	kindAgain    // filling.go
 	kindListPart // long_list.go
 	kindListHad
+	kindSpans // forgotten.go
 )
 
 const (
@@ -180,6 +181,8 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
 		u.hearStanding(l, sentAt, r)
 	case kindNotices:
 		u.hearNotices(l, sentAt, r)
+	case kindSpans:
+		u.hearSpans(l, r)
 	case kindName:
 		u.hearNames(l, r)
 	case kindSums, kindList, kindLacked, kindTurnEnd, kindAgain:

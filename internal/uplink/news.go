@@ -206,7 +206,9 @@ func (u *Uplinks) Learned(now, since time.Duration, i store.Index, urgent bool) 
 		to = place{urgentNews, true}
 	}
 	for _, l := range u.open {
-		if l.backlog != nil {
+		if e := u.Store.Entry(i); l.heardSpans[e.OwnerID].has(e.Version) {
+			l.backlog.add(since, i, place{max(to.lane, ownNews), to.named})
+		} else if l.backlog != nil {
 			u.addDue(l.backlog, since, i, to)
 		}
 	}
@@ -301,6 +303,7 @@ func (s *standing) dueAt(l *link) time.Duration {
 func (u *Uplinks) Tick(now time.Duration) {
 	u.reviewBase()
 	u.reviewCallers(now)
+	u.tellSpans(now)
 	for l := range u.working {
 		p := l.backlog.oldest()
 		l.standing.alarmed = u.News.Alarmed(now) || u.News.Lacking(now, l.far) || p != nil && p.waited(now) > nearDoubt || now < l.openedAt+levelWithin

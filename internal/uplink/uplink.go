@@ -69,6 +69,8 @@ type Host interface {
 	Fetch(i store.Index, deadline time.Duration)
 	// NeedsNews reports whether a read waits, or a neighbour is in reach.
 	NeedsNews() bool
+	// Vouching is this device's word on its own items.
+	Vouching() presence.Vouching
 	// BesideLink reports whether a neighbour has a working link.
 	BesideLink() bool
 	// Withholds reports whether a copy may be outdated, and so must not be sent.
@@ -128,6 +130,8 @@ type link struct {
 	standing standing
 	told     presence.Told
 	wordsAt  time.Duration
+
+	toldSpans, heardSpans numberSpans
 
 	errands  []errand // short messages that go first
 	mail     mail

@@ -14,6 +14,6 @@ Whoever lacks it, and yet agrees with the owner's word, knows that the owner has
 
 **Cost.** About 18 bytes in such states. The frames are unchanged.
 
-**Left.** One witness is drawn every 8 s. Among many candidates, or behind other late news, the right one can come after the minute.
+**Left.** [Links](1459-image-vouches-behind-link.md) needed more. One witness is drawn every 8 s. Among many candidates, or behind other late news, the right one can come after the minute.
 
 **Test.** `TestADeviceInDoubtDoesNotServeOnTheWordOfAnImage` failed before. It now also asks the owner, and a device that only hears the alarm, and passes on 20 seeds.
