@@ -50,11 +50,20 @@ func (n *News) AppendState(now time.Duration, w *wire.Writer, to *FarEnd) {
 	raised, cleared := n.alarm.toTell(now, n.mendedAt)
 	settled, displaced := (n.start.level || n.HearsNobody(now)) && !n.awaitsFarEnds(now, to) && !n.Items.AwaitsDisplaced(), n.Items.DisplacedSum()
 	oneWay := n.hasOneWayWord(now)
-	if w.Uint(uint64(n.ages.count<<3 | b2i(oneWay)<<2 | b2i(displaced != 0)<<1 | b2i(settled))); displaced != 0 {
+	agreed, open := n.openTally(now)
+	looks := to != nil && len(to.secondLooks) > 0
+	if w.Uint(uint64(n.ages.count<<5 | b2i(looks)<<4 | b2i(open != 0)<<3 | b2i(oneWay)<<2 | b2i(displaced != 0)<<1 | b2i(settled))); displaced != 0 {
 		w.Fixed(uint64(displaced), 4)
 	}
 	if oneWay {
 		n.writeOneWayWord(now, w)
+	}
+	if open != 0 {
+		writeOpenTally(w, agreed.last, open)
+	}
+	if looks {
+		writeSecondLooks(w, to.secondLooks)
+		to.secondLooks = nil
 	}
 	n.writeLacking(now, w, to)
 	n.alarm.write(now, w, raised)
@@ -72,13 +81,20 @@ type FarState struct {
 // HearState takes a state from a far end that has owed this device news for so long. Its alarm
 // counts only if heeded: a far end that is itself owed old news may be in doubt for just that. Its quotes show whether it is.
 func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, owed time.Duration, heed bool) FarState {
-	theirs, head := readState(r), int(r.Uint(8*store.MaxEntries+7))
+	theirs, head := readState(r), int(r.Uint((store.MaxEntries+1)<<5-1))
 	if head&2 != 0 {
 		theirs.displaced = uint32(r.Fixed(4))
 	}
 	var oneWay *oneWayWord
 	if head&4 != 0 {
 		oneWay = readOneWayWord(sentAt, r)
+	}
+	if head&8 != 0 {
+		n.hearOpenTally(r, &f.secondLooks)
+	}
+	var looks []secondLook
+	if head&16 != 0 {
+		looks = readSecondLooks(r)
 	}
 	f.lackingAt = readLacking(sentAt, r)
 	raised, cleared := readRenewals(sentAt, r), readRenewals(sentAt, r)
@@ -93,6 +109,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 	}
 	if n.includes(&theirs) {
 		n.takeAcquittals(&theirs)
+		n.takeSecondLooks(looks)
 	}
 	if n.answerQuotes(now, quotes); owed == 0 {
 		n.alarm.clear(sentAt, n.alarm.answeredBy(cleared))
@@ -113,7 +130,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 	if oneWay != nil && owed == 0 {
 		n.oneWay.clear(sentAt, n.oneWay.answeredBy(oneWay.cleared))
 	}
-	if oneWay != nil && heed {
+	if oneWay != nil { // no quotes stand in for it, so it is always heeded
 		n.oneWay.take(now, oneWay)
 	}
 	if heed && raised.owners != 0 {
@@ -122,7 +139,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 		n.hearFarQuotes(now, f, quotes, heed)
 	}
 	n.planTelling(now)
-	return FarState{Settled: head&1 != 0, Surer: head>>3 < n.ages.count}
+	return FarState{Settled: head&1 != 0, Surer: head>>5 < n.ages.count}
 }
 
 // hearFarQuotes holds quotes against this catalog, since they have come with no alarm that counts here.

@@ -125,7 +125,7 @@ func (a *alarm) clear(heardAt time.Duration, answered owners) {
 // raise gives the alarm, or renews it.
 func (a *alarm) raise(now time.Duration, doubted owners, lasts time.Duration) {
 	for lot := range doubted.each {
-		a.renew(lot, lotAlarm{renewedAt: now, takenAt: now, until: now + min(lasts, renewalLasts), endsClear: true})
+		a.renew(lot, lotAlarm{renewedAt: now, takenAt: now, until: now + lasts, endsClear: true})
 	}
 }
 

@@ -79,7 +79,7 @@ func (v *verdict) add(now, since time.Duration, agreed *agreement) owners {
 }
 
 // Behind reports whether news is known to exist that has not arrived here. Only Tick changes it.
-func (n *News) Behind() bool { return n.verdict.behindFor > behindAfter }
+func (n *News) Behind() bool { return n.verdict.behindFor > behindAfter || n.InDoubt() }
 
 func (n *News) late() bool { return n.verdict.behindFor > overdueAfter }
 
@@ -166,7 +166,7 @@ func (n *News) weighGap(now time.Duration, g *gap, v *verdict) {
 	// An alarm stops a whole island, so one for a neighbour that may have left waits.
 	present := heard || g.drowned || now > begun+lastAlarmAfter
 	if doubted := v.add(now, begun, g.agreed); g.live && present && !n.mayBeAnswered(&g.theirs, g.heardAt) {
-		if n.alarm.raise(now, doubted, n.callsLast(now, g)); doubted != 0 {
+		if n.alarm.raise(now, doubted, min(n.callsLast(now, g), renewalLasts)); doubted != 0 {
 			g.raisedAt = now
 			n.speakFor(now, g.peer)
 		}

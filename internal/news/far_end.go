@@ -29,9 +29,10 @@ type FarEnd struct {
 	// When it first said that it was settled, since this device's start, and last that it had told all of this device's own items.
 	settledAt, ownAt time.Duration
 	// Its oldest state that is still worth looking for. The same news may come by a quicker way, and the link would not know.
-	theirs   state
-	theirsAt time.Duration
-	late     lateVersion // the oldest news that it has, by its last word, if that is lacking
+	theirs      state
+	theirsAt    time.Duration
+	late        lateVersion  // the oldest news that it has, by its last word, if that is lacking
+	secondLooks []secondLook // that it is owed
 	// It was met before this device was level; and when it, or one beyond it, last lacked news that its own start waits for.
 	ofStart   bool
 	lackingAt time.Duration

@@ -59,6 +59,7 @@ func newStart(now time.Duration, random *rand.Rand) start {
 func (n *News) Resume(now time.Duration) {
 	n.start, n.lookups.own = newStart(now, n.Rand), nil
 	clear(n.lifelines)
+	n.resumeOneWay(now)
 	for _, g := range n.gaps.list {
 		g.excuse(now) // it was in no island meanwhile
 	}

@@ -13,6 +13,9 @@ import (
 // So its doubt has an alarm of its own, which goes as far as any, but never widens: it is only of the lots that the
 // neighbour's tallies leave open, and of the versions below its highest. Nor does it date any gap back.
 
+// oneWayLasts is how long its origin stands by a renewal. A second origin's next one can count two steps later, and then has to cross a link.
+const oneWayLasts = 3 * alarmStep
+
 // oneWayAlarm is that alarm.
 type oneWayAlarm struct {
 	alarm
@@ -65,6 +68,15 @@ func (a *oneWayAlarm) take(now time.Duration, word *oneWayWord) {
 	for lot := range word.raised.owners.each {
 		a.alarm.take(now, lot, word.raised.at[lot])
 		a.upTo.raise(now, word.upTo)
+	}
+}
+
+// resumeOneWay follows a pause, which has shown no end of the cause. The alarm then stands as if another had raised it.
+func (n *News) resumeOneWay(now time.Duration) {
+	for lot := range n.beyondAsking.each {
+		if n.oneWay.byLot[lot].renewedAt > now-maxClaim {
+			n.oneWay.alarm.take(now, lot, now)
+		}
 	}
 }
 
@@ -126,7 +138,7 @@ func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
 		alarming |= standing &^ g.agreed.since(now-doubtAfter)
 	}
 	if alarming != 0 {
-		n.oneWay.raise(now, alarming, renewalLasts)
+		n.oneWay.raise(now, alarming, oneWayLasts)
 		n.oneWay.upTo.raise(now, ceiling{g.agreed.highestSince(now - doubtAfter), now})
 	}
 }

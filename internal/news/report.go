@@ -218,8 +218,8 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if head&hasEarlier != 0 {
 		earlier = readState(r)
 	}
-	if head&hasOpenTally != 0 {
-		n.hearOpenTally(now, r)
+	if head&hasOpenTally != 0 && n.hearOpenTally(r, &n.tallies.secondLooks) && !n.Links.Crowded() { // or some beacon is about to go
+		n.levelDue = min(n.levelDue, now+n.turn(0, 0.5))
 	}
 	if head&hasSecondLooks != 0 {
 		looks = readSecondLooks(r)

@@ -9,7 +9,7 @@ import (
 )
 
 // A tally clears a lot only on a device that remembers it so, and one that has restarted or joined late may not.
-// Where the tally's sender cannot be asked, such a device shows the open lots to its neighbours, who say which they can clear.
+// Where the tally's sender cannot be asked, such a device shows the open lots to its neighbours and far ends, who say which they can clear.
 
 // maxSecondLooks bounds the answers in one state.
 const maxSecondLooks = 4
@@ -54,22 +54,21 @@ func writeOpenTally(w *wire.Writer, t *tally, open owners) {
 	}
 }
 
-// hearOpenTally has the state told soon if this catalog clears any of the lots.
-func (n *News) hearOpenTally(now time.Duration, r *wire.Reader) {
+// hearOpenTally reports whether this catalog clears any of the lots, so that another look is owed.
+func (n *News) hearOpenTally(r *wire.Reader, owed *[]secondLook) bool {
 	id, t, open := r.Fixed(8), tally{salt: uint16(r.Fixed(2))}, readOwners(r)
 	for lot := range open.each {
 		t.checks[lot] = uint32(r.Fixed(lotCheckBytes))
 	}
-	owed := &n.tallies.secondLooks
 	if !r.OK() || len(*owed) >= maxSecondLooks {
-		return
+		return false
 	}
-	if look := (secondLook{id, n.includedOf(&t) & open}); look.included != 0 && !slices.Contains(*owed, look) {
-		*owed = append(*owed, look)
-		if !n.Links.Crowded() { // or some beacon is about to go
-			n.levelDue = min(n.levelDue, now+n.turn(0, 0.5))
-		}
+	look := secondLook{id, n.includedOf(&t) & open}
+	if look.included == 0 || slices.Contains(*owed, look) {
+		return false
 	}
+	*owed = append(*owed, look)
+	return true
 }
 
 func secondLooksBytes(looks []secondLook) int { return 1 + len(looks)*(8+lots/8) }

@@ -30,6 +30,16 @@ It is raised once the link has been steady for 20 s. A device that hears the hol
 **Cost.** While such a radio stays, the whole island refuses the lots that it has other news of, at linked sites too, but for what owners vouch for. No frame can prove such a radio live, so a replayed recording with unknown lots does the same while it plays.
 Each device tells its state once more every 4 s meanwhile, with 18 to 50 bytes more. Frames are of format 12.
 
+**Gaps in that fix**, which a model testing it from outside found on real processes. All are mended.
+
+| What happened | Cause |
+| --- | --- |
+| After a restart of either end of a link, its base served the old text for up to 26 s | A far end's alarms are not heeded for 30 s after a comparison. This one now is |
+| A van that was only behind stopped a linked base's reads, beside a restarted device | [Second looks](1342-louder-radio-stops-reads.md) went only by radio |
+| Listings, the board and exports did not say that they were behind | That went only by gaps that count |
+| A pause of the hearer lifted the doubt everywhere | Its alarm ran out meanwhile, and so ended with an all-clear |
+| With hearers at two sites, one that lost its van served the old text for 1 to 2 s | It stood by its own alarm for 6 s, and the other's next renewal could come later. That is now 12 s, which has no test of its own |
+
 **Not covered.** Each hearer has its own 40 s. A holder that moves on from one to the next sooner raises no alarm. That is by reading, and was not played.
 
-**Tests.** `TestAMateOutOfALouderRadiosEarshotServesNoOldCopy` has lost its mark. `TestALouderRadiosDoubtCrossesTheIslandAndSparesOtherOwners` has six hops, a link and two restarts. Both failed before, and pass on 60 seeds.
+**Tests.** `TestAMateOutOfALouderRadiosEarshotServesNoOldCopy` has lost its mark. `TestALouderRadiosDoubtCrossesTheIslandAndSparesOtherOwners` has six hops, a link, restarts and a pause. Both failed before, and pass on 60 seeds.

@@ -13,6 +13,6 @@ And at a linked site, a word on earlier runs spares nothing while an alarm singl
 
 **Cost.** 20 bytes for each restarted owner, once on a connection that is behind. Under a narrow alarm, those owners' older items in its lots are refused too.
 
-**Open.** If the edit is stuck by radio at another site, and no tally narrows the alarm, the old version is still served. So it is behind a link, by reading, if a slow clock has numbered the present run's writes below the forgotten edit.
+**Open.** If the edit is stuck by radio at another site, and no tally narrows the alarm, the old version is still served. So it is behind a link, by reading, if a slow clock has numbered the forgotten edit outside that span.
 
 **Tests.** All cases of `TestNoSiteServesOnTheWordOfAnImageBehindALinksBacklog` failed before, and pass on 20 seeds. `TestNoSiteServesOnTheWordOfAnImageWhileAnothersRadioHoldsTheEditUp` failed before, and its case without tallies is marked.

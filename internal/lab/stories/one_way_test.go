@@ -138,6 +138,28 @@ func TestAMateClearsWhatARestartedDeviceCannotOfALouderRadio(t *testing.T) {
 	})
 }
 
+// The same, where only a linked base remembers the lot as the van has it.
+func TestAFarEndClearsWhatARestartedDeviceCannotOfALouderRadio(t *testing.T) {
+	t.Parallel()
+	sc := crew(4, 3000)
+	other := addItems(sc, newcomer, "notes/", 1, 100)[0]
+	base := addBase(sc, colleague)
+	s := begin(t, sc)
+	s.walk(hill, colleague, owner)
+	s.Save(owner, note)
+	s.RunFor(time.Minute)
+	s.Play(owner, scenario.Kill)
+	s.Save(newcomer, other)
+	s.Play(colleague, scenario.Kill, scenario.Start)
+	s.hearOneWay(func() {
+		for range 120 {
+			if s.RunFor(time.Second); !s.peek(colleague, note).Served() || !s.peek(base, note).Served() {
+				t.Fatalf("at %v a current note is refused", s.Now())
+			}
+		}
+	})
+}
+
 // Bug 1322. Only device 0 hears the van. Six hops and a link lie between it and the last reader.
 func TestALouderRadiosDoubtCrossesTheIslandAndSparesOtherOwners(t *testing.T) {
 	t.Parallel()
@@ -175,6 +197,15 @@ func TestALouderRadiosDoubtCrossesTheIslandAndSparesOtherOwners(t *testing.T) {
 	for _, restarted := range []int{1, 0} {
 		s.Play(restarted, scenario.Kill, scenario.Start)
 		watch(50, upTo(2, island)...)
+	}
+	s.Play(0, scenario.Pause)
+	watch(7, upTo(1, island)...)
+	s.Play(0, scenario.Resume)
+	watch(50, upTo(1, island)...)
+	s.Play(eastVan, scenario.Kill, scenario.Start)
+	watch(50, upTo(eastReader, eastVan)...)
+	if !s.Status(eastReader).Behind {
+		t.Error("its status says that it lacks no news")
 	}
 	s.Drop = nil
 	s.awaitNews(30*time.Second, eastReader, edit)
