@@ -82,6 +82,9 @@ func (c *Client) board(ctx context.Context, query url.Values, wait time.Duration
 			}
 		}
 		if len(sent) == before {
+			if err := c.noteEarlierStatuses(ctx, incident, b); err != nil {
+				return Board{}, err
+			}
 			return c.withoutOlderStatuses(incident, b, changed)
 		}
 	}

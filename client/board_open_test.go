@@ -1,7 +1,11 @@
 package client_test
 
 import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -64,4 +68,23 @@ func TestAnOwnerThatHasLostItsDiskGivesANewVictimNoOldStatus(t *testing.T) {
 		t.Error("the new victim is evacuated")
 	}
 	await("the new victim is reported", func() bool { return status() == "reported" })
+}
+
+func TestAnEarlierReleasesFloorOfAKnownDevicesFollowUpGuardsTheBoard(t *testing.T) { // bug 1257
+	longtest.Slow(t)
+	t.Parallel()
+	crew, folder := crewtest.New(), t.TempDir()
+	t.Cleanup(crew.Close)
+	device := crew.Add("ada", 0)
+	crewtest.AwaitNeighbour(device, crew.Add("bo", 0))
+	ada := must(client.New(client.Config{URL: device.URL, Floors: client.FolderFloors(folder)}))
+	hash := func(text string) string { return fmt.Sprintf("%.16x", sha256.Sum256([]byte(text))) }
+	floor := filepath.Join(folder, hash(must(ada.Status(t.Context())).IncidentID), hash("bo/records/victim/7/@ada/found"))
+	must(0, errors.Join(os.MkdirAll(floor, 0o700), os.WriteFile(filepath.Join(floor, "5"), nil, 0o600)))
+	for id, want := range map[string]string{"7": "unknown", "8": "evacuated"} {
+		must(ada.Put(t.Context(), "records/victim/"+id, []byte(`{"status":"evacuated"}`), client.WriteOptions{Wait: time.Minute}))
+		if got := must(ada.Record(t.Context(), "ada", "records/victim/"+id, client.NoWait)).Present.Status; got != want {
+			t.Errorf("victim %s is %s", id, got)
+		}
+	}
 }

@@ -63,6 +63,11 @@ func (f FolderFloors) Raise(id ItemID, version uint64) (floor uint64, err error)
 	if version <= floor {
 		return floor, nil
 	}
+	if _, err := os.Stat(filepath.Dir(folder)); errors.Is(err, fs.ErrNotExist) && id != notedFromStart(id.Incident) {
+		if _, err := f.Raise(notedFromStart(id.Incident), 1); err != nil {
+			return 0, err
+		}
+	}
 	if err := os.MkdirAll(folder, 0o700); err != nil {
 		return 0, err
 	}

@@ -6,12 +6,15 @@ import (
 	"example.com/cairn/internal/api/schema"
 )
 
+// manyFloors is what FolderFloors adds to Floors.
+type manyFloors interface {
+	Kept(incident string) (func(owner, name string) bool, error)
+}
+
 // floorsOf returns a quick way to look up the floors of many items. Where none can be kept, nothing has been read.
 func (c *Client) floorsOf(incident string) func(owner, name string) uint64 {
 	kept := func(string, string) bool { return true }
-	if many, can := c.config.Floors.(interface {
-		Kept(incident string) (func(owner, name string) bool, error)
-	}); can {
+	if many, can := c.config.Floors.(manyFloors); can {
 		if test, err := many.Kept(incident); err == nil {
 			kept = test
 		}

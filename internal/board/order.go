@@ -78,7 +78,9 @@ func (o order) answers(i, j int) bool {
 // One that its writer had not seen gives way only as an earlier step on the same way: whoever is found is later evacuated.
 func (o order) replaces(i, j int) bool {
 	later, w := o.words[i], o.words[j]
-	wasSaidLater := o.isLater(i, j) && later.AgeMs+later.mended.Milliseconds() <= w.AgeMs
+	// Ages that have come through different starts may be off by any time between them.
+	areComparable := later.saw == nil || later.guess == w.guess || later.By == w.By
+	wasSaidLater := areComparable && o.isLater(i, j) && later.AgeMs+later.mended.Milliseconds() <= w.AgeMs
 	return o.answers(i, j) || later.rank >= w.rank && later.Status != cancelled && !o.stepsBack[j] && !o.saw[j][i] && wasSaidLater
 }
 

@@ -13,7 +13,6 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 )
 
 // spoken is a follow-up as it truly was.
@@ -264,8 +263,11 @@ func TestASlowClockHidesNoLaterFindOnceAllAgesAreGuessed(t *testing.T) {
 	k.say("ada", "evacuated", false)
 	k.say("bo", "found", false).version -= 3600 << item.VersionRandomBits
 	k.meet("ada", "bo")
-	k.age = func(s *spoken, it *schema.Item) { it.AgeGuessed, it.AgeMs = true, it.AgeMs+ms(s.by == "bo", 3600_000) }
-	if judge := knownbug.Always(t, 1271, "^it shows evacuated$"); k.shown("ada") != "found evacuated" {
-		judge.Errorf("it shows %s", k.shown("ada"))
+	k.age = func(s *spoken, it *schema.Item) {
+		it.AgeGuess = ms(s.by == "bo", 3600_000) // which its device took for time off
+		it.AgeGuessed, it.AgeMs = true, it.AgeMs+it.AgeGuess
+	}
+	if k.shown("ada") != "found evacuated" {
+		t.Errorf("it shows %s", k.shown("ada"))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
 
@@ -61,8 +62,9 @@ const (
 
 // Caveats says how far a version's Age and Checked can be trusted.
 type Caveats struct {
-	AgeAtLeast, CheckedAtLeast bool // it leaves out a time that no clock could tell, or may leave out a run that the owner has forgotten
-	AgeGuessed                 bool // it is wrong, even as such a bound, if a wall clock changed while its device was off; or slow links have blurred it
+	AgeAtLeast, CheckedAtLeast bool        // it leaves out a time that no clock could tell, or may leave out a run that the owner has forgotten
+	AgeGuessed                 bool        // it is wrong, even as such a bound, if a wall clock changed while its device was off; or slow links have blurred it
+	Guess                      store.Guess // of the catalog's version
 }
 
 // ReadResult answers the read with the same ID.

@@ -260,6 +260,7 @@ func (n *Node) caveats(i store.Index, v item.Version, savedAt time.Duration) Cav
 	_, checkedAtLeast := n.check(i)
 	return Caveats{
 		AgeAtLeast:     n.store.AgeAtLeast(i, v, savedAt),
+		Guess:          n.store.Guess(i),
 		AgeGuessed:     n.store.AgeGuessed(i, v, savedAt) || store.TooBlurred(n.store.Blur(i, v), n.now-savedAt),
 		CheckedAtLeast: checkedAtLeast,
 	}

@@ -6,6 +6,8 @@ A guessed age told no order. But once all devices have restarted every age is a 
 
 Two guessed ages now tell the order if the clocks that numbered the two versions agree with it. `TestAStepOnwardStillStandsOnceAllAgesAreGuessed` and three cases of `TestWordsThatNameNothingGoByTheAgesThatCanBeTrusted` show it. `TestStatus` runs with equal ages again too, where one case is a wider dispute than at b5f928ba.
 
-**Cost.** A clock that was slow as it wrote, and was put right before two crews met, errs in both ways alike. After a restart of all, its word can pass for the earlier. A step back is safe from that if the word that would hide it has `saw=`. Where the writers' clocks differ by more than the time between their words, or only one age is guessed, the dispute stays.
+That left a wrong answer. A clock that was slow as it wrote, and was put right while its device was off, errs in its version and its age alike. Its "found" then passed for the earlier word. We first took that for unknowable, but the catalog notes how much of each age is guessed. An unseen step onward of another device now replaces a word only if that is the same for both, as it is for words that had met before the restart.
 
-**Open.** `TestASlowClockHidesNoLaterFindOnceAllAgesAreGuessed` in `internal/board` is marked for the slow clock. Its versions and ages are just those of a right clock and the other order, so the only other answer is the dispute of every such pair, which was this bug.
+**Cost.** Two crews that mark a record apart, and restart before they meet, can get a dispute. So can writers whose clocks differ by more than the time between their words. Words without `saw=` keep their earlier meaning, and still go by the clocks.
+
+**Test.** `TestASlowClockHidesNoLaterFindOnceAllAgesAreGuessed` in `internal/board`, whose ages now say what was guessed, and `board_restarted.txtar` in `cmd/cairn`.

@@ -12,7 +12,7 @@
 
 **Failed.** The first two clocks alone. For a word that has waited, the second is worked out from the first, so a clock that was put back between two waiting words fooled both. All three without the ages: they err alike if the phone's clock is put back and the first device's is ahead.
 
-**Left, and no fix is possible,** if both clocks are wrong in that way and the two words, at two devices that cannot hear each other, are under 4 s apart. Ages are no better than that, so the items are the same as for the other order with right clocks. Disputing every such pair was bug 1266.
+**Left, and no fix is possible,** if both clocks are wrong in that way and the two words, at two devices that cannot hear each other, are under 4 s apart. Ages are no better than that, so the items are the same as for the other order with right clocks. We built the other answer, which asks that the ages show the order by over 4 s. A phone with a right clock then disputed its own quick edit at the next device, which was bug 1266, and its test failed.
 
 **Cost.** About 9 bytes of type, and 8 more for a repeat that has waited. A held-up word is disputed with its phone's later one. Where two devices' clocks differ by more than the time between a phone's words across a split, it can dispute itself. So it can on a device that has guessed an age wrongly, until that gets a measured one. The server asks for such a pair's ages every 2 s.
 

@@ -14,6 +14,7 @@ type Item struct {
 	AgeMs            int64   `json:"age_ms"`
 	AgeAtLeast       bool    `json:"age_at_least,omitempty"` // AgeMs is only a lower bound
 	AgeGuessed       bool    `json:"age_guessed,omitempty"`  // it rests on a wall clock that may have changed
+	AgeGuess         int64   `json:"-"`                      // only on the device: ages with the same one are wrong by the same amount
 	CheckedMs        int64   `json:"checked_ms"`
 	CheckedAtLeast   bool    `json:"checked_at_least,omitempty"`
 	Held             bool    `json:"held"`                   // this version's bytes are here
