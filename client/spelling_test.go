@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/crewtest"
+	"example.com/cairn/internal/knownbug"
 )
 
 const composed, decomposed = "M\u00fchle", "Mu\u0308hle"
@@ -55,5 +56,17 @@ func TestEachSpellingIsFoundUnlessOnlyAnotherMeetsTheFloor(t *testing.T) {
 	}
 	if stored := must(device.StoredName(t.Context(), client.Me, "Keller")); stored != kelvin {
 		t.Errorf("it is stored as %+q", stored)
+	}
+}
+
+func TestAnItemIsReadByItsExactNameAfterThatHasFoundAnotherSpelling(t *testing.T) {
+	device := script(t, nil, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(schema.HeaderStoredAs, schema.ItemPath("ada", decomposed))
+		version(9)(w, r)
+	}, version(5))
+	must(device.Get(t.Context(), "ada", composed, client.ReadOptions{}))
+	judge := knownbug.Always(t, 1440, "only-older")
+	if _, err := device.Get(t.Context(), "ada", composed, client.ReadOptions{}); err != nil {
+		judge.Error(err)
 	}
 }

@@ -108,6 +108,10 @@ func (s *Server) listPages(query core.Query, wanted func(core.Listed) bool) (all
 // fetch asks the radio for those of the wanted items that are not here. Only what it brings stays in memory.
 func (g *gathering) fetch(wanted func(core.Listed) bool) {
 	lacking := slices.DeleteFunc(slices.Clone(g.Items), func(l core.Listed) bool { return l.Held == l.Version || !wanted(l) })
+	// One of the others waits for them all until a device that is starting has got level.
+	if held := slices.IndexFunc(g.Items, func(l core.Listed) bool { return l.Held == l.Version && wanted(l) }); held >= 0 && g.read(g.Items[held], false).Reason == core.CatchingUp {
+		lacking = append(lacking, g.Items[held])
+	}
 	// In a fixed order, those that nobody has would use up the wait of the same others every time.
 	rand.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] })
 	results := make([]core.ReadResult, len(lacking))
