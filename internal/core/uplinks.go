@@ -187,8 +187,6 @@ func (n uplinkHost) Fetch(i store.Index, deadline time.Duration) {
 	}
 }
 
-func (n uplinkHost) NeedsNews() bool { return len(n.reads.list)+len(n.links.Neighbours()) > 0 }
-
 func (n uplinkHost) Vouching() presence.Vouching { return n.vouching() }
 
 func (n uplinkHost) BesideLink() bool { return n.exchange.BesideLink() }

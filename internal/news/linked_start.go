@@ -16,15 +16,10 @@ const overdueAfar = doubtAfter + 2*time.Second
 // lackingLasts is how long word of lacking news stands. Only who lacks it renews that, so it cannot go round a ring for ever.
 const lackingLasts = 8 * time.Second
 
-// AwaitsLinks reports whether the start waits for a link that may be about to work.
-func (n *News) AwaitsLinks(now time.Duration) bool {
-	return !n.start.levelAfar && n.Connecting != nil && n.Connecting(now, n.start.dialledFrom)
-}
-
 // lackingAt returns when this device, or one beyond it, last lacked news that a start waits for from anybody but a far end.
 // A start that has gone on in doubt still lacks it.
 func (n *News) lackingAt(now time.Duration, but *FarEnd) time.Duration {
-	if n.AwaitsLinks(now) {
+	if !n.start.levelAfar && n.Connecting != nil && n.Connecting(now, n.start.dialledFrom) {
 		return now
 	}
 	at := wire.LongAgo
@@ -88,7 +83,7 @@ func (n *News) isAwaited(now time.Duration, f *FarEnd) bool {
 
 // awaitsFarEnds reports whether any does but one, which may be nil, or a link may be about to work.
 func (n *News) awaitsFarEnds(now time.Duration, but *FarEnd) bool {
-	return !n.start.levelAfar && (n.AwaitsLinks(now) ||
+	return !n.start.levelAfar && (n.Connecting != nil && n.Connecting(now, n.start.dialledFrom) ||
 		slices.ContainsFunc(n.farEnds, func(f *FarEnd) bool { return f != but && n.isAwaited(now, f) }) ||
 		slices.ContainsFunc(n.parted, func(f *FarEnd) bool { return f.OwesOwn && f.mayReturn(now) }))
 }

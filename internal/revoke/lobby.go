@@ -100,11 +100,8 @@ func (g *Guard) HearStranger(now time.Duration) {
 	}
 }
 
-// MayHaveLostList reports whether the device has started on an empty disk, or one that was put back.
-func (g *Guard) MayHaveLostList() bool { return g.emptyAt != wire.LongAgo }
-
-// Wary reports whether such a device is to believe nobody yet, since a finder would be quicker than a neighbour's offer of the list.
-// Anybody can play an offer back, so the wait for its key is bounded.
+// Wary reports whether a device that has started on an empty disk, or one that was put back, is to believe nobody yet. It may have lost a list, and a finder
+// would be quicker than a neighbour's offer of that. Anybody can play an offer back, so the wait for its key is bounded.
 func (g *Guard) Wary(now time.Duration) bool {
 	return now < g.emptyAt+offeredWithin ||
 		now < g.emptyAt+requestFor && (now < g.request.until || slices.ContainsFunc(g.puzzles, func(p *puzzle) bool { return now < p.until }))

@@ -39,7 +39,7 @@ func (u *Uplinks) admits(l *link) bool {
 	case l.Peer.Device == u.Identity.Device:
 		u.refuse(l, "the far end has this device's own name")
 	case l.greeting.heard && u.awaitsList(l) && l.greeting.revokedKeys <= list.Keys(): // one that has more may hand that over first
-		u.end(l, End{Reason: listFirst})
+		u.end(l, End{Reason: "a newer list of revoked devices is on its way over another link, and this one must wait for it"})
 	case l.backlog != nil && list.Keys() > l.greeting.revokedKeys && l.greeting.list.whole == nil:
 		var w wire.Writer
 		if u.writeRevocation(l, &w); isLong(list) {

@@ -16,7 +16,6 @@ import (
 
 const (
 	radioKeyBytes = 32
-	listFirst     = "a newer list of revoked devices is on its way over another link, and this one must wait for it"
 	// listAwaitedFor lets a list's sender give up a stalled connection, dial again and say hello. One that stays away holds up nobody for longer.
 	listAwaitedFor = stallAfter + RedialWithin + stallAfter
 )
@@ -63,14 +62,11 @@ func (u *Uplinks) touchFarList(l *link) *farList {
 	return f
 }
 
-// awaitsList reports whether a link must not begin to work.
-func (u *Uplinks) awaitsList(l *link) bool { return l.far == nil && u.isOutlisted(l) }
-
-// isOutlisted reports whether a list that is on its way may revoke a far end.
+// awaitsList reports whether a link must not begin to work, since a list that is on its way may revoke its far end.
 // One that has as long a list is not on it, or it would have shut itself out.
-func (u *Uplinks) isOutlisted(l *link) bool {
+func (u *Uplinks) awaitsList(l *link) bool {
 	held := u.Guard.List()
-	return slices.ContainsFunc(u.farLists, func(f *farList) bool {
+	return l.far == nil && slices.ContainsFunc(u.farLists, func(f *farList) bool {
 		return !f.weighed && u.now < f.heardAt+listAwaitedFor && f.peer != l.Peer &&
 			f.keys > max(held.Keys(), l.greeting.revokedKeys) && !held.Revokes(f.peer.Device, f.peer.Key)
 	})

@@ -37,7 +37,6 @@ const (
 const (
 	maxErrands = 4096
 	wordsEvery = 2 * time.Second
-	senseless  = "the far end has sent something that makes no sense"
 )
 
 // draft is a packet that is being filled.
@@ -141,7 +140,7 @@ func (u *Uplinks) Hear(now time.Duration, from ID, packet []byte) {
 	switch {
 	case u.find(from) != l:
 	case !r.OK():
-		u.refuse(l, senseless)
+		u.refuse(l, "the far end has sent something that makes no sense")
 	case len(l.errands) > maxErrands:
 		u.refuse(l, "the far end asks for more than the link can answer")
 	case u.begin(l):
@@ -172,8 +171,6 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
 		return // it serves only to time the round trip
 	case l.far == nil: // the far end has timed a quick one, and this end only slow ones
 		u.end(l, End{Reason: tooSlow})
-		return
-	case u.setAside(l, sentAt, k, r):
 		return
 	}
 	switch k {

@@ -67,8 +67,6 @@ type Host interface {
 	Wants(pressing bool, yield func(Want) bool)
 	// Fetch seeks an item by radio for a far end: for a read that waits until the deadline, or if that has passed, for its Worth.
 	Fetch(i store.Index, deadline time.Duration)
-	// NeedsNews reports whether a read waits, or a neighbour is in reach.
-	NeedsNews() bool
 	// Vouching is this device's word on its own items.
 	Vouching() presence.Vouching
 	// BesideLink reports whether a neighbour has a working link.
@@ -114,7 +112,6 @@ type Uplinks struct {
 
 	callers    []*caller
 	handshakes int // that the driver is in
-	wariness   wariness
 }
 
 // link is one open connection.
@@ -137,7 +134,6 @@ type link struct {
 	mail     mail
 	asks     asks
 	requests requests
-	aside    []aside
 }
 
 // errand is a message that waits for the link.
@@ -148,7 +144,7 @@ type errand struct {
 
 // New returns a device's links, of which none is open.
 func New(c Config) *Uplinks {
-	u := &Uplinks{Config: c, wariness: wariness{lasts: c.Guard.MayHaveLostList(), since: wire.Never}}
+	u := &Uplinks{Config: c}
 	u.recallCallers()
 	return u
 }
@@ -157,7 +153,6 @@ func New(c Config) *Uplinks {
 func (u *Uplinks) Open(now time.Duration, c Connection) {
 	u.now = now
 	l := &link{Connection: c, pipe: newPipe(now, c.BitsPerSecond), id: item.IDOf(c.Peer.Device), openedAt: now, told: presence.Told{}}
-	u.wariness.since = min(u.wariness.since, now)
 	l.mail.pauses = map[string]time.Duration{}
 	if u.open = append(u.open, l); len(u.open) > MaxLinks {
 		u.refuse(l, "this device has too many links")
@@ -209,9 +204,6 @@ func (u *Uplinks) refuse(l *link, reason string) {
 func (u *Uplinks) drop(l *link) {
 	if u.open = without(u.open, l); l.far != nil {
 		u.News.Part(u.now, l.heardAt, l.far)
-	}
-	if len(u.takeAside(l)) > 0 {
-		l.backlog = nil // the far end counts those as told, so the two must compare anew
 	}
 	if b := l.backlog; b != nil && (b.compared || b.compare.rows != nil) {
 		for _, p := range slices.Backward(l.flying) {
@@ -276,7 +268,7 @@ func (u *Uplinks) Step(now time.Duration) (packets []Packet, wake time.Duration)
 		}
 	}
 	if u.Working() {
-		wake = min(u.stepWariness(), u.stepAsking())
+		wake = u.stepAsking()
 	}
 	u.dropStalePartials()
 	for _, l := range u.open {

@@ -1,6 +1,6 @@
 # 1320. A wiped device takes a finder's deletion beside a neighbour that knows better
 
-**Fixed** by radio, and **partly** over links. **Found** by a model reading the journal (R1.21).
+**Fixed** by radio, and **open** over links. **Found** by a model reading the journal (R1.21).
 
 **Showed** in the simulator, with unchanged devices, on 41 of 60 seeds. A wiped device started between a lost one and a sound one. It had the list within a second, but the finder's deletion sooner, and brought that to everybody. It is flagged and erases nothing.
 
@@ -17,14 +17,17 @@ The shift also made case 24 of `FuzzMutatedFrames` break `not-saved-appeared`. T
 
 **Cost.** Such a device takes no backup in its first half second.
 
-**Over links** a start already waits 5 s for others to connect, or 15 s for a handshake. On an empty or copied folder it now sets its first far end's news aside meanwhile, and drops it if the second brings a list that shuts the first out (`uplink/wary.go`). The comparison goes on, so the start takes no longer, and nothing more is sent. A base begins to fill that much later, the news takes up to 64 MB, and a connection that breaks in that time compares anew.
-A first form held the news of all far ends for the whole wait. On real nodes with no revocation, a read at the start then took 5.7 s and not 5.1. So it now ends once a read waits, a neighbour is heard, or a second link works.
+**Left.** A wiped base trusts a finder that dials it before any sound van. Until the van's hello, it has heard just what it hears in a second history: the caller is sound, nobody is revoked, and the link fails a moment later. Whatever it holds back in the first, it lacks in the second, and must then refuse. So there is no fix that costs an incident without revocations nothing. Importing the file before the start avoids it.
 
-**Left.** The base still trusts a finder if the van connects after that, and it backs up the write of a finder with no radio at once. Until the van's hello, it has heard just what a new base hears from a sound caller where nobody is revoked. To hold back more would refuse reads and writes there, and no wait is long enough for every van.
-`TestAWipedBaseTakesNothingFromAFinderThatDialsItFirst` and `TestAWipedBaseBacksUpNoWriteOfAFinderThatDialsItFirst` are marked.
-As a trial, an empty listener hung up on every caller without a list for its first 15 s. That ended the bug, but every new base waits too, and four stories of links then had writes or reads refused. It is not in.
+| Tried over links | Result |
+| --- | --- |
+| An empty listener hangs up on every caller without a list for 15 s | It ended the bug, but four stories of links had writes or reads refused |
+| It sets its callers' news aside for the 5 s that its start waits anyway, and drops that of any that a list then shuts out | It held against a van with a round trip of 1 s on 20 seeds, and on real nodes, but not of 2 s. With no revocation, a first read took 5.7 s and not 5.1 |
+| The same, only until a read, a neighbour or a second link could use the news | This went in, and is undone. A model testing it from outside cut a sound van's first call after 3.5 s. The base had dropped the news and fetched no body, so it refused reads, or served an old text for `min=0`. Keeping the news would not have brought the bodies |
+
+`TestAWipedBaseTakesNothingFromAFinderThatDialsItFirst` and `TestAWipedBaseBacksUpNoWriteOfAFinderThatDialsItFirst` are marked. `TestAWipedBaseKeepsTheNewsOfAShortFirstCall` and `TestAWipedBaseBacksUpItsFirstCallersWriteAtOnce` are their second histories.
 By reading, a finder is also trusted beside a whole card's image, which looks like a restart, or if it drowns every offer.
 
 **The rest of R1.21.** A deletion from before the revocation is the owner's own to every device, as [53](53-finder-blocks-name.md) shows. A list from an older folder cannot name a spare that it does not know, and `import` exits 2 with that name. Both have their tests in `finder_test.go`.
 
-**Test.** `TestAWipedDeviceTakesNothingFromAFinderBesideANeighbourThatKnows` was marked. `TestAWipedBaseTakesNoNewsFromAFinderWhileItWaitsForItsVan` fails without the fix for links.
+**Test.** `TestAWipedDeviceTakesNothingFromAFinderBesideANeighbourThatKnows` was marked.

@@ -13,7 +13,6 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/store"
@@ -167,17 +166,9 @@ func takesFindersDeletion(t *testing.T, roundTrip time.Duration) bool {
 	return listed[0].Deleted
 }
 
-func TestAWipedBaseTakesNoNewsFromAFinderWhileItWaitsForItsVan(t *testing.T) {
-	t.Parallel()
-	if takesFindersDeletion(t, time.Second) {
-		t.Error("the base has taken the deletion")
-	}
-}
-
-// This van connects only after the start has stopped waiting.
 func TestAWipedBaseTakesNothingFromAFinderThatDialsItFirst(t *testing.T) {
 	t.Parallel()
-	if takesFindersDeletion(t, 2*time.Second) {
+	if takesFindersDeletion(t, time.Second) || takesFindersDeletion(t, 2*time.Second) {
 		knownbug.Expect(t, 1320, "^the base has taken the deletion$").Error("the base has taken the deletion")
 	}
 }
@@ -217,18 +208,21 @@ func TestAWipedBaseBacksUpNoWriteOfAFinderThatDialsItFirst(t *testing.T) {
 	}
 }
 
-func TestNewsThatAWipedBaseHasSetAsideOutlastsItsConnection(t *testing.T) {
+// To the base this is a finder's call too, so it cannot hold back what it is told.
+func TestAWipedBaseKeepsTheNewsOfAShortFirstCall(t *testing.T) {
 	t.Parallel()
-	var write *sim.Call
-	b, hub := besideWipedBase(t, func(b base, _ int) {
-		b.Play(backup, scenario.Kill)
-		write = b.Save(owner, note)
-	})
-	b.RunFor(time.Second)
+	sc := twoSites(simtest.Together, 1000)
+	sc.Links = nil
+	hub := addBase(sc, westVan)
+	b := onDemand(t, sc)
+	write := b.Save(owner, note)
+	b.Play(hub, scenario.Kill, scenario.Wipe, scenario.Start)
+	b.Within(time.Minute, "the link works", func() bool { return b.linkTo(hub, westVan).Working })
+	b.RunFor(2 * time.Second)
 	b.Reset(b.Paths[0])
-	b.Within(30*time.Second, "the base is level", b.Node(hub).Level)
-	if compared := b.Status(hub).Counters["link_comparisons"]; compared != 2 {
-		t.Errorf("it has compared %d times", compared)
+	b.RunFor(100 * time.Millisecond)
+	b.Play(westVan, scenario.Unlink)
+	if b.RunFor(30 * time.Second); b.knows(hub, note) != write.Version {
+		t.Errorf("the base lists version %d", b.knows(hub, note))
 	}
-	b.expectToRead(write, hub)
 }
