@@ -95,3 +95,30 @@ func TestTheQueuedCorrectionOfASignedWriteOutlastsTheLossOfTheLog(t *testing.T) 
 	c.devices[0].expect(writing.Saved, try())
 	c.expectOnTop("gas leak")
 }
+
+func TestACorrectionThatIsQueuedAfterTheLossOfTheLogOutlastsARestart(t *testing.T) {
+	for _, skew := range []time.Duration{0, -time.Hour} {
+		for _, seen := range []*writing.Seen{nil, {Keys: []string{"a"}}} {
+			c := newCrew(t, 1, 2)
+			owner, correction := c.devices[0], firstTry("gas leak", "b")
+			owner.save("note", "empty")
+			c.lose = losing(holding.OpOffer)
+			owner.expect(writing.Unconfirmed, firstTry("all clear", "a"))
+			owner.kill()
+			owner.disk.Lose("log")
+			owner.skew, correction.Seen = skew, seen
+			owner.start()
+			c.run(10 * time.Second)
+			try := owner.queue(correction)
+			if c.run(10 * time.Second); try().Ticket.Seq == 0 {
+				t.Fatal("it is refused over its user's own write")
+			}
+			owner.restart()
+			c.lose = nil
+			owner.expect(writing.Saved, try())
+			c.run(time.Minute)
+			c.expectOnTop("gas leak")
+			c.expectAnyRole("all clear")
+		}
+	}
+}

@@ -87,8 +87,31 @@ func TestACreationWithAnOldBaseUndoesNoLaterDeletionUnflagged(t *testing.T) {
 }
 
 func TestAHeldUpWriteConflictsWithACorrectionWhoseHoldersAreAway(t *testing.T) { // bug 1410
+	for _, how := range []string{"first try", "reckoned", "repeat"} {
+		held := firstTry("empty", "held up")
+		if held.Reckoned = how == "reckoned"; how == "repeat" {
+			held.RepeatAfter = time.Second
+		}
+		t.Run(how, func(t *testing.T) { holdWhileHoldersAreAway(t, held) })
+	}
+}
+
+func TestALookFromBeforeARestartHidesNoOrderFromAWholeDisk(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, refused, edit := c.devices[0], firstTry("empty", "refused"), firstTry("2 trapped", "edit")
+	edit.SentOver = owner.save("note", "not searched")
+	sent := owner.refuse(refused)
+	edit.LookedAt = owner.clock()
+	c.run(time.Second)
+	owner.restart()
+	c.run(2 * time.Minute)
+	owner.expect(writing.Saved, edit)
+	owner.expectUnconfirmed(writing.Superseded, c.repeatOf(refused, sent))
+}
+
+func holdWhileHoldersAreAway(t *testing.T, held writing.Request) {
 	c := newCrew(t, 1, 3)
-	owner, held := c.devices[0], firstTry("empty", "held up")
+	owner := c.devices[0]
 	c.devices[2].island = 1
 	c.run(5 * time.Minute)
 	held.SentOver = owner.save("note", "not searched")

@@ -43,7 +43,7 @@ type fellows struct {
 func loadFellows(d *Device) *fellows {
 	fs := &fellows{d, map[store.Index]fellowship{}}
 	for note, value := range d.Store.Notes(fellowNotes) {
-		id, _ := parseNoteName(fellowNotes, note)
+		id, _ := ParseNoteName(fellowNotes, note)
 		r := wire.NewReader(value)
 		at := min(time.Duration(r.Int()), d.Now)
 		if i, known := d.Store.Find(id.Key); known && fs.byItem[i].version == 0 {

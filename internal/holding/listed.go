@@ -41,7 +41,7 @@ func (s *Shelf) AskListed(key item.Key, mark item.Mark, holder item.DeviceID) {
 func (s *Shelf) hearAskListed(m *Heard) {
 	found := VersionID{Key: readVersionID(&m.Reader).Key}
 	for name := range s.Store.Notes(fmt.Sprintf("%s%x/", ListNotes, found.Key)) {
-		id, _ := parseNoteName(ListNotes, name)
+		id, _ := ParseNoteName(ListNotes, name)
 		if mark, _, ok := s.ListEntry(id); ok && mark == item.Mark(m.Token) {
 			found.Version = max(found.Version, id.Version)
 		}

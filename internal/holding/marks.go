@@ -17,7 +17,7 @@ type marks struct {
 func loadMarks(s *store.Store, prefix string) marks {
 	m := marks{s, prefix, map[VersionID]bool{}}
 	for note := range s.Notes(prefix) {
-		if id, ok := parseNoteName(prefix, note); ok {
+		if id, ok := ParseNoteName(prefix, note); ok {
 			m.has[id] = true
 		}
 	}

@@ -77,7 +77,7 @@ func newNotices(d *Device) *notices {
 	n.settlings = settlings{sendAt: wire.Never, askAt: wire.Never}
 	n.start = levelling{askAt: wire.Never, early: map[item.Key][]earlyNotice{}}
 	for note, value := range d.Store.Notes(NoticeNotes) {
-		if id, ok := parseNoteName(NoticeNotes, note); ok {
+		if id, ok := ParseNoteName(NoticeNotes, note); ok {
 			if state, heard := readNote(value); heard || state == hidden {
 				n.take(id, state)
 			} else {
@@ -97,7 +97,7 @@ func NoteName(prefix string, id VersionID) string {
 	return fmt.Sprintf("%s%x/%x", prefix, id.Key, id.Version)
 }
 
-func parseNoteName(prefix, note string) (id VersionID, ok bool) {
+func ParseNoteName(prefix, note string) (id VersionID, ok bool) {
 	_, err := fmt.Sscanf(note[len(prefix):], "%x/%x", &id.Key, &id.Version)
 	return id, err == nil
 }

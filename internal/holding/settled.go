@@ -129,7 +129,7 @@ func (n *notices) unsettle(id VersionID) {
 
 func (n *notices) dropUnconfirmed() {
 	for name := range n.Store.Notes(unconfirmedNotes) {
-		if id, ok := parseNoteName(unconfirmedNotes, name); ok && n.States[id] == Settled {
+		if id, ok := ParseNoteName(unconfirmedNotes, name); ok && n.States[id] == Settled {
 			n.unsettle(id)
 			n.passOn(n.shareOf(id))
 		}

@@ -69,7 +69,7 @@ func newShelf(d *Device, notices *notices) *Shelf {
 		}
 	}
 	for _, note := range slices.Sorted(maps.Keys(maps.Collect(s.Store.Notes(setBackNotes)))) {
-		if id, _ := parseNoteName(setBackNotes, note); s.Find(id).Version == 0 {
+		if id, _ := ParseNoteName(setBackNotes, note); s.Find(id).Version == 0 {
 			s.Store.SetNote(note, nil)
 		}
 	}

@@ -73,7 +73,7 @@ func (h *Holder) recite(r *recital) {
 	from, _ := slices.BinarySearch(names, r.after+"\x00")
 	w, count := Message(opRecital, Anyone, 0), 0
 	for _, name := range slices.Concat(names[from:], names[:from]) {
-		id, _ := parseNoteName(drawnNotes, name)
+		id, _ := ParseNoteName(drawnNotes, name)
 		if b := h.Shelf.Find(id); !h.Shelf.current(b) {
 			h.Store.SetNote(name, nil)
 		} else if count < recitedAtOnce && !h.Partners.HeardOfLately(h.Store.Entry(b.Index).OwnerID) {

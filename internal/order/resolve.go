@@ -15,6 +15,7 @@ type Saved struct {
 	history.Timing
 	Latest   time.Duration // by when it had been written, whatever any wall clock said
 	Ticket   *Ticket       // of its write, or of the one that it only restores, if this disk has signed that
+	HeldUp   bool          // its request was, so it may be any amount older than its ticket and its age say
 	Revoked  bool          // written with a key that the owner's has replaced
 	Replaced bool          // some saved commit passes its write
 	Settled  bool          // an owner has ruled that a later write exists
@@ -86,6 +87,16 @@ func prove(run Run, lower, higher Saved) placing {
 		return earlier
 	case l != nil && h != nil:
 		return unproven
+	}
+	if p := byClocks(run, lower, higher); p == later && !lower.HeldUp || p == earlier && !higher.HeldUp {
+		return p
+	}
+	return unproven
+}
+
+// byClocks places two versions that no one disk has signed.
+func byClocks(run Run, lower, higher Saved) placing {
+	switch l, h := lower.Ticket, higher.Ticket; {
 	case isMeasured(lower) && isMeasured(higher) && (lower.At-higher.At).Abs() > lag+lower.Blur+higher.Blur:
 		return placing(cmp.Compare(lower.At, higher.At))
 	case l != nil && l.cameAfter(run, higher.Latest):

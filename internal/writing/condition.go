@@ -91,6 +91,9 @@ func (wr *Writer) isWriteOf(key string, w *write, t tip) bool {
 	if r := wr.receiptOf(name); r != nil && (r == t.receipt || r.version != 0 && r.version == t.Version && r.key == 0) {
 		return true
 	}
+	if resumed := holding.First(wr.queues[w.key], func(other *write) bool { return other.receipt == t.receipt && other.sealed != nil }); resumed != nil && resumed.sealed.Mark == markOf(name, resumed.request) {
+		return true
+	}
 	if t.Commit != nil && w.tipRead != t.Version {
 		if s := wr.shelf.Read(wr.HeldOf(w.key)); s != nil {
 			w.tipRead, w.tipRequest = t.Version, identity(w.key, s.Deleted, s.Body(), s.List())

@@ -18,9 +18,7 @@ func (wr *Writer) noteLateness(known *receipt, r Request) {
 	}
 	switch {
 	case wasHeldUp(r, t):
-		// A first try from before the start may have missed what only an absent holder can tell of.
-		fromOtherRun := t.Kind == order.First && !r.Reckoned && (r.LookedAt < wr.run.Began || isOtherDisksTime(r, t))
-		known.heldUp, known.late = true, known.late || fromOtherRun || wr.missedWhileHeld(known.key, r, t)
+		known.heldUp, known.late = true, known.late || wr.missedWhileHeld(known.key, r, t)
 	case t.Kind == order.First && r.SentOver != 0 && !r.Stalled && !r.Reckoned: // in a stall, the look at the tip may have failed
 		known.late = known.late || wr.hasOldBase(known.key, r, t)
 	}

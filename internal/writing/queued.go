@@ -55,7 +55,7 @@ func (wr *Writer) isBoundToFail(w *write) bool {
 }
 
 func (wr *Writer) accept(r Request) (*write, Result) {
-	yielded := (r.Inherited || r.Ticket.Seq != 0 && r.Ticket.Run != wr.run) && wr.yieldToOutbox(wr.keyOfName(r.Name))
+	yielded := (r.Inherited || r.Ticket.Seq != 0 && r.Ticket.Run != wr.run) && wr.yieldToOutbox(wr.keyOfName(r.Name), r.Ticket)
 	w, result := wr.meet(r)
 	if w == nil || w.queued {
 		return w, result

@@ -1,8 +1,6 @@
 package writing
 
 import (
-	"slices"
-
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
@@ -10,31 +8,55 @@ import (
 	"example.com/cairn/internal/store"
 )
 
-// A signed write whose log is lost has only its file left. It is saved all the same, and only its number places it among the queued writes.
+// A signed write whose log is lost has only its file left. It is saved all the same, and its number stands in for its ticket.
 
-// keepUnlogged is for a start.
+const unloggedNotes = "unlogged/"
+
+func unloggedNote(key item.Key, version item.Version) string {
+	return holding.NoteName(unloggedNotes, holding.VersionID{Key: key, Version: version})
+}
+
+func (wr *Writer) isUnlogged(key item.Key, version item.Version) bool {
+	return wr.Store.Note(unloggedNote(key, version)) != nil
+}
+
+// keepUnlogged is for the start after that loss.
 func (wr *Writer) keepUnlogged(b store.Body) store.Body {
+	wr.Store.SetNote(unloggedNote(wr.KeyOf(b.Index), b.Version), []byte{1})
 	b.Partner = wr.Self
 	_ = wr.shelf.Update(b) // only another role can fail
-	wr.unlogged = append(wr.unlogged, b)
 	return b
 }
 
-// isDrawnAbove reports whether a ticket from before the loss is later than a version of the same disk. A new write's is above all that came before it.
+// recallUnlogged is for every start. It has new tickets drawn above those writes, and forgets the ones that are gone.
+func (wr *Writer) recallUnlogged() {
+	for note := range wr.Store.Notes(unloggedNotes) {
+		id, _ := holding.ParseNoteName(unloggedNotes, note)
+		if wr.shelf.Find(id).Version == 0 {
+			wr.Store.SetNote(note, nil)
+		} else if last := wr.receipts.last[id.Key]; last.From < id.Version {
+			last.From = id.Version
+			wr.receipts.last[id.Key] = last
+		}
+	}
+}
+
+// isDrawnAbove reports whether a ticket is later than a version of the same disk. A new write's is above all that came before it.
 func isDrawnAbove(t order.Ticket, version item.Version) bool {
 	return t.IsNewIn(t.Run) && t.Run.ID != 0 && !t.Restore && t.From > version
 }
 
-// followsUnlogged reports whether a write is the queued correction of such a one, and that is the tip.
+// followsUnlogged reports whether a write is the correction of such a one, and that is the tip.
 func (wr *Writer) followsUnlogged(w *write, over tip) bool {
-	return w.queued && w.ticket.Run != wr.run && isDrawnAbove(w.ticket, over.Version) &&
-		slices.ContainsFunc(wr.unlogged, func(b store.Body) bool { return wr.KeyOf(b.Index) == w.key && b.Version == over.Version })
+	return isDrawnAbove(w.ticket, over.Version) && wr.isUnlogged(w.key, over.Version)
 }
 
-// yieldToOutbox gives such a write up while it is unsaved, if the outbox has the same or its correction. A further start could not tell their order.
-func (wr *Writer) yieldToOutbox(key item.Key) (yielded bool) {
-	for _, b := range wr.unlogged {
-		if wr.KeyOf(b.Index) != key || wr.shelf.StateOf(b.Index, b.Version) != life.Pending {
+// yieldToOutbox gives such a write up while it is unsaved, for one from the outbox that is the same, or could not be proven later.
+func (wr *Writer) yieldToOutbox(key item.Key, queued order.Ticket) (yielded bool) {
+	for note := range wr.Store.Notes(unloggedNotes) {
+		id, _ := holding.ParseNoteName(unloggedNotes, note)
+		b := wr.shelf.Find(id)
+		if id.Key != key || b.Role != store.Pending || isDrawnAbove(queued, b.Version) {
 			continue
 		}
 		wr.shelf.Drop(b, life.Unsign)

@@ -39,7 +39,6 @@ type Writer struct {
 	results    []Result
 	signed     map[item.Key]item.Ancestor // the last version that this run has signed
 	unread     []store.Body               // pending at the start, and unreadable so far
-	unlogged   []store.Body               // pending at the start, and not named by the log
 	readAt     time.Duration
 	firstBegan time.Duration // see noteStart
 	begunAt    time.Duration // when small writes last began to be placed
@@ -103,6 +102,7 @@ func New(h *holding.Holder) *Writer {
 	}
 	slices.SortStableFunc(wr.unread, func(a, b store.Body) int { return cmp.Compare(b.Version, a.Version) })
 	wr.resumePending()
+	wr.recallUnlogged()
 	wr.mendEndings()
 	wr.dropOldNotes()
 	return wr

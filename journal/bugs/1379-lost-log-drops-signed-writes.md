@@ -8,8 +8,10 @@
 
 **Tried:** resuming such files if the log was missing or damaged. A new tester then found something worse, 3 times in 3. The resumed write has lost its ticket, so nothing proves that its queued correction is later. That was refused, and the corrected text stayed on top.
 
-**Fix.** Such files are resumed again, but one is given up if the outbox brings a write of its item from an earlier run. That is the same write or its correction, and a node hands its outbox over before its radio starts. If an entry comes only after the resumed write is saved, its ticket's number proves it later.
+**Fix.** Such files are resumed again, and noted. A ticket that is drawn above one's number is later, and all new tickets are. The write is given up if the outbox has one of its item without that proof, which is mostly the same write.
 
-**Cost.** A correction that is then removed from the outbox leaves neither write saved, as before.
+The first form kept that only in memory. A new tester queued the correction after the loss and restarted the node, and it was refused again. So was a `put` over its user's own resumed write, whose key is now told from its commit. Both scripts hold.
 
-**Tests.** `TestASignedWriteOutlastsTheLossOfTheLog` and `TestTheQueuedCorrectionOfASignedWriteOutlastsTheLossOfTheLog` in `internal/custody`, and `TestASignedWriteOrItsQueuedCorrectionOutlastsTheLog` in `internal/lab/stories`.
+**Cost.** One note for each such write.
+
+**Tests.** `TestASignedWriteOutlastsTheLossOfTheLog`, `TestACorrectionThatIsQueuedAfterTheLossOfTheLogOutlastsARestart` and `TestTheQueuedCorrectionOfASignedWriteOutlastsTheLossOfTheLog` in `internal/custody`, and `TestASignedWriteOrItsQueuedCorrectionOutlastsTheLog` in `internal/lab/stories`.
