@@ -31,6 +31,7 @@ Each run was on a later tree than the one before, and later changes redraw its s
 | 65000000 | 20,000 | 7, three by a new rule |
 | 66000000, without the excuse for deleted bytes | 6,000 | 6, two by that |
 | 67000000, at 936cc0c1 | 20,000 | 11, six by `level-too-soon` |
+| 68000000, at 005995cb | 8,000 | 1 |
 
 | Seeds | Rule | Whose mistake |
 | --- | --- | --- |
@@ -51,7 +52,7 @@ Each run was on a later tree than the one before, and later changes redraw its s
 | 64012879 | `one-holder-at-end` | **Not traced.** A device adopted a lost owner's copy, and had no partner 115 s later |
 | 65004572, 65007288, 65012572 | `level-too-soon` | **Not traced here** |
 | 65018843 | `unreported-copy` | The product's: [bug 1414](bugs/1414-read-before-first-step.md) |
-| 66003922 | `signed-out-of-order` | The product's: [bug 1429](bugs/1429-pipelined-edit-passes-forerunners.md) |
+| 66003922; 68003322 | `signed-out-of-order`; `needless-conflict` | The product's: [bug 1429](bugs/1429-pipelined-edit-passes-forerunners.md) |
 | 67003681 | `wrong-age` | The product's: [bug 1453](bugs/1453-crash-drops-a-lower-bounds-mark.md) |
 | 67016623 | `latest-not-on-top` | The product's: [bug 1456](bugs/1456-own-clock-passes-for-anothers.md) |
 | 67005574 | `unreadable-at-end` | The product's: displaced bodies leave no room for a read, as in [bug 1048](bugs/1048-read-without-room.md) |

@@ -1,9 +1,11 @@
 package custody
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/writing"
 )
@@ -109,5 +111,28 @@ func TestTheLaterOfTwoWritesThatCameInPiecesDuringAPauseEndsOnTop(t *testing.T) 
 	if c.run(time.Minute); string(owner.head(0).Body()) != "gas leak" {
 		c.expectConflict("gas leak", true)
 		judge.Error("the earlier is on top")
+	}
+}
+
+func TestAQueuedEditTakesNoDeletionAlongPastASignedOne(t *testing.T) { // bug 1429
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.save("note", "not searched")
+	c.run(time.Minute)
+	pausedAt := owner.clock() - 2*time.Second
+	queue := func(id uint64, deletes bool, connection uint64, arrived time.Duration) {
+		r := firstTry("empty", fmt.Sprint(id))
+		r.Delete, r.Connection, r.Arrived = deletes, connection, pausedAt+arrived
+		r.Ticket, _ = owner.writer().Accept(r)
+		owner.writer().Queue(id, r)
+	}
+	c.lose = losing(holding.OpOffer)
+	queue(1000, true, 1, time.Second)
+	c.run(time.Second)
+	queue(1001, true, 2, 0)
+	queue(1002, false, 2, 1)
+	c.lose = nil
+	if c.run(time.Minute); c.results[1001].Outcome == writing.Saved || owner.Displaced(owner.KeyOf(0)) != 0 || !owner.head(0).Deleted {
+		t.Errorf("the later deletion gets %+v, and the earlier %+v", c.results[1000], c.results[1001])
 	}
 }

@@ -270,8 +270,9 @@ func (wr *Writer) enterInOrder(w *write) {
 func inOrder(queue []*write, w *write) []*write {
 	at, ahead := placeIn(queue, w), []*write{w}
 	var behind []*write
-	for _, other := range slices.Backward(queue[at:]) {
-		if !w.ticket.Before(other.ticket) && slices.ContainsFunc(ahead, func(a *write) bool { return other.ticket.Before(a.ticket) }) {
+	for n, other := range slices.Backward(queue[at:]) {
+		isEarlier := !w.ticket.Before(other.ticket) && slices.ContainsFunc(ahead, func(a *write) bool { return other.ticket.Before(a.ticket) })
+		if isEarlier && !slices.ContainsFunc(queue[at:at+n], other.staysBehind) {
 			ahead = slices.Insert(ahead, 0, other)
 		} else {
 			behind = slices.Insert(behind, 0, other)
@@ -281,11 +282,10 @@ func inOrder(queue []*write, w *write) []*write {
 }
 
 // placeIn returns a write's position in a queue: the last, but ahead of those that are proven later and still can wait for it.
-// A signed deletion cannot wait, but drops the queued edits ahead of it.
 func placeIn(queue []*write, w *write) (at int) {
 	at = len(queue)
 	for n, next := range slices.Backward(queue) {
-		if next.again != nil || next.escaped && !(next.Delete && w.queued && !w.Delete) {
+		if w.staysBehind(next) {
 			break
 		}
 		// Writes from one pause only seem to be in order, so one that is proven later may stand ahead of one that is not.
@@ -294,4 +294,9 @@ func placeIn(queue []*write, w *write) (at int) {
 		}
 	}
 	return at
+}
+
+// staysBehind reports whether another write can no longer wait for w. Nor can a signed deletion, but that drops the queued edits ahead of it.
+func (w *write) staysBehind(other *write) bool {
+	return other.again != nil || other.escaped && !(other.Delete && w.queued && !w.Delete)
 }

@@ -6,8 +6,8 @@
 
 **Cause.** The repeat's date proved its write later than the other connection's, though it stood ahead of those in the queue. The last of those was read afterwards, and went ahead of it alone.
 
-**Fix.** A write that goes ahead of others takes along all that are proven earlier than itself.
+**Fix.** A write that goes ahead of others takes along all that are proven earlier than itself. The first form took a deletion past a signed one too, which made a needless conflict on seed 68003322.
 
 **Cost.** None.
 
-**Test.** `TestARepeatOnAnotherConnectionLetsNoPipelinedEditPassItsForerunner` in `internal/custody`.
+**Test.** `TestARepeatOnAnotherConnectionLetsNoPipelinedEditPassItsForerunner` and `TestAQueuedEditTakesNoDeletionAlongPastASignedOne` in `internal/custody`.
