@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
@@ -63,9 +64,7 @@ func (s *session) isAboutQueued(owner, name string, queued []client.QueuedWrite)
 	}
 	wasRead := func(q client.QueuedWrite) bool { return !q.Delete && s.hasSeenQueued(q) }
 	if _, _, isRecord := board.KindOf(name); isRecord && !last.Delete && slices.ContainsFunc(queued, wasRead) { // which has no version to name
-		return false, s.failedOn(owner, name, &client.Error{
-			Kind: client.ErrConditionFailed, Reason: "changed-unseen", Detail: `Not written. Since you last read or wrote this record, an edit has been queued. Read "cairn board" first.`,
-		})
+		return false, s.changedSinceQueued(owner, name)
 	}
 	_, read, err := s.lastSeen(owner, name, io.Discard)
 	if read {
@@ -74,12 +73,41 @@ func (s *session) isAboutQueued(owner, name string, queued []client.QueuedWrite)
 	return !read, err
 }
 
+func (s *session) changedSinceQueued(owner, name string) error {
+	return s.failedOn(owner, name, &client.Error{
+		Kind: client.ErrConditionFailed, Reason: "changed-unseen", Detail: `Not written. Since you last read or wrote this record, an edit has been queued or saved. Read "cairn board" first.`,
+	})
+}
+
+// aboutOutdated returns the about= of a follow-up whose user has read only an earlier version of its item, or else "".
+func (s *session) aboutOutdated(followUp string) (string, error) {
+	owner, name, _ := item.Followed(followUp)
+	queued, err := s.Outbox(s.ctx)
+	if err != nil {
+		return "", err
+	}
+	if waits, err := s.isAboutQueued(owner, name, queued); waits || err != nil {
+		return "", err
+	}
+	listed, err := s.Entry(s.ctx, owner, name)
+	if err != nil {
+		return "", err
+	}
+	seen, read, err := s.lastSeen(owner, name, s.log)
+	isPassed := slices.ContainsFunc(queued, func(q client.QueuedWrite) bool { return q.Owner == listed.Owner && q.Name == listed.Name })
+	if !read || seen == listed.Version && !isPassed {
+		return "", err
+	}
+	return fmt.Sprintf("; about=%d", seen), err
+}
+
 // lastSeen returns the version of an item that this user last read or wrote, or else the one that the device lists, or 0.
 func (s *session) lastSeen(owner, name string, log io.Writer) (version uint64, read bool, _ error) {
 	status, err := s.Status(s.ctx)
 	if err != nil {
 		return 0, false, err
 	}
+	asked := time.Now()
 	listed, err := s.Entry(s.ctx, owner, name)
 	if err != nil {
 		return 0, false, err
@@ -97,6 +125,12 @@ func (s *session) lastSeen(owner, name string, log io.Writer) (version uint64, r
 	id := client.ItemID{Incident: status.IncidentID, Owner: owner, Name: name}
 	floor, _ := userFloors{}.Raise(id, 0) // where no floor can be kept, nothing has been read
 	if floor != 0 && floor < listed.Version && owner == status.Device && s.wasQueued(id, listed.Version, floor) {
+		floor = listed.Version
+	}
+	if _, _, isRecord := board.KindOf(name); isRecord && floor < listed.Version && lastSawQueued(id, floor) {
+		if !wasShownQueued(id, listed, asked) {
+			return 0, false, s.changedSinceQueued(owner, name)
+		}
 		floor = listed.Version
 	}
 	if floor == 0 || floor == listed.Version {

@@ -74,12 +74,12 @@ func (f firstTry) forget() {
 }
 
 // bind gives a repeat its first try's type, or else one that claims no reading. Any other follow-up is noted before it is sent.
-func (o *putOptions) bind(s *session, d *draft, f *firstTry) {
+func (o *putOptions) bind(s *session, d *draft, f *firstTry) error {
 	switch {
 	case f.known:
 		d.options.Type = f.Type
 	case f.unknown && o.asked != "":
-		d.options.Type = item.WithoutSeen(d.options.Type) + "; saw=" + board.SawNothing
+		d.options.Type = board.NamingNothing(d.options.Type)
 		fmt.Fprintln(s.log, `You have not sent this key before, so the mark corrects nothing that you have read. Read "cairn board", and if need be mark it again without --key.`)
 	case f.unknown:
 		d.options.Type = cmp.Or(o.Type, item.WithoutAbout(d.options.Type))
@@ -92,4 +92,10 @@ func (o *putOptions) bind(s *session, d *draft, f *firstTry) {
 			s.floors.note(f.keep(key))
 		}
 	}
+	if _, _, isFollowUp := item.Followed(d.name); !f.unknown || !isFollowUp || item.WithoutAbout(d.options.Type) != d.options.Type {
+		return nil
+	}
+	about, err := s.aboutOutdated(d.name) // it may be a first try after all
+	d.options.Type += about
+	return err
 }

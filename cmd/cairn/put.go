@@ -95,7 +95,9 @@ func (o *putOptions) run(s *session, args []string) error {
 	if err := cmp.Or(o.guardKept(s, &d, ahead), o.nameSubject(s, &d, ahead.queued)); err != nil {
 		return err
 	}
-	o.bind(s, &d, &first)
+	if err := o.bind(s, &d, &first); err != nil {
+		return err
+	}
 	fmt.Fprint(s.log, o.describePlace(&d))
 	if !d.isEdit() && d.found.Place.Known && o.place == "" && s.listsOwn(name) {
 		fmt.Fprintln(s.log, "The earlier version is out of reach. If its place was corrected, that stands instead.")

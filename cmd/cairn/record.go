@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -96,6 +97,7 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	if err := board.CheckStatus(kind, o.fields.Status); err != nil && o.given("over") {
 		return badInput(err)
 	}
+	asked := time.Now()
 	// A look is not a read, after which the follow-up would be about a version that its writer has not seen.
 	record, err := s.unseen.Record(s.ctx, owner, name, client.NoWait)
 	var gone error
@@ -112,7 +114,7 @@ func (o *recordOptions) mark(s *session, args []string) error {
 		record.Owner = self.Device
 	}
 	about, read, err := s.lastSeen(record.Owner, record.Name, io.Discard)
-	if err != nil {
+	if err != nil && !errors.Is(err, client.ErrConditionFailed) { // put judges that, with the outbox and any first try
 		return err
 	}
 	isOfEarlier := read && about <= record.After && (record.Queued == nil || !s.hasSeenQueued(*record.Queued))
@@ -133,7 +135,7 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	floorOf := userFloors{}.ofMany(self.IncidentID)
 	reply.Read = func(it client.Item) uint64 {
 		floor, id := floorOf(it.Owner, it.Name), client.ItemID{Incident: self.IncidentID, Owner: it.Owner, Name: it.Name}
-		if floor < it.Version && len(ownKeys{id}.files()) > 0 && s.wasQueued(id, it.Version, floor) {
+		if floor < it.Version && (wasShownQueued(id, it, asked) || len(ownKeys{id}.files()) > 0 && s.wasQueued(id, it.Version, floor)) {
 			return it.Version
 		}
 		return floor
@@ -160,7 +162,7 @@ func (o *recordOptions) mark(s *session, args []string) error {
 		id := under
 		id.Name += label
 		return !slices.ContainsFunc(reply.Thread, func(f client.FollowUp) bool {
-			return f.Label == label && (f.Queued != nil || f.Item.Owner == self.Device) && board.HasNote(f) && !s.isUsersOwn(id, f)
+			return f.Label == label && (f.Queued != nil || f.Item.Owner == self.Device) && board.HasNote(f) && !s.isUsersOwn(id, f) && !o.repeatsNote(s, id, f)
 		})
 	}
 	o.asked = "mark over " + reply.Over
@@ -170,6 +172,15 @@ func (o *recordOptions) mark(s *session, args []string) error {
 		return gone
 	}
 	return o.run(s, []string{client.Me + "/" + under.Name + cmp.Or(label, reply.Label())})
+}
+
+// repeatsNote reports whether a saved follow-up may be the first try of this repeat, by another user.
+func (o *recordOptions) repeatsNote(s *session, id client.ItemID, f client.FollowUp) bool {
+	if !o.isRepeat() || f.Item == nil {
+		return false
+	}
+	saved, known := s.savedContent(id, f.Item.Version)
+	return known && string(saved.body) == o.fields.Note
 }
 
 // firstLabel gives a repeat the label of its first try, whatever has become of the record since. It is empty for any other mark.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/board"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/preview"
 )
@@ -142,6 +143,9 @@ func (s *session) write(ctx context.Context, name string, c content, options cli
 	case written.Queued != nil || errors.Is(err, client.ErrUnconfirmed):
 		floor, _ := userFloors{}.Raise(id, 0)
 		_, _ = userFloors{}.Raise(sentOver(id, c), floor)
+		if _, _, isRecord := board.KindOf(name); isRecord && written.Queued != nil && !c.deleted {
+			noteQueuedNow(id)
+		}
 	case fresh != "":
 		own.remove(fresh)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"time"
 
 	"example.com/cairn/client"
 )
@@ -26,8 +27,9 @@ func (s *session) noteQueuedOn(b client.Board) {
 		if q == nil {
 			return
 		}
-		if id, err := s.itemID(s.ctx, q.Owner, q.Name); err == nil {
+		if id, err := s.itemID(s.ctx, q.Owner, q.Name); err == nil && !s.hasSeenQueued(*q) {
 			_, _ = userFloors{}.Raise(shownQueued(id, *q), 1)
+			noteQueuedNow(id)
 		}
 	}
 	for _, r := range b.Records {
@@ -36,6 +38,34 @@ func (s *session) noteQueuedOn(b client.Board) {
 			note(f.Queued)
 		}
 	}
+}
+
+// A saved version does not tell its key. So these note when, and at which floor, the user last saw a queued write of an item.
+func queuedNotes(id client.ItemID) (when, overFloor client.ItemID) {
+	when, overFloor = id, id
+	when.Name, overFloor.Name = id.Name+"\nqueued by", id.Name+"\nqueued over"
+	return when, overFloor
+}
+
+func noteQueuedNow(id client.ItemID) {
+	when, overFloor := queuedNotes(id)
+	floor, _ := userFloors{}.Raise(id, 0)
+	_, _ = userFloors{}.Raise(when, uint64(time.Now().UnixMilli())+1)
+	_, _ = userFloors{}.Raise(overFloor, floor+1)
+}
+
+// lastSawQueued reports whether the user has read no saved version since.
+func lastSawQueued(id client.ItemID, floor uint64) bool {
+	_, overFloor := queuedNotes(id)
+	over, _ := userFloors{}.Raise(overFloor, 0)
+	return over == floor+1
+}
+
+// wasShownQueued reports whether a version had been written by then. It was listed no earlier than asked.
+func wasShownQueued(id client.ItemID, listed client.Item, asked time.Time) bool {
+	when, _ := queuedNotes(id)
+	shownMs, _ := userFloors{}.Raise(when, 0)
+	return asked.UnixMilli()-listed.AgeMs <= int64(shownMs)
 }
 
 // hasSeenQueued reports whether the user has made a write, or read it on the board.

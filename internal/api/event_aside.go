@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"io"
 	"slices"
 	"time"
@@ -55,7 +56,7 @@ func (s *Server) setAside(r request, write *core.WriteRequest, mayQueue bool) co
 func (s *Server) wordToSetAside(r request, write *core.WriteRequest) (aside core.WriteRequest, isThere bool) {
 	self := s.device.Identity().Device
 	e, isNew := newEventOf(r, write)
-	if !isNew || write.IfAbsent || cot.Listed(self, write.Name, item.MediaType(write.Type), 0, 0).Describes(e) { // the TAK server has chosen its item
+	if !isNew || s.isSureToFail(write) || cot.Listed(self, write.Name, item.MediaType(write.Type), 0, 0).Describes(e) { // the TAK server has chosen its item
 		return aside, false
 	}
 	words := s.wordsAbout(e, write.Name)
@@ -63,14 +64,11 @@ func (s *Server) wordToSetAside(r request, write *core.WriteRequest) (aside core
 	if own < 0 || len(words) == 1 || words[own].IsRemoved() {
 		return aside, false
 	}
-	earlier, stored := s.earlier(write)
-	if stored.Size() > 0 {
-		aside.Body, _ = io.ReadAll(io.LimitReader(stored, cot.MaxStoredBytes))
-		last, err := cot.Parse(aside.Body)
-		if err != nil {
-			return core.WriteRequest{}, false
-		}
-		words[own] = words[own].With(last)
+	place, body, last, err := s.lastEvent(write)
+	if err == nil {
+		words[own], aside.Body = words[own].With(last), body
+	} else if len(body) > 0 {
+		return aside, false
 	}
 	if !words[own].Outlasts(e, words) {
 		return core.WriteRequest{}, false
@@ -79,9 +77,31 @@ func (s *Server) wordToSetAside(r request, write *core.WriteRequest) (aside core
 		aside.Type = item.MarkUrgent(aside.Type)
 	}
 	aside.IdempotencyKey, aside.First, aside.Keyless = schema.NodeKeys.NewOver(s.device.Wall(), uint64(s.device.Tip(aside.Name))), true, true
-	aside.Place, aside.IfAbsent = earlier.Place, true
+	aside.Place, aside.IfAbsent = place, true
 	aside.Waited, aside.Trust = s.ageOfLast(write.Name)
 	return aside, isThere
+}
+
+// lastEvent returns what a write goes over.
+func (s *Server) lastEvent(write *core.WriteRequest) (_ item.Place, body []byte, _ cot.Event, _ error) {
+	earlier, stored := s.earlier(write)
+	body, _ = io.ReadAll(io.LimitReader(stored, cot.MaxStoredBytes)) // a cut one is no event
+	e, err := cot.Parse(body)
+	return earlier.Place, body, e, err
+}
+
+// isSureToFail reports whether a write's condition names only versions that its item has left behind.
+func (s *Server) isSureToFail(write *core.WriteRequest) bool {
+	listed := s.device.Entry(s.device.Identity().Device, write.Name)
+	areBehind := func(versions []item.Version, keys ...string) bool {
+		for _, key := range keys {
+			versions = append(slices.Clone(versions), cmp.Or(s.device.Waiting(key).Saved, item.MaxVersion))
+		}
+		first := cmp.Or(item.SameAsOf(listed.Type).Version, listed.Version)
+		return !slices.ContainsFunc(versions, func(v item.Version) bool { return v >= first })
+	}
+	return write.IfAbsent || write.IfMatch != 0 && areBehind(append([]item.Version{write.IfMatch}, write.OrMatch...)) ||
+		write.After != "" && areBehind(nil, write.After) || write.Seen != nil && areBehind(write.Seen.Versions, write.Seen.Keys...)
 }
 
 // ageOfLast is that of an own item's last write in the outbox, or else of its saved version.

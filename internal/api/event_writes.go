@@ -25,6 +25,9 @@ func (s *Server) keepEventType(deletion *core.WriteRequest) {
 		last.Type = s.lastType(deletion.Name)
 	}
 	if given := item.MediaType(last.Type); isEvent(last) && cot.Listed("", last.Name, given, 0, 0).MayReplace() && item.CheckGivenType(given) == nil {
+		if _, _, e, err := s.lastEvent(deletion); err == nil {
+			given = cot.TypeOfRemoved(given, e)
+		}
 		deletion.Type += given
 	}
 }

@@ -25,7 +25,7 @@ func cutMended(saw string) (earlier time.Duration, names string) {
 	return 0, saw
 }
 
-// Mended returns the type for a write over a status of this type and age. Unless it says anew what its writer has seen,
+// Mended returns the type for a write over a status of this type and age. Unless it says anew what its writer has seen or takes back,
 // it replaces and takes back no more than that did. roomBytes is without about=.
 func Mended(given, last string, age time.Duration, isMeasured bool, roomBytes int) (_ string, fits bool) {
 	lastSaw, said := item.Parameter(last, "saw")
@@ -35,17 +35,17 @@ func Mended(given, last string, age time.Duration, isMeasured bool, roomBytes in
 		return given, true
 	}
 	about, named := item.About(given)
-	if lastAbout, wasNamed := item.About(last); named && wasNamed && about != lastAbout { // its writer has read on
+	lastOver, corrected := item.Parameter(last, "over")
+	over, corrects := item.Parameter(given, "over")
+	if corrects && over != lastOver {
 		return given, true
 	}
 	if earlier = min(earlier+age+time.Second, longAgo); !isMeasured {
 		earlier = longAgo
 	}
 	bare, end := item.WithoutSeen(given), ""
-	if _, corrects := item.Parameter(given, "over"); !says && !corrects {
-		if over, corrected := item.Parameter(last, "over"); corrected {
-			bare += "; over=" + over
-		}
+	if corrected && !says && !corrects {
+		bare += "; over=" + lastOver
 	}
 	if named {
 		end = fmt.Sprint("; about=", about)

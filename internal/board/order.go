@@ -37,21 +37,13 @@ func newOrder(words []word) order {
 		}
 	}
 	for i, w := range words {
-		o.saw[i], o.stepsBack[i] = map[int]bool{}, w.over > w.rank || w.rank == 0
+		o.saw[i], o.stepsBack[i] = map[int]bool{}, w.over > w.rank || w.rank == 0 || slices.Contains(w.saw, sawFurther)
 		for next := slices.Clone(direct[i]); len(next) > 0; next = next[1:] {
 			if j := next[0]; j != i && !o.saw[i][j] {
 				o.saw[i][j], next = true, append(next, direct[j]...)
 				o.stepsBack[i] = o.stepsBack[i] || words[j].rank > w.rank
 			}
 		}
-	}
-	return o
-}
-
-// below notes the steps back from the status in the record's body, which has this rank.
-func (o order) below(own int) order {
-	for i, w := range o.words {
-		o.stepsBack[i] = o.stepsBack[i] || w.rank < own && !w.BeforeEdit
 	}
 	return o
 }
@@ -152,5 +144,5 @@ func (o order) names() string {
 		}
 	}
 	names := append(first, rest...)
-	return cmp.Or(strings.Join(names[:min(len(names), mostNames)], sawSeparator), SawNothing)
+	return cmp.Or(strings.Join(names[:min(len(names), mostNames)], sawSeparator), sawNothing)
 }

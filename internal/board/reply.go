@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
@@ -49,7 +50,7 @@ func Before(r schema.Record) schema.Record {
 // that may be about an earlier record of this name, take back more than this one does, name words that this one cannot, or have another user's note.
 func (r Reply) Label() string {
 	over := slices.Index(r.Kind.Statuses, r.Over)
-	o := r.order()
+	o := newOrder(wordsOf(r.Kind, r.Thread))
 	for n := 1; ; n++ {
 		label := r.NthLabel(n)
 		if o.any(func(i int) bool {
@@ -66,10 +67,6 @@ func (r Reply) Label() string {
 			return label
 		}
 	}
-}
-
-func (r Reply) order() order {
-	return newOrder(wordsOf(r.Kind, r.Thread)).below(slices.Index(r.Kind.Statuses, r.Own))
 }
 
 func (r Reply) hasRead(w word) bool {
@@ -102,7 +99,7 @@ func (r Reply) mayBeOfAnother(f schema.FollowUp) bool {
 // It names the words that its writer has read. It also names those that it is a plain step onward from, read or not,
 // since the device knows them to be earlier even where the ages do not tell.
 func (r Reply) Parameters() (_ string, unread []schema.Claim) {
-	o, rank := r.order(), slices.Index(r.Kind.Statuses, r.Status)
+	o, rank := newOrder(wordsOf(r.Kind, r.Thread)), slices.Index(r.Kind.Statuses, r.Status)
 	meant := r.meantByOver(o)
 	isKnown := func(i int) bool {
 		w := o.words[i]
@@ -121,10 +118,21 @@ func (r Reply) Parameters() (_ string, unread []schema.Claim) {
 		}
 	}
 	saw := "; saw=" + newOrder(named).names()
-	if r.Over == "" {
+	isStepBack := rank < slices.Index(r.Kind.Statuses, r.Own) || slices.ContainsFunc(named, func(w word) bool { return w.rank > rank })
+	if r.Over == "" && isStepBack {
+		return "; saw=" + sawFurther + sawSeparator + newOrder(named).names(), unread
+	} else if r.Over == "" {
 		return saw, unread
 	}
 	return "; over=" + r.Over + saw, unread
+}
+
+// NamingNothing returns a reply's type as that of a writer who has read nothing. A step back stays one.
+func NamingNothing(contentType string) string {
+	if saw, _ := item.Parameter(contentType, "saw"); strings.HasPrefix(saw, sawFurther) {
+		return item.WithoutSeen(contentType) + "; saw=" + sawFurther
+	}
+	return item.WithoutSeen(contentType) + "; saw=" + sawNothing
 }
 
 // meantByOver returns the word that the writer says they have seen, as on the page or in a list, or -1.

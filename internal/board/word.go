@@ -90,8 +90,10 @@ func shortName(parts ...any) string {
 
 const (
 	sawSeparator = "."
-	// SawNothing stands for an empty list, which a content type cannot hold.
-	SawNothing = "0"
+	// sawNothing stands for an empty list, which a content type cannot hold.
+	sawNothing = "0"
+	// sawFurther among the names keeps a word a step back, whatever becomes of the status that it went back from.
+	sawFurther = "further"
 	// mostNames fit in the type of an urgent text, beside the longest status to take back.
 	mostNames = 15
 )

@@ -64,3 +64,18 @@ func (w Word) Aside(all []Word) (name, contentType string, isThere bool) {
 		}
 	}
 }
+
+// wasCopyOf reports whether a removed word is also in another item: a further one of its device, or one that a program has put on another.
+func (w Word) wasCopyOf(old Word) bool {
+	isFurther := w.Owner == old.Owner && schema.FirstEventName(w.Name) == schema.FirstEventName(old.Name)
+	return w.id == old.id || isFurther && w.said != "" && w.said == old.Says && w.At.Equal(old.At)
+}
+
+// TypeOfRemoved returns the type for the deletion of an item with this type and event. It names no content that a put has since replaced.
+func TypeOfRemoved(contentType string, e Event) string {
+	if w := Listed("", "", contentType, 0, 0); w.whole && !w.Describes(e) {
+		w.Says = ""
+		return w.Type()
+	}
+	return contentType
+}

@@ -59,7 +59,7 @@ func (w Word) replaces(old Word) bool {
 		return false
 	case slices.Contains(w.seen, old.id):
 		return true
-	case w.fate == removed && w.aware && old.fate == stored && w.id == old.id: // a program has put one word on several devices
+	case w.fate == removed && w.aware && old.fate == stored && w.wasCopyOf(old):
 		return true
 	case !w.aware: // an earlier release has only the time to say so. One of unknown time may be the later
 		return !old.At.IsZero() && compareTimes(w, old) > 0

@@ -61,6 +61,7 @@ type Word struct {
 	id      string
 	version uint64
 	home    string    // the code of the item that it was first written as, which a restored copy keeps
+	said    string    // its Says, before it was removed
 	client  string    // the code of the one who has sent it, if known
 	latest  bool      // it is what that client meant then, and no mere repeat of another's word
 	dated   time.Time // by that client, since At may have been moved past the words that it replaces
@@ -312,7 +313,7 @@ func (w Word) Is(other Word) bool {
 
 // Removed returns what is left of a word whose item is deleted. The deletion keeps its type, so what it has replaced stays replaced.
 func (w Word) Removed() Word {
-	w.Kind, w.Says, w.fate = Ending, "", removed
+	w.Kind, w.Says, w.said, w.fate = Ending, "", w.Says, removed
 	return w
 }
 

@@ -34,6 +34,9 @@ func TestAClientReplacesMoreWordsThanOneTypeCanName(t *testing.T) {
 		crew.say(s, marker("house", remarks, time.Now()))
 		s[1].draws("house", remarks)
 	}
+	must(s[0].api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
+	merge(0, s...)
+	s[1].draws("house")
 	for range 2 {
 		crew.say(s, deletion("house", time.Now()))
 		s[1].draws("house")

@@ -216,3 +216,29 @@ func TestRemovingAnEventThatWasPutOnTwoDevicesTakesItAway(t *testing.T) {
 		s[1].draws(uid, "GAS")
 	}
 }
+
+// Bug 1406.
+func TestAPutThatFailsItsConditionSetsNothingAside(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	crew := s[1].connectAs("Crew")
+	s[0].MoveTo(1)
+	crew.send(marker("house", "GAS", time.Now()))
+	crew.settle()
+	later := time.Now().Add(time.Second).Truncate(time.Millisecond)
+	clear := marker("house", "CLEAR", later)
+	s[0].put("house", clear, later)
+	merge(0, s...)
+	listed := must(s[1].api.Entry(t.Context(), "bo", "tak/house"))
+	for _, stale := range []client.WriteOptions{{IfVersion: listed.Version - 1}, {Seen: &client.Seen{Versions: []uint64{1}}}} {
+		_, err := s[1].api.Put(t.Context(), "tak/house", []byte(clear), stale)
+		if spare := must(s[1].api.Entry(t.Context(), "bo", schema.SpareEventName("tak/house", 2))); err == nil || spare.Version != 0 {
+			t.Errorf("it ends in %v, and leaves version %d of a further item", err, spare.Version)
+		}
+	}
+
+	// The removal of a put that has kept the other word's type leaves that word.
+	must(s[1].api.Put(t.Context(), "tak/house", []byte(clear), client.WriteOptions{Type: listed.Type, Wait: time.Minute}))
+	must(s[1].api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
+	merge(0, s...)
+	s[0].draws("house", "CLEAR", "GAS")
+}

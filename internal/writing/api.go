@@ -122,4 +122,5 @@ type Waiting struct {
 	UndoesSent    bool           // it is a deletion, and a write that it drops may have left the device
 	FollowsQueued bool           // it is about a write that was queued when it came, and falls with that
 	Followed      item.Version   // of the item that it follows up, as listed at its first try; 0 if that is unknown
+	Saved         item.Version   // that it has ended as, or 0
 }

@@ -142,6 +142,9 @@ func (wr *Writer) Waiting(idempotencyKey string) (state Waiting) {
 	}
 	repeats := r.ticket.Kind == order.Dated || r.ticket.Kind == order.Guessed
 	state = Waiting{MayBeSaved: repeats || r.version != 0 || wr.mayBeForgotten(r), UndoesSent: r.undoesSent, FollowsQueued: r.about != keyHash{}, Followed: r.followed}
+	if r.ending == saved {
+		state.Saved = r.version
+	}
 	if w == nil {
 		return state
 	}

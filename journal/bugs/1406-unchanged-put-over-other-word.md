@@ -10,8 +10,10 @@
 
 In a second case, a device held the other word only as a backup, lacked the body of the shown one, and so did not know the put for a repeat. A put now replaces nothing new while a program's word of unknown content stands.
 
+**Its first form** did so for a put that then failed its condition, and `rm` left that copy. Another tester found it. A condition that is sure to fail now sets nothing aside, and `rm` covers a word's further items. A put that fails in another way can still leave the copy, which changes nothing that is shown.
+
 **Not chosen.** Refusing the put: a feed that worked with b5f928ba would stop.
 
-**Cost.** A further item, and a second write within the put's wait. That item stays if the put then fails its condition, and `rm` has to remove both. A program that edits its own word, beside another program's whose body has not come, replaces its own unless it sends an exact copy of that one. Otherwise each edit would take an item.
+**Cost.** A further item, and a second write within the put's wait. A program that edits its own word, beside another program's whose body has not come, replaces its own unless it sends an exact copy of that one. Otherwise each edit would take an item.
 
-**Test.** `TestAnUnchangedPutOverTheOtherWordsItemSettlesNoDispute` and the two after it, in `internal/tak`. `TestAPutThatMayRepeatAWordWhichHasNotComeSettlesNoDispute` in `internal/cot`.
+**Test.** `TestAnUnchangedPutOverTheOtherWordsItemSettlesNoDispute` and the two after it, and `TestAPutThatFailsItsConditionSetsNothingAside`, in `internal/tak`. `TestAPutThatMayRepeatAWordWhichHasNotComeSettlesNoDispute` in `internal/cot`.
