@@ -1,6 +1,7 @@
 package tak
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/cairn/client"
 )
 
 // said is one event of the story. Its text is unique, unless it repeats another.
@@ -16,6 +19,7 @@ type said struct {
 	uid, text string
 	ends      bool
 	by        *phone
+	carried   bool // it is in an export, so any device may have it
 	doubtful  bool // a later writer's device had it, so it may be replaced
 	replaced  bool // a later writer was shown it, or has written it
 }
@@ -30,6 +34,7 @@ type story struct {
 	knows    []map[*said]bool
 	own      []map[string]*said // each device's last on a uid
 	words    []*said
+	exports  [][]byte
 }
 
 var (
@@ -37,7 +42,23 @@ var (
 	storyText = regexp.MustCompile(`word-\d+\.`)
 )
 
-func TestAfterAMergeAllViewsAgreeAndNoWordIsLost(t *testing.T) {
+func TestAfterAMergeAllViewsAgreeAndNoWordIsLost(t *testing.T) { playStories(t, func(*story) {}) }
+
+func TestAllViewsAgreeAndNoWordIsLostBesideCouriers(t *testing.T) { playStories(t, (*story).carry) }
+
+// carry has one device make an export, and another import any that has been made so far.
+func (s *story) carry() {
+	from := s.random.IntN(len(s.stations))
+	var file bytes.Buffer
+	must(0, s.stations[from].api.Export(s.t.Context(), &file, client.Filter{}))
+	for word := range s.knows[from] {
+		word.carried = true
+	}
+	s.exports = append(s.exports, file.Bytes())
+	must(s.stations[s.random.IntN(len(s.stations))].api.Import(s.t.Context(), bytes.NewReader(s.exports[s.random.IntN(len(s.exports))])))
+}
+
+func playStories(t *testing.T, afterRound func(*story)) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -50,6 +71,7 @@ func TestAfterAMergeAllViewsAgreeAndNoWordIsLost(t *testing.T) {
 				for range 6 {
 					s.step(s.random.IntN(len(s.stations)))
 				}
+				afterRound(s)
 			}
 			s.regroup(func() int { return 0 })
 			for _, uid := range storyUIDs {
@@ -112,6 +134,9 @@ func (s *story) step(i int) {
 	}
 	if word.uid == "sos" && shown != "" && !word.ends && s.random.IntN(3) == 0 {
 		word.text = shown
+	}
+	for _, old := range s.words {
+		old.doubtful = old.doubtful || old.carried && old.uid == word.uid
 	}
 	for old := range s.knows[i] {
 		if old.uid == word.uid && (word.text != shown || old.text == shown) { // a repeat replaces nothing else
