@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"slices"
 	"time"
@@ -76,10 +77,34 @@ func (s *Server) wordToSetAside(r request, write *core.WriteRequest) (aside core
 	if aside.Name, aside.Type, isThere = words[own].Aside(words); words[own].Kind == cot.Emergency && len(aside.Body) <= item.MaxUrgentBytes {
 		aside.Type = item.MarkUrgent(aside.Type)
 	}
-	aside.IdempotencyKey, aside.First, aside.Keyless = schema.NodeKeys.NewOver(s.device.Wall(), uint64(s.device.Tip(aside.Name))), true, true
+	s.makeKey(&aside)
 	aside.Place, aside.IfAbsent = place, true
 	aside.Waited, aside.Trust = s.ageOfLast(write.Name)
 	return aside, isThere
+}
+
+func (s *Server) makeKey(write *core.WriteRequest) {
+	write.IdempotencyKey, write.First, write.Keyless = schema.NodeKeys.NewOver(s.device.Wall(), uint64(s.device.Tip(write.Name))), true, true
+}
+
+// furtherOf is for an event that replaces more words than its type can name. It returns what queues its further items,
+// which does nothing unless the event has been saved or queued by then.
+func (s *Server) furtherOf(r request, write core.WriteRequest) (queue func()) {
+	self, given := s.device.Identity().Device, item.MediaType(write.Type)
+	var writes []core.WriteRequest
+	if e, isNew := newEventOf(r, &write); isNew && !cot.Listed(self, write.Name, given, 0, 0).IsDescribed() {
+		for _, word := range cot.FurtherOfStamped(e, self, write.Name, given, s.wordsAbout(e, write.Name), write.RepeatAfter > promptRepeat) {
+			over := &writing.Seen{Versions: []item.Version{s.device.Entry(self, word.Name).Version}, OnlyNow: true}
+			writes = append(writes, core.WriteRequest{Name: word.Name, Type: word.Type(), Body: write.Body, Place: write.Place, Subject: write.Name, Seen: over})
+		}
+	}
+	return func() {
+		for _, further := range writes {
+			if s.makeKey(&further); item.MediaType(s.lastType(write.Name)) == given {
+				_, _, _ = s.outbox.Write(context.Background(), further) // without it, the words that are left show as a dispute
+			}
+		}
+	}
 }
 
 // lastEvent returns what a write goes over.

@@ -91,6 +91,7 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 	if failure := s.setAside(r, &write, mayQueue); failure.Outcome != 0 {
 		return s.answerWrite(w, r, write, failure)
 	}
+	defer s.furtherOf(r, write)()
 	if mayQueue {
 		return s.queue(w, r, write)
 	}

@@ -20,12 +20,8 @@ func Stamp(e Event, owner, name, contentType string, all []Word, isLate bool) st
 	if room < 0 {
 		return contentType
 	}
-	isRepeat, isLast := slices.ContainsFunc(all, func(old Word) bool { return w.mayRepeat(old, all) }), w.sharesItemWith
-	had := slices.DeleteFunc(slices.Clone(all), func(old Word) bool {
-		isEarlier := !old.At.IsZero() && compareTimes(w, old) > 0
-		return !isLast(old) && !(isEarlier && (old.isRead && !isLate && !isRepeat || old.Says == w.Says))
-	})
-	w.seen = w.idsOf(all, func(old Word) bool { return slices.ContainsFunc(had, old.Is) || IsReplaced(old, had) }, room)
+	isLast := w.sharesItemWith
+	w.seen = w.idsOf(all, w.knewOfPut(all, isLate), room)
 	// With those names in its id, no words can name each other.
 	w.id = stampID(name, w, w.seen)
 	isOverOwn := slices.ContainsFunc(all, func(old Word) bool { return isLast(old) && !IsReplaced(old, all) })
@@ -35,6 +31,23 @@ func Stamp(e Event, owner, name, contentType string, all []Word, isLate bool) st
 		}
 	}
 	return w.stamped(contentType)
+}
+
+// knewOfPut returns a test of which words a program's new one replaces.
+func (w Word) knewOfPut(all []Word, isLate bool) func(Word) bool {
+	isRepeat, isLast := slices.ContainsFunc(all, func(old Word) bool { return w.mayRepeat(old, all) }), w.sharesItemWith
+	had := slices.DeleteFunc(slices.Clone(all), func(old Word) bool {
+		isEarlier := !old.At.IsZero() && compareTimes(w, old) > 0
+		return !isLast(old) && !(isEarlier && (old.isRead && !isLate && !isRepeat || old.Says == w.Says))
+	})
+	return func(old Word) bool { return slices.ContainsFunc(had, old.Is) || IsReplaced(old, had) }
+}
+
+// FurtherOfStamped is Further for an event with the type that Stamp has given it.
+func FurtherOfStamped(e Event, owner, name, stamped string, all []Word, isLate bool) []Word {
+	w, first := WordOf(e, owner, "").Named(name), Listed(owner, name, stamped, 0, 0).With(e)
+	w.id, w.keepsID = first.id, true
+	return w.Further(first, all, w.knewOfPut(all, isLate), nil)
 }
 
 func stampID(name string, w Word, seen []string) string {

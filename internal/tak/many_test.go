@@ -2,14 +2,12 @@ package tak
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/cot"
-	"example.com/cairn/internal/knownbug"
 )
 
 // sayApart stores a marker in so many words that know nothing of each other, as from phones at as many devices that were apart.
@@ -50,10 +48,14 @@ func TestAProgramReplacesMoreWordsThanOneTypeCanName(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	s[1].sayApart(20, "house", "GAS")
 	merge(0, s...)
-	later := time.Now().Add(time.Second).Truncate(time.Millisecond)
-	s[0].put("house", marker("house", "AIRED", later), later)
-	merge(0, s...)
-	if judge := knownbug.Always(t, 1437, "^the old word disputes it$"); strings.Contains(s[1].features("house"), "GAS") {
-		judge.Error("the old word disputes it")
+	later := time.Now().Truncate(time.Millisecond)
+	for _, remarks := range []string{"AIRED", "CLEAR", "CLEAR", "SHUT"} {
+		later = later.Add(time.Second)
+		s[0].put("house", marker("house", remarks, later), later)
+		merge(0, s...)
+		s[1].draws("house", remarks)
 	}
+	must(s[0].api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
+	merge(0, s...)
+	s[1].draws("house")
 }
