@@ -145,3 +145,15 @@ func TestAStatusThatIsWrittenAgainStaysWithItsRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestADeviceWithoutAFixIsWhereItWasTold(t *testing.T) { // bug 1465
+	_, ada, _, c := pairOf(t, nil)
+	for ada.LoseFix(); must(c.Status(t.Context())).Place != nil; {
+		time.Sleep(20 * time.Millisecond)
+	}
+	quay := client.Place{Lat: 53.5, Lon: 9.75}
+	must(0, c.TellPlace(t.Context(), quay))
+	if got := must(c.Status(t.Context())).Place; got == nil || *got != quay {
+		t.Errorf("it is at %v", got)
+	}
+}

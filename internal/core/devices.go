@@ -38,6 +38,14 @@ type OtherDevice struct {
 
 // TellPlace gives the position that others are to know this device by. Unlike a fix, it may come seldom, and predicts no links.
 func (n *Node) TellPlace(clock Clock, place item.Place) {
+	n.beacons.told, n.beacons.toldAt = place, n.at(clock)
+	n.sharePlace(clock, place)
+}
+
+// toldPlaceHolds is how long such a position passes for the present one, where a victim may be put. A walker covers about 40 m.
+const toldPlaceHolds = 30 * time.Second
+
+func (n *Node) sharePlace(clock Clock, place item.Place) {
 	if !n.config.WithholdPosition {
 		n.presence.Own.SetPlace(n.at(clock), place)
 	}

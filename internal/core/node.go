@@ -238,7 +238,7 @@ func (n *Node) Fix(clock Clock, place item.Place) {
 	n.beacons.place, n.view.Place = place, place
 	n.links.Fix(n.at(clock), place)
 	n.demand.Fix(n.now, place)
-	n.TellPlace(clock, place)
+	n.sharePlace(clock, place)
 }
 
 // Step does what the calls since the last one, and the time, have made due.

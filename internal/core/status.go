@@ -39,6 +39,9 @@ func (n *Node) Status(clock Clock) Status {
 	if n.links.HasFix(now) { // after a pause, a request may come before the word that the fix is lost
 		s.Place = n.beacons.place
 	}
+	if !s.Place.Known && now < n.beacons.toldAt+toldPlaceHolds {
+		s.Place = n.beacons.told
+	}
 	s.OnlyHere, s.OnlyInGroup = custody.OnlyHere, custody.OnlyInGroup
 	n.describePower(&s)
 	maps.Copy(s.Counters, custody.Counters)
