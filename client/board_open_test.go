@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,6 +79,9 @@ func TestAnEarlierReleasesFloorOfAKnownDevicesFollowUpGuardsTheBoard(t *testing.
 	device := crew.Add("ada", 0)
 	crewtest.AwaitNeighbour(device, crew.Add("bo", 0))
 	ada := must(client.New(client.Config{URL: device.URL, Floors: client.FolderFloors(folder)}))
+	for !slices.ContainsFunc(must(ada.Status(t.Context())).Neighbours, func(n client.Neighbour) bool { return n.Name == "bo" }) { // few beacons carry a name
+		time.Sleep(50 * time.Millisecond)
+	}
 	hash := func(text string) string { return fmt.Sprintf("%.16x", sha256.Sum256([]byte(text))) }
 	floor := filepath.Join(folder, hash(must(ada.Status(t.Context())).IncidentID), hash("bo/records/victim/7/@ada/found"))
 	must(0, errors.Join(os.MkdirAll(floor, 0o700), os.WriteFile(filepath.Join(floor, "5"), nil, 0o600)))

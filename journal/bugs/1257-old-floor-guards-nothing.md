@@ -8,4 +8,4 @@ One that had not been seen since the upgrade still guarded nothing, since a floo
 
 **Cost.** A record's notes are read for each of its follow-ups. With floors from before the upgrade, a board also takes a status request, and up to three hashes for each closed record and known device.
 
-**Open** for a writer of which the device has never heard, a label such as `found (2)`, and a program's own `Floors`. For the first no fix is possible: the hash may as well be that of any item out of reach, and taking every such floor for a find would leave no record closed. The others were not tried. `TestAFollowUpThatWasLastSeenBeforeTheUpgradeIsMissed` in `client` is marked.
+**Open** for a writer whose name the device has never heard, a label such as `found (2)`, and a program's own `Floors`. For the first no fix is possible: the hash may as well be that of any item out of reach, and taking every such floor for a find would leave no record closed. The others were not tried. `TestAFollowUpThatWasLastSeenBeforeTheUpgradeIsMissed` in `client` is marked.
