@@ -1,0 +1,19 @@
+# 1463. A link that is slower than the news stops reads of all owners
+
+**Open; one fix failed.** **Found** by a model reading the manual (R3.6), and shown in the simulator.
+
+**Showed** when one device saved six long names a second beside a link of 9,600 bit/s. The other site then refused a current note of another owner as `catching-up`.
+
+**Cause.** A link that is 40 s behind casts doubt on all owners, whoever's news it owes.
+
+**Tried.** Each standing named the lots in its backlog, and the alarm and quotes kept to those. They narrowed to one lot, but the read was still refused on 3 seeds of 3.
+A notice that arrives 40 s late also casts doubt, on all owners unless an alarm already stands for its lot, and for as long as more follow. While they do, alarms are not passed on, so the devices behind the link's end depend on that rule. We did not weaken it.
+
+| Not built | Why |
+| --- | --- |
+| Give first versions no deadline | A wiped owner's edit looks like a first version, and outdates copies |
+| Drop a link that cannot keep up | The sites would serve old versions beside a path that works |
+
+**No fix** while the link has yet to compare catalogs, as at an empty base or a joining site. Neither end then knows whose news is lacking: it has heard the same whether or not the note has an edit.
+
+**Test.** `TestALinkThatOneWriterOverrunsSparesTheItemsOfOthersUntilTheyAreEdited` is marked.
