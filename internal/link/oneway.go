@@ -39,6 +39,9 @@ func (t *Table) noteReply(now time.Duration, l *Link, f *filter, faint faintSet)
 // OneWay reports whether the neighbour keeps saying that it does not hear this device. Such a link has no quality.
 func (l *Link) OneWay() bool { return l.reply.oneWay }
 
+// Unheard reports whether the neighbour's last word is that it does not hear this device. That may yet turn out to be OneWay.
+func (l *Link) Unheard() bool { return l.reply.unheard }
+
 // HearsAnybody reports whether the neighbour has last said that it hears some device.
 func (l *Link) HearsAnybody() bool { return l.reply.hears }
 

@@ -50,6 +50,7 @@ type evidence struct {
 	agreed     *agreement
 
 	steady, oneWay spell
+	takenOverFrom  time.Duration // see one_way_clock.go
 }
 
 // excuse notes a moment at which the link was too poor to join an island.

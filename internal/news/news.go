@@ -132,7 +132,7 @@ type News struct {
 func New(c Config, now time.Duration) *News {
 	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store), bases: map[int]*basis{}}
 	n.flood, n.gaps, n.alarm = newFlood(), newGaps(), newAlarm()
-	n.oneWay = oneWayAlarm{newAlarm(), ceiling{at: wire.LongAgo}}
+	n.oneWay = oneWayAlarm{newAlarm(), ceiling{at: wire.LongAgo}, map[item.DeviceID]oneWayClock{}}
 	n.order.copied = n.order.items() == 0
 	n.compare, n.levelDue = comparison{due: wire.Never, fedAt: wire.LongAgo, farAt: wire.LongAgo}, wire.Never
 	n.start, n.calls.due = newStart(now, c.Rand), wire.Never

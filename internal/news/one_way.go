@@ -19,7 +19,8 @@ const oneWayLasts = 3 * alarmStep
 // oneWayAlarm is that alarm.
 type oneWayAlarm struct {
 	alarm
-	upTo ceiling
+	upTo   ceiling
+	clocks map[item.DeviceID]oneWayClock
 }
 
 // ceiling is the highest version that the news behind an alarm can be, and when its origin last said so.
@@ -114,9 +115,11 @@ func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
 	if l == nil {
 		return
 	}
-	lacked, steady := now-max(g.since, n.gaps.included[g.peer].at), n.Links.Steady(l)
+	lacked, steady := n.oneWayLacked(now, g), n.Links.Steady(l) || n.Links.HeardWell(l)
 	g.steady.note(now, steady)
-	doubts := g.oneWay.note(now, steady && (l.OneWay() || now < g.oneWay.until && lacked > doubtAfter)) && lacked > doubtAfter
+	mayBeOneWay := now > g.steady.from+behindAfter && l.HearsAnybody() && !l.Regard().Well
+	takenOver := mayBeOneWay && l.Unheard() && n.takeOverClock(now, g)
+	doubts := g.oneWay.note(now, steady && (l.OneWay() || takenOver || now < g.oneWay.until && lacked > doubtAfter)) && lacked > doubtAfter
 	var alarming owners
 	switch {
 	case !l.HearsAnybody():
@@ -127,12 +130,11 @@ func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
 		open := ^g.agreed.since(now - doubtAfter)
 		n.unasked, n.beyondAskingUpTo = n.unasked|open, max(n.beyondAskingUpTo, g.agreed.highestSince(now-doubtAfter))
 		// A link takes up to 20 s to count as steady. Before that it joined no island, however old its gap.
-		if now > g.steady.from+doubtAfter/2 {
+		if now > min(g.steady.from, g.takenOverFrom)+doubtAfter/2 {
 			alarming = open
 		}
 	}
 	// An alarm that stands may be about this very neighbour, from before a restart or from a mate that no longer hears it.
-	mayBeOneWay := now > g.steady.from+behindAfter && l.HearsAnybody() && !l.Regard().Well
 	if standing := n.oneWay.standing(now); standing != 0 && mayBeOneWay && g.agreed != nil {
 		g.agreed.clear(n.includedOf(g.agreed.last))
 		alarming |= standing &^ g.agreed.since(now-doubtAfter)

@@ -30,6 +30,7 @@ const (
 	hasSecondLooks
 	hasHold
 	hasLinkWord
+	hasClock
 	headBits = iota
 )
 
@@ -82,6 +83,9 @@ func (n *News) SendLevel(now time.Duration) {
 	}
 	if left := n.linkWordLeft(now); rides(hasLinkWord, left > 0) {
 		riders.Age(left, time.Second)
+	}
+	if g := n.clockToTell(now); rides(hasClock, g != nil) {
+		n.writeClock(now, &riders, g)
 	}
 	late := n.witness(now)
 	if rides(hasWitness, late.waited > 0) {
@@ -181,6 +185,9 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	}
 	if head&hasLinkWord != 0 {
 		n.hearLinkWord(now, r)
+	}
+	if head&hasClock != 0 {
+		n.hearClock(now, from, r)
 	}
 	if head&hasWitness != 0 {
 		late = readWitness(r)

@@ -28,19 +28,15 @@ func (t *tally) id() (id uint64) {
 }
 
 // openTally returns the agreement with one of the neighbours that cannot be asked, and the lots that it leaves open.
-func (n *News) openTally(now time.Duration) (drawn *agreement, open owners) {
-	found := 0
-	for _, g := range n.gaps.list {
-		if now >= g.oneWay.until || g.agreed == nil || now <= g.since+overdueAfter || n.jam > 0 {
-			continue
-		}
-		if lots := ^g.agreed.since(min(g.agreed.heardAt, now-quoteAfter)); lots != 0 {
-			if found++; found == 1 || n.Rand.IntN(found) == 0 {
-				drawn, open = g.agreed, lots
-			}
-		}
+func (n *News) openTally(now time.Duration) (*agreement, owners) {
+	open := func(g *gap) owners { return ^g.agreed.since(min(g.agreed.heardAt, now-quoteAfter)) }
+	g := n.drawGap(func(g *gap) bool {
+		return now < g.oneWay.until && g.agreed != nil && n.oneWayLacked(now, g) > overdueAfter && n.jam == 0 && open(g) != 0
+	})
+	if g == nil {
+		return nil, 0
 	}
-	return drawn, open
+	return g.agreed, open(g)
 }
 
 func openTallyBytes(open owners) int { return 8 + 2 + lots/8 + open.count()*lotCheckBytes }

@@ -40,6 +40,7 @@ Each device tells its state once more every 4 s meanwhile, with 18 to 50 bytes m
 | A pause of the hearer lifted the doubt everywhere | Its alarm ran out meanwhile, and so ended with an all-clear |
 | With hearers at two sites, one that lost its van served the old text for 1 to 2 s | It stood by its own alarm for 6 s, and the other's next renewal could come later. That is now 12 s, which has no test of its own |
 
-**Not covered.** Each hearer has its own 40 s. A holder that moves on from one to the next sooner raises no alarm. That is by reading, and was not played.
+**Heard by turns.** Each hearer had its own 40 s, so a radio that two devices heard for 25 s in turn raised no doubt, on 40 seeds of 40. Hearers now tell their neighbours how long they have lacked its news (`news/one_way_clock.go`).
+Telling that only once the link was known to work one way left 14 of 40. `TestALouderRadioThatIsHeardByTurnsLeavesNoOldCopyServed` shows it.
 
 **Tests.** `TestAMateOutOfALouderRadiosEarshotServesNoOldCopy` has lost its mark. `TestALouderRadiosDoubtCrossesTheIslandAndSparesOtherOwners` has six hops, a link, restarts and a pause. Both failed before, and pass on 60 seeds.

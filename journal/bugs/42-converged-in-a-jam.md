@@ -40,3 +40,6 @@ The whole plan, with a new type on every write and the code of about the fourth 
 
 That does not reproduce the fault, so it shows no fix. The plan of 640 devices was not played again, and the bug stays open.
 `TestAJamEndsWithItsLoad` fails for lateness alone: its checker finds no wrong answer, but all 256 devices are still behind after a minute, as they were before that fix.
+
+**The jam's end, traced** (R3.4). In that test the 216 devices with whole disks have the same mass 30 to 50 s after the load. The 40 wiped ones get their 16,896 names at under 500 a second, and take 50 to 90 s. The rest stay in doubt through quotes that they cannot explain, with no gap of their own that counts.
+We tried three changes together for a jam: no fill gives way, acquittals are not cut, and a quoted device sends its longest digest. 254 devices were then still behind, against 256, in one run each. None was kept. One speaker for all laggards was not built.

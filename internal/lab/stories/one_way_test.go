@@ -175,6 +175,7 @@ func TestALouderRadiosDoubtCrossesTheIslandAndSparesOtherOwners(t *testing.T) {
 	}
 	s.walk(hill, van, vansMate, writer, other)
 	edit := s.Save(writer, edited)
+	s.awaitNews(30*time.Second, van, edit)
 	s.expectToRead(edit, van)
 	s.RunFor(time.Minute)
 	s.Drop = func(frame medium.Delivery, to int) bool {
@@ -210,4 +211,25 @@ func TestALouderRadiosDoubtCrossesTheIslandAndSparesOtherOwners(t *testing.T) {
 	s.Drop = nil
 	s.awaitNews(30*time.Second, eastReader, edit)
 	s.Within(20*time.Second, "the doubt has ended", func() bool { return s.peek(eastReader, edited).Outcome != record.CatchingUp })
+}
+
+// Bug 1322. The colleague and its mate hear the van by turns, each for less time than doubt takes.
+func TestALouderRadioThatIsHeardByTurnsLeavesNoOldCopyServed(t *testing.T) {
+	t.Parallel()
+	s, _ := partedWithTheNote(t)
+	edit := s.Save(owner, note)
+	s.Expect(s.ReadPatiently(backup, note), record.OK)
+	s.RunFor(time.Minute)
+	met := s.Now()
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		inVan := func(device int) bool { return device == backup || device == newcomer }
+		hearer := []int{colleague, colleaguesMate}[(s.Now()-met)/(25*time.Second)%2]
+		return inVan(frame.From) != inVan(to) && (frame.From != backup || to != hearer)
+	}
+	s.walk(hill, backup, newcomer)
+	for s.RunFor(44 * time.Second); s.Now() < met+4*time.Minute; s.RunFor(time.Second) {
+		if s.servesOlderThan(edit, colleague) {
+			t.Fatalf("after %v the old version is served", s.Now()-met)
+		}
+	}
 }
