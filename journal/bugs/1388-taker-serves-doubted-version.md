@@ -16,6 +16,8 @@ Each was state that lay only in one device's memory.
 
 **Fix.** Such a radio now [raises an alarm](1322-holder-hears-only-others.md), which is in every state, and so in the answers to a start's greeting. No device need remember what it has sent.
 
+Doubt of a neighbour that hears nobody still has no alarm. That one recites all that it holds, so its news itself spreads.
+
 **Cost.** That of the alarm. A handover in doubt no longer waits 2 s.
 
 **Tests.** `TestATakerThatHasHandedAVersionOnTellsItsDoubtAfterARestart` failed before, and has lost its mark. The first fix's two tests still pass.

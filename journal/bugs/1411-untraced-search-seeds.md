@@ -10,7 +10,7 @@
 | | 54409125 | `needless-conflict`: fixed as [1428](1428-deletion-of-queued-writes-breaks-chain.md) |
 | `--order` | 65018015 | Fixed as [bug 1413](1413-repeat-called-saved-on-damaged-file.md) |
 | | 65007288 | `level-too-soon`: fixed as [1427](1427-start-between-twins.md) |
-| | 65004572, 65012572 | `level-too-soon`: the checker's mistake. The device that had answered was wiped or put back within 0.4 s, and then truly answered that it had no news. The rule now leaves out a version that the answerer, running again, has lost |
+| | 65004572, 65012572 | `level-too-soon`: the checker's mistake. The device that had answered was wiped or put back within 0.4 s, and then truly answered that it had no news. The rule now leaves out a version that the answerer has lost with its disk meanwhile |
 | | 65018843 | Fixed as [bug 1414](1414-read-before-first-step.md) |
 
 **Test.** `TestSeedsThatOnceFailed`. `TestSeedsOfOpenBugs` is marked for the seed of bug 1133.

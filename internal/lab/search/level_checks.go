@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/check"
 	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/wire"
 )
 
@@ -33,13 +34,23 @@ type levelling struct {
 // levels holds a device that calls itself level against the catalogs of the neighbours that have answered its greeting.
 type levels struct {
 	*game
-	cipher *wire.Cipher
-	starts []*levelling // by device, and nil once it is level
+	cipher     *wire.Cipher
+	starts     []*levelling          // by device, and nil once it is level
+	replacedAt map[int]time.Duration // when each device's disk last was
 }
 
 func watchLevels(g *game) *levels {
 	l := &levels{game: g, cipher: wire.NewCipher(g.Identities[0].RadioKey, 0, 0), starts: make([]*levelling, g.Devices())}
-	g.OnSend, g.OnHear = l.noteSent, l.noteHeard
+	g.OnSend, g.OnHear, l.replacedAt = l.noteSent, l.noteHeard, map[int]time.Duration{}
+	next := g.OnFault
+	g.OnFault = func(device int, kind string) {
+		if kind == record.Rollback || kind == record.Wipe || kind == record.Become {
+			l.replacedAt[device] = g.Now()
+		}
+		if next != nil {
+			next(device, kind)
+		}
+	}
 	return l
 }
 
@@ -121,7 +132,7 @@ func (l *levels) checkMatched(device int, s *levelling) {
 	}
 	for other := range l.Devices() {
 		for _, theirs := range s.answers[other] {
-			if key := item.KeyOf(theirs.Owner, theirs.Name); s.heard[other] && known[key] < theirs.Version && !l.hasLost(other, theirs) {
+			if key := item.KeyOf(theirs.Owner, theirs.Name); s.heard[other] && known[key] < theirs.Version && !l.hasLost(other, theirs, s.answeredAt) {
 				n, _ := l.ItemOf(key)
 				l.flag(check.Backwards, "level-too-soon", device, n, "is level %v after its first answer, without version %d of device %d, which answered", l.Now()-s.answeredAt, theirs.Version, other)
 				return
@@ -130,9 +141,10 @@ func (l *levels) checkMatched(device int, s *levelling) {
 	}
 }
 
-// hasLost reports whether a device runs again, on a disk that lacks a version. It then truly says that it has no such news.
-func (l *levels) hasLost(device int, had core.Listed) bool {
-	return l.Node(device) != nil && !slices.ContainsFunc(l.catalog(device), func(has core.Listed) bool {
+// hasLost reports whether a device has been given another disk since a time, and runs again without a version. It then truly says that it has no such news.
+func (l *levels) hasLost(device int, had core.Listed, since time.Duration) bool {
+	at, replaced := l.replacedAt[device]
+	return replaced && at >= since && l.Node(device) != nil && !slices.ContainsFunc(l.catalog(device), func(has core.Listed) bool {
 		return has.Owner == had.Owner && has.Name == had.Name && has.Version >= had.Version
 	})
 }

@@ -28,9 +28,10 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 	}
 	defer s.Close()
 	g := &game{Sim: s, plan: p, large: map[record.Digest][]byte{}, settled: map[int]bool{}, toldOfDisplaced: map[int]bool{}}
-	if g.levels = watchLevels(g); p.Holders {
+	if p.Holders {
 		g.watch = watchHolders(g)
 	}
+	g.levels = watchLevels(g)
 	g.watchImages()
 	g.playRequests()
 	g.runTo(p.Storm + lastQueued)
