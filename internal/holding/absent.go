@@ -15,7 +15,7 @@ type absences struct {
 	*Device
 	shelf    *Shelf
 	unheard  marks // each with the last word of it
-	dropped  marks // of those, the members that fell silent at hand, or as their batteries ended
+	dropped  marks // of those, the members that fell silent at hand or as their batteries ended, or that left with few others
 	reviewAt time.Duration
 }
 
@@ -70,17 +70,27 @@ func (a *absences) note(id item.DeviceID) bool {
 		return false
 	}
 	a.unheard.setSince(mateOf(id), last)
-	a.dropped.set(mateOf(id), dropped)
+	a.dropped.set(mateOf(id), dropped || a.shelf.mates.has[mateOf(id)] && last > a.StartedAt && a.matesGoneWith(last) <= fewHolders)
 	return true
 }
 
-// judge reports whether an owner has dropped out beside this device, and whether it has been unheard for so long that its disk counts as lost.
+// matesGoneWith counts the members of whom the last word came at about a time.
+func (a *absences) matesGoneWith(at time.Duration) (count int) {
+	for id := range a.shelf.burdens.told {
+		if last, _ := a.lastWord(id); a.shelf.mates.has[mateOf(id)] && a.Now > last+hushedFor && (last-at).Abs() < nearlyInReach {
+			count++
+		}
+	}
+	return count
+}
+
+// judge reports whether an owner has dropped out of this device's crew, and whether it has been unheard for so long that its disk counts as lost.
 func (a *absences) judge(id item.DeviceID) (dropped, long bool) {
 	last, noted := a.lastWord(id)
 	return noted && a.dropped.has[mateOf(id)], a.ranSince(last) > presumedLost
 }
 
-// Gone reports whether an owner has been revoked, has dropped out beside this device, or has long gone unheard.
+// Gone reports whether an owner has been revoked, has dropped out, or has long gone unheard.
 func (h *Holder) Gone(now time.Duration, id item.DeviceID) bool {
 	h.Now = now
 	last, _, _, heard := h.Host.Word(id)

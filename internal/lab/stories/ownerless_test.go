@@ -88,14 +88,15 @@ func TestTheLastCopyOfASilentOwnersItemOutlastsThoseThatAreRead(t *testing.T) {
 }
 
 // beginWithLastCopies leaves the colleague with the only copies of so many items, and returns a way to read through its budget ten times.
-// The newcomer and one more device own what is then read. Unless the two holders walk off first, they die beside the others.
-func beginWithLastCopies(t *testing.T, count int, walkOff bool) (s story, readOthers func(), check func(testing.TB)) {
+// The newcomer and one more device own what is then read. Unless the two holders walk off first, with so many more, they die beside the others.
+func beginWithLastCopies(t *testing.T, count int, walkOff bool, company int) (s story, readOthers func(), check func(testing.TB)) {
 	sc := crew(3, slices.Repeat([]int{30_000}, count)...)
 	sc.CopyBudgetBytes = 2_000_000
 	var notes []int
 	for _, device := range addCrew(sc, 2, harbour) {
 		notes = append(notes, addItems(sc, device, "notes/", 40, 30_000)...)
 	}
+	party := append(addCrew(sc, company, camp), owner, backup)
 	s = begin(t, sc)
 	s.Drop = func(frame medium.Delivery, to int) bool { return to == colleague && s.carriesKind(frame, wire.Custody) } // so it is no third
 	s.RunFor(time.Minute)
@@ -103,10 +104,10 @@ func beginWithLastCopies(t *testing.T, count int, walkOff bool) (s story, readOt
 		s.Get(colleague, n)
 	}
 	if walkOff {
-		s.walk(mobility.Point{X: -110}, owner, backup)
+		s.walk(mobility.Point{X: -110}, party...)
 		s.RunFor(time.Minute)
 	}
-	for _, lost := range []int{owner, backup} {
+	for _, lost := range party {
 		s.Play(lost, scenario.Kill, scenario.Wipe)
 	}
 	if s.Drop = nil; s.backupsOn(colleague) > 0 {
@@ -145,7 +146,7 @@ func TestLastCopiesOutlastThoseThatAreRead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, readOthers, check := beginWithLastCopies(t, c.count, c.walkOff)
+			s, readOthers, check := beginWithLastCopies(t, c.count, c.walkOff, 0)
 			for n, run := range c.runs {
 				if n > 0 {
 					s.Play(colleague, scenario.Kill, scenario.Start)
@@ -158,10 +159,18 @@ func TestLastCopiesOutlastThoseThatAreRead(t *testing.T) {
 	}
 }
 
-// To the colleague this is any split, in which the two are alive.
 func TestLastCopiesOfHoldersThatDieOutOfSightAreKept(t *testing.T) {
 	t.Parallel()
-	s, readOthers, check := beginWithLastCopies(t, 20, true)
+	s, readOthers, check := beginWithLastCopies(t, 20, true, 0)
+	s.RunFor(40 * time.Minute)
+	readOthers()
+	check(t)
+}
+
+// To the colleague this is any split, in which all are alive.
+func TestLastCopiesOfAWholePartyThatDiesOutOfSightAreKept(t *testing.T) {
+	t.Parallel()
+	s, readOthers, check := beginWithLastCopies(t, 20, true, 3)
 	s.RunFor(40 * time.Minute)
 	readOthers()
 	check(knownbug.Always(t, 1349, "^a last copy is gone$"))
