@@ -92,7 +92,6 @@ We had begun a build and the fault scripts on the same disk at about that moment
 Nobody has traced these.
 
 - A hub with a small budget receives large bodies about three times over. Once it took 23 MB and passed on one item of seven.
-- Repairs over a link of 9,600 bit/s ran at about half of b5f928ba's rate, in one run each.
 - The device that stopped answering status under load did not do so again in 16 runs.
 - A killed owner's export once lacked 7 of its own items. It named them, but exited 0.
 - After 1,600 stalled large reads, a node still took 425 MB 95 s later.

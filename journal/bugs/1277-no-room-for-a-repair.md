@@ -27,6 +27,24 @@ That still left 3 or 4 photos on one device, on four seeds of ten. The room that
 
 **Cost.** A crew refuses writes of over 10 KB sooner: twelve at about 79%, five at 58% and three at half. A pair is not held back, since it has nobody to repair to. A restart forgets the room of those who are away.
 
-**Still open.** Writes of up to 10 KB may fill that room. Holding them to the same bound would stop every status and hazard note once photos have reached it, and no lower bound keeps them from it for good. Nor is room kept for the loss of [a crew's one large budget](1397-large-budget-did-not-help.md).
+## Notes
 
-**Tests.** `TestWritesLeaveACrewTheRoomToRepairALostMember` and `TestWritesLeaveASmallCrewThatRoomToo` fail without the rules, and `TestAFewWhoWalkAwayCountOnTheirCrewsRoom` without the room of those away. `TestNotesLeaveACrewThatRoomToo` is marked.
+Writes of up to 10 KB were exempt, and 172 of them were then left with one holder. They now stop too, but later than photos. They may use what the rule leaves out of each survivor's budget: a quarter of its reserve for transfers, or half if they fit one frame.
+With budgets of 50 MB that is 1.25 MB for each survivor. Urgent writes, deletions and edits that add nothing are never held back.
+
+**Cost.** A crew that has used that up refuses new notes with much of its budget free. One that has shrunk, and is short of more than all its reserves, still saves them: no refusal would bring that room back.
+
+## A partner's room
+
+The rule added up all survivors' room, but a survivor cannot back up what it has already. With three handhelds and a van, the van's empty budget hid that the handhelds were full, and a lost handheld left 5 photos on one disk.
+Each device now also checks its own pairs: what it shares with a partner must fit the rest. That crew saves 114 to 119 photos where it saved 131, and repairs all.
+
+## Still open
+
+**One or two budgets that far outweigh the rest.** Once the only van is gone, every backup must be on a handheld. So a crew that has saved more than its handhelds hold cannot be repaired, however it placed its backups.
+The same goes for one of two vans, and for one of two handhelds beside a van. At the write, nobody knows whether that loss will come. Only a refusal is safe, and it makes the large budgets useless, which was [bug 1397](1397-large-budget-did-not-help.md) and [bug 1329](1329-small-third-holds-back-pair.md).
+We tried the check of pairs with no exception for them: two devices beside a tiny third then refused 49 of 52 photos.
+
+Urgent notes can also take the room, by choice.
+
+**Tests.** `TestWritesLeaveACrewTheRoomToRepairALostMember` and `TestWritesLeaveASmallCrewThatRoomToo` fail without the rules, and `TestAFewWhoWalkAwayCountOnTheirCrewsRoom` without the room of those away. `TestNotesLeaveACrewThatRoomToo`, `TestNotesOutlastPhotosAndAHazardOutlastsNotes` and `TestACrewWhoseVanWritesTooSavesWhatItCanRepair` failed before their parts. The three cases of `TestACrewThatLeansOnOneLargeBudgetRepairsAnyLoss` are marked.

@@ -10,5 +10,10 @@
 
 **Test.** `TestABaseGoesOnAndSavesBehindItsOnlyLinksBacklog` failed before.
 
-**Open.** Behind a backlog at 9,600 bit/s, a write's round trips take nearly all of its wait. On some seeds it is unconfirmed, and saved within 2 s more. The story is marked for just that.
-Its messages are repeated two or three times within a round trip. Having the link drop those repeats still left 8 seeds of 80, and broke `TestABaseSavesAndRepairsOverAPathWithAQueue`, so it was not kept. Pausing the news during a write was not tried.
+## Three round trips
+
+Behind a backlog at 9,600 bit/s a round trip takes about 1.3 s, and a write took three: for room, for the request and for the receipt. On 3 seeds of 40 it was saved just after its wait.
+
+**Fix.** A write of one frame now follows its offer unasked, as it does by radio (`Uplinks.Push`). The story is strict again, and passes 150 seeds of 150. Having the link drop repeated messages had left 8 seeds of 80, and was not kept.
+
+**Cost.** Such an edit goes whole, not as a delta.

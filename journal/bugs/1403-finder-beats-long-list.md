@@ -1,6 +1,6 @@
 # 1403. A finder beat a long list of revoked devices, and short connections never carried one
 
-**Fixed.** **Found** by a model testing the fixes from outside. The fix of [1389](1389-long-list-stalls-link.md) caused both.
+**Fixed** while the list's sender stays in touch. **Found** by a model testing the fixes from outside. The fix of [1389](1389-long-list-stalls-link.md) caused both.
 
 **Showed** on real nodes, with a list that takes 50 s at 9,600 bit/s. A wiped base was getting it from a van, and meanwhile backed up the write of a revoked device that dialled later. And with a reset every 35 s, neither the list nor any news crossed.
 
@@ -11,6 +11,6 @@ A second tester found that a list which is imported while the link is up was nam
 
 **Cost.** A sound device without the list that dials meanwhile is hung up on too, until the list is whole or its sender has been silent for 35 s. Links that already work go on. A hello's count is not signed, so an altered program with an unrevoked identity could hold up new links. Links have one new message, and each part has about 7 more bytes. The radio is unchanged.
 
-**Left.** If the sender stays away for those 35 s, the base trusts callers again, as it does one that dials first ([1320](1320-wiped-device-hears-finder-first.md)). Otherwise one van that drove off would cut it off for good. A restart of the receiver, or a further revocation, begins the list anew.
+**Left.** If the sender stays away for those 35 s, the base trusts callers again, as it does one that dials first ([1320](1320-wiped-device-hears-finder-first.md)). Until the list is whole, the base hears the same from a finder as from a sound device that lacks it, and the sender may never return. To wait longer would cut the base off from all sound sites in that case, and any shorter wait has the same hole. `TestAWipedBaseAdmitsNoFinderThoughTheListsSenderStaysAway` is marked. A restart of the receiver, or a further revocation, begins the list anew.
 
 **Tests.** `TestAWipedBaseAdmitsNoFinderWhileALongListIsOnItsWay`, `TestABaseAdmitsNoFinderWhileAListComesOverALinkThatWasUp` and `TestALongListCrossesConnectionsThatAreTooShortForIt` failed before. `TestASoundLatecomerWaitsOnlyWhileALongListIsOnItsWay` bounds the wait.

@@ -1,0 +1,11 @@
+# 1423. Photos that were sent at once all took the same room
+
+**Fixed.** **Found** by a model testing full budgets from outside. A crew of three saved 16 large photos, eight at a time. After the owner's loss, 10 stayed on one disk. With six budgets that each fit one photo, 2 of 6 did.
+
+**Causes.** [The rule for the room of repairs](1277-no-room-for-a-repair.md) counted only the write that it judged, and beacons show a write only once it is stored. It also added up scraps of room in which no photo fits.
+
+**Fix.** Each device follows the handshakes of all writes in earshot, and counts them until the beacons do (`holding/bookings.go`). One that keeps mostly large versions counts the room in whole photos.
+
+**Cost.** Nothing more is sent. If a refusal or a receipt is not overheard, that write counts for up to 10 s too long, which can refuse another near the bound. Writers who cannot hear each other still rely on beacons.
+
+**Tests.** `TestPhotosThatAreSentAtOnceLeaveThatRoomToo` and `TestLargePhotosLeaveThatRoomInOnePiece`. Both cases hold on real nodes with budgets of 5 MB.
