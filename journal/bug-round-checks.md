@@ -95,4 +95,3 @@ Nobody has traced these.
 - The device that stopped answering status under load did not do so again in 16 runs.
 - A killed owner's export once lacked 7 of its own items. It named them, but exited 0.
 - After 1,600 stalled large reads, a node still took 425 MB 95 s later.
-- `TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile` missed its minute on one of seeds 7 to 9.

@@ -16,7 +16,7 @@ const (
 	NoDuty    Duty = iota
 	Small          // a new version that costs about as little as its notice
 	Overheard      // it is being repaired, and its taker may fail
-	Scarce         // its owner is gone and few others hold it, so it may be the last
+	Scarce         // its owner is gone or wiped, and few others hold it, so it may be the last
 	Urgent
 	duties
 )

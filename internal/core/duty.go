@@ -49,7 +49,7 @@ func (n *Node) duty(i store.Index) cache.Duty {
 		return cache.Urgent
 	case !n.provident:
 		return cache.NoDuty
-	case holds && !n.group.Contains(e.OwnerID) && n.keeper.Gone(n.now, e.OwnerID): // its holders may all be gone
+	case holds && (!n.group.Contains(e.OwnerID) && n.keeper.Gone(n.now, e.OwnerID) || n.keeper.OwnerMayLack(n.now, i)): // its holders may all be gone
 		if len(slices.Collect(n.exchange.Copies(i))) < safeHolders {
 			return cache.Scarce
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
@@ -97,4 +98,11 @@ func (h *Holder) Gone(now time.Duration, id item.DeviceID) bool {
 	revokedAt := h.Host.RevokedAt(id)
 	dropped, long := h.spread.ownerless.absences.judge(id)
 	return id != h.Self && (dropped || long || revokedAt > wire.LongAgo && (!heard || last <= revokedAt))
+}
+
+// OwnerMayLack reports whether an item's owner has lately lost its disk, and has not listed the item since. Repairs get the air before its own fetching does.
+func (h *Holder) OwnerMayLack(now time.Duration, i store.Index) bool {
+	owner := h.Store.Entry(i).OwnerID
+	_, lostAt := h.Host.Starts(owner)
+	return owner != h.Self && now < lostAt+waryFor && !h.Host.Lists(owner, i)
 }

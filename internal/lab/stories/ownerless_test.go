@@ -205,3 +205,14 @@ func TestACrewThatDrivesOffAtOnceHasNoCopyPinned(t *testing.T) {
 		t.Error("its copy is pinned")
 	}
 }
+
+// Bug 1466.
+func TestLastCopiesAreKeptUntilTheirWipedOwnerCanFetchThem(t *testing.T) {
+	t.Parallel()
+	s, readOthers, check := beginWithLastCopies(t, 3, false, 0)
+	s.Drop = func(frame medium.Delivery, to int) bool { return to == owner && frame.Purpose == "data" } // as if repairs had the air
+	s.Play(owner, scenario.Start)
+	s.RunFor(15 * time.Second)
+	readOthers()
+	check(t)
+}
