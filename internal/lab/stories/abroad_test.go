@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -193,4 +194,26 @@ func TestAPinAbroadHoldsUpNoReadOfALargeEdit(t *testing.T) {
 	read.ReadRequest.Span = sim.Span{0, 10}
 	s.Expect(read, record.OK).ReadResult.Taken()
 	s.End()
+}
+
+// Bug 1464.
+func TestAMeetingTakesAVersionAbroadWhateverBecameOfItsOwner(t *testing.T) {
+	t.Parallel()
+	for name, faults := range map[string][]scenario.FaultKind{"off": {scenario.Kill}, "restarted": {scenario.Kill, scenario.Start}} {
+		t.Run(name, func(t *testing.T) {
+			sc := unwritten(crew(0, 150_000))
+			addCrew(sc, 4, camp)
+			others := addCrew(sc, 4, hill)
+			s := begin(t, sc)
+			t.Cleanup(s.Close)
+			s.RunFor(time.Minute)
+			s.Expect(s.Write(owner, owner, theMap, 150_000), record.Saved)
+			s.RunFor(time.Minute)
+			s.Play(owner, faults...)
+			s.RunFor(30 * time.Second)
+			s.drive(others, mobility.Point{X: 90, Y: -hill.Y})
+			s.T = knownbug.Always(t, 1464, "it is still not true that the other crew keeps it")
+			s.Within(time.Minute, "the other crew keeps it", func() bool { return s.backupsOn(others...) > 0 })
+		})
+	}
 }
