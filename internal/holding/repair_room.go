@@ -109,7 +109,7 @@ func (pl *Placer) shortfall(p *Placement, elsewhere int64, carrier item.DeviceID
 	for _, m := range crew {
 		free, budgets = free+m.free, budgets+m.budget
 	}
-	short, coarse := int64(0), pl.keepsMostlyLike(grows)
+	short, coarse := int64(0), twoCouldHold(crew[1:], grows) && pl.keepsMostlyLike(grows)
 	for n, lost := range crew {
 		hopeless := takersBudgets(crew, n)
 		if lost.id == pl.Self { // or its own writes could carry it there between two beacons
@@ -132,6 +132,17 @@ func (pl *Placer) shortfall(p *Placement, elsewhere int64, carrier item.DeviceID
 		}
 	}
 	return (short + int64(survivors) - 1) / int64(survivors)
+}
+
+// twoCouldHold reports whether a version fits two of the budgets. Otherwise it is as in a pair.
+func twoCouldHold(others []member, size int64) bool {
+	count := 0
+	for _, m := range others {
+		if m.pinned+m.free >= size {
+			count++
+		}
+	}
+	return count >= 2
 }
 
 // keepsMostlyLike reports whether a write is large, and most bytes here are in versions of about its size or more.

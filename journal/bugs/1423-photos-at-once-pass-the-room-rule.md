@@ -5,6 +5,7 @@
 **Causes.** [The rule for the room of repairs](1277-no-room-for-a-repair.md) counted only the write that it judged, and beacons show a write only once it is stored. It also added up scraps of room in which no photo fits.
 
 **Fix.** Each device follows the handshakes of all writes in earshot, and counts them until the beacons do (`holding/bookings.go`). One that keeps mostly large versions counts the room in whole photos.
+A second tester found that this refused an empty crew's first photo if only its van could hold one. It now applies only if two others could (`TestAPhotoThatOnlyOneOtherCouldHoldIsSaved`).
 
 **Cost.** Nothing more is sent. If a refusal or a receipt is not overheard, that write counts for up to 10 s too long, which can refuse another near the bound. Writers who cannot hear each other still rely on beacons.
 

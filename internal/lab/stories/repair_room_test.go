@@ -190,6 +190,17 @@ func TestLargePhotosLeaveThatRoomInOnePiece(t *testing.T) {
 	}
 }
 
+// Only the van could ever hold it, so a refusal would gain nothing.
+func TestAPhotoThatOnlyOneOtherCouldHoldIsSaved(t *testing.T) {
+	t.Parallel()
+	sc := crew(4, 1000)
+	sc.CopyBudgetBytes = 3_000_000
+	sc.Specials = []scenario.Special{{Device: backup, CopyBudgetBytes: 6_000_000}}
+	s := beginUnder(t, "lru", sc)
+	s.saveLarge(noise.Bytes(3_300_000))
+	s.End()
+}
+
 func crewWithVan(devices, budget int) *scenario.Scenario {
 	sc := crew(devices)
 	sc.CopyBudgetBytes = int64(budget)
