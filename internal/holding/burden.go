@@ -38,6 +38,7 @@ type burdens struct {
 	overdrawn    bool                  // by those, see mostDebt
 	atHome       Amount                // own versions that no other crew is known to keep
 	beacons      int                   // sent
+	toldFree     int64                 // the room for repairs that they last told
 	heaviest     int                   // that a neighbour has lately told
 	heaviestAt   time.Duration
 	endsAt       time.Duration                   // this device's, see Holder.EndsAt
@@ -83,7 +84,8 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 	w.Uint(uint64(h.Shelf.boundBytes() / burdenUnit))
 	WriteFlag(w, h.Shelf.burdens.overdrawn)
 	bs, room := h.Shelf.burdens, max(h.Shelf.backupAllowance()-h.Shelf.backupBytes(), 0)
-	if bs.beacons++; bs.beacons%slowEvery == 1 || bs.isLow() || bs.leaving() || room < max(h.reserve, h.Shelf.backupAllowance()/2) {
+	shrunk := h.Shelf.roomForRepairs() < bs.toldFree-h.reserve/4 // a beacon that leaves the room out says that it stands
+	if bs.beacons++; bs.beacons%slowEvery == 1 || shrunk || bs.isLow() || bs.leaving() || room < max(h.reserve, h.Shelf.backupAllowance()/2) {
 		bs.writeEnd(w)
 		w.Uint(uint64(bs.atHome.Items))
 		w.Uint(uint64((bs.atHome.Bytes + atHomeUnit - 1) / atHomeUnit))
@@ -91,7 +93,8 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 		w.Uint(uint64(min(max(h.Shelf.roomForThirds(true), 0)/roomUnit, maxTold)))
 		w.Uint(uint64(min((h.Now-h.StartedAt)/runningUnit, longestRun)))
 		WriteFlag(w, bs.leaving())
-		w.Uint(uint64(min(h.Shelf.roomForRepairs()/roomUnit, maxTold)))
+		bs.toldFree = h.Shelf.roomForRepairs()
+		w.Uint(uint64(min(bs.toldFree/roomUnit, maxTold)))
 	}
 }
 

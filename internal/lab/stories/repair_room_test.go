@@ -194,11 +194,30 @@ func TestLargePhotosLeaveThatRoomInOnePiece(t *testing.T) {
 func TestAPhotoThatOnlyOneOtherCouldHoldIsSaved(t *testing.T) {
 	t.Parallel()
 	sc := crew(4, 1000)
-	sc.CopyBudgetBytes = 3_000_000
-	sc.Specials = []scenario.Special{{Device: backup, CopyBudgetBytes: 6_000_000}}
-	s := beginUnder(t, "lru", sc)
-	s.saveLarge(noise.Bytes(3_300_000))
+	sc.CopyBudgetBytes = 10_000_000
+	sc.Specials = []scenario.Special{{Device: backup, CopyBudgetBytes: 20_000_000}}
+	s := beginUnder(t, "lru", unwritten(sc))
+	s.RunFor(20 * time.Second) // in which all tell their room
+	s.saveLarge(noise.Bytes(11_000_000))
 	s.End()
+}
+
+// Bug 1423. The budgets are so empty at first that few beacons tell their room.
+func TestPhotosInQuickTurnsLeaveThatRoomToo(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	sc := crew(3)
+	sc.CopyBudgetBytes, sc.Radio.BitsPerS = 5_000_000, 12_000_000
+	photos := inTurn(sc, 3, "photos/", 60, 200_000)
+	s := beginUnder(t, "lru", unwritten(sc))
+	t.Cleanup(s.Close)
+	s.RunFor(20*time.Second + time.Duration(seed%8)*time.Second)
+	for n, photo := range photos {
+		s.Await(s.Write(n%3, n%3, photo, 200_000))
+	}
+	if single := s.loseForGood(backup, 0); single > 0 {
+		t.Errorf("%d photos have one holder", single)
+	}
 }
 
 func crewWithVan(devices, budget int) *scenario.Scenario {
