@@ -99,6 +99,13 @@ func (s *Scheduler) repairsEndangered(now time.Duration) bool {
 	return s.anyNeed(now, Repair, endangered)
 }
 
+// RepairsHaveTime reports whether there are repairs here or nearby, which need under a third of their minute and have over half of it left.
+func (s *Scheduler) RepairsHaveTime(now time.Duration) bool {
+	const halfGone = dueRepair + Grade(longestNotice/2/deadlineStep)
+	air := time.Duration(s.ahead(now, dueRepair)) * s.frameTime
+	return air > 0 && air < longestNotice/3 && s.ahead(now, halfGone) == 0
+}
+
 // anyNeed reports whether a need of a class stands so, here or nearby.
 func (s *Scheduler) anyNeed(now time.Duration, class Grade, u urgency) bool {
 	for n := range s.told.standing(now) {

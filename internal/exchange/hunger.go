@@ -12,7 +12,7 @@ import (
 // no longer a copy among others: it goes at air.Starved, and its sender states a need.
 const hungryAfter, bytesPerMiss = time.Minute, 2000
 
-// A note delays backups little, so beside them it starves as soon as it is read again after a refusal. Among copies it must win by its worth.
+// A note delays backups little, so beside them it starves as soon as it is read again after a refusal, or at once if they have time. Among copies it must win by its worth.
 // Such notes get one part in insistPart
 // of the channel among all neighbours. Each waits out its own cost, so that a longer one does not use up a shorter one's share.
 const insistPart = 32
@@ -35,7 +35,7 @@ func (x *Exchange) miss(now time.Duration, e *entry) {
 		*h = hunger{since: now}
 	}
 	h.misses, h.until = h.misses+1, now+wantLife
-	if !h.insisted && h.misses > 1 && now >= e.deadline && isNote(bytes) && x.Air.Placing(now) {
+	if !h.insisted && (h.misses > 1 || x.Air.RepairsHaveTime(now)) && now >= e.deadline && isNote(bytes) && x.Air.Placing(now) {
 		frames := (transfer.Pieces(bytes) + 1) * insistPart * (len(x.audience.listeners) + 1) // the want takes one too
 		if now >= x.insistedAt+time.Duration(frames)*x.Air.FrameTime() {
 			h.insisted, x.insistedAt = true, now

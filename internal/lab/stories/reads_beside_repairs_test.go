@@ -1,0 +1,40 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/longtest"
+)
+
+// readBesideRepair reports whether a neighbour's note can be read while so many maps are repaired.
+func readBesideRepair(t *testing.T, maps int) bool {
+	t.Parallel()
+	longtest.Slow(t)
+	const writer, reader = 5, 2
+	sc := crew(6)
+	addItems(sc, owner, "maps/", maps, 100_000)
+	hazard := addItems(sc, writer, "hazards/", 1, 4000)[0]
+	s := beginUnder(t, "lru", sc)
+	t.Cleanup(s.Close)
+	s.loseBackup()
+	s.RunFor(2 * time.Second)
+	read := s.Await(s.Read(reader, reader, hazard))
+	s.Within(50*time.Second, "the maps are repaired", func() bool { return s.singles(owner) == 0 })
+	return read.Outcome == record.OK
+}
+
+// Bug 1462. The repair needs a quarter of its minute.
+func TestAShortRepairLetsANeighboursNoteBeRead(t *testing.T) {
+	if !readBesideRepair(t, 30) {
+		t.Error("the note is refused")
+	}
+}
+
+func TestALongRepairLetsANeighboursNoteBeRead(t *testing.T) {
+	if !readBesideRepair(t, 70) {
+		knownbug.Expect(t, 1462, "^the note is refused$").Error("the note is refused")
+	}
+}
