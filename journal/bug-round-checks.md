@@ -65,7 +65,7 @@ Only changes that the README's known issues did not name are listed.
 | An age is right within 2 s + 1%, across links too | It may be further out, and is then marked as a guess. No measurement can do better | 1044 |
 | Thirds give way before a write is refused | Only on fresh word that owner and backup stay | |
 | A conflict takes a lost or old disk, a twin or a pause | Or a request that was held up | |
-| An owner in memory saves beside one neighbour | It needs two. Yet a queued write leaves its outbox with one | |
+| An owner in memory saves beside one neighbour | It needs two. A queued write leaves its outbox with one, and is then flagged | 1418 |
 
 The last three refuse or flag more in order to lose less.
 
@@ -91,7 +91,4 @@ We had begun a build and the fault scripts on the same disk at about that moment
 
 Nobody has traced these.
 
-- A hub with a small budget receives large bodies about three times over. Once it took 23 MB and passed on one item of seven.
 - The device that stopped answering status under load did not do so again in 16 runs.
-- A killed owner's export once lacked 7 of its own items. It named them, but exited 0.
-- After 1,600 stalled large reads, a node still took 425 MB 95 s later.

@@ -185,7 +185,7 @@ func (n *Node) importChunk(s *item.Sealed) (fresh bool, err error) {
 		return false, err
 	}
 	if _, stored := n.admitChunk(s.Packed(), true); !stored {
-		return false, errors.Join(ErrNoRoom, n.store.Failure())
+		return false, n.whyNotStored(s)
 	}
 	return true, nil
 }

@@ -77,10 +77,20 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration, flags ...Im
 		return n.news.Count() > before, nil
 	}
 	if !n.admit(i, s, true) {
-		return false, errors.Join(ErrNoRoom, n.store.Failure())
+		return false, n.whyNotStored(s)
 	}
 	n.keeper.Imported(i)
 	return true, nil
+}
+
+// whyNotStored blames the disk or the budget for a version that was not taken.
+func (n *Node) whyNotStored(s *item.Sealed) error {
+	if trouble := n.store.Trouble(); trouble != "" {
+		return errors.New(trouble)
+	} else if n.store.Free() < int64(len(s.Bytes)) {
+		return errors.New("the disk is too full")
+	}
+	return ErrNoRoom
 }
 
 // readsCurrent is holdsCurrent for bytes that have been checked. The store drops and reports a damaged body.

@@ -315,3 +315,33 @@ func TestTheMemoryOfACopyThatHasWaitedIsNotReused(t *testing.T) {
 		t.Error("a later read may write over it")
 	}
 }
+
+// Bug 1458.
+func TestReleasingBundledBackupsTakesNoSyncForEach(t *testing.T) {
+	t.Parallel()
+	d := newDisk(1)
+	s := open(t, d)
+	notes := putNotes(t, s, 0, 300, Pinned)
+	pass(s, time.Minute)
+	s.Drive(true)
+	for _, n := range notes {
+		i, _ := s.Find(n.Key())
+		ok(t, s.Update(Body{Index: i, Version: n.Version}))
+	}
+	syncs := 0
+	for b := s.Work(); b != nil; b = s.Work() {
+		syncs += b.fileSyncs
+		b.Run(d)
+		s.Finish(b)
+	}
+	ok(t, s.Close())
+	if s = open(t, d); syncs > 0 || len(s.Problems()) > 0 {
+		t.Errorf("it took %d syncs of bodies, and left the problems %q", syncs, s.Problems())
+	}
+	for _, n := range notes {
+		i, _ := s.Find(n.Key())
+		if b, _ := s.Held(i); b.Role != Copy || !bytes.Equal(must(s.Get(i, n.Version)).Bytes, n.Bytes) {
+			t.Fatalf("%s is held as %+v", n.Name, b)
+		}
+	}
+}

@@ -93,7 +93,7 @@ func (s *Store) takeChanges(b *Batch) (durable bool) {
 		}
 		if durable = true; s.slow && c.fitsBundle() {
 			b.backups.add(c)
-		} else if c.data != nil || c.recasts() && s.bundles.Has(c.from) {
+		} else if c.data != nil && !c.isNewCopy() || c.recasts() && s.bundles.Has(c.from) {
 			b.fileSyncs++
 		} else if c.removes() {
 			s.markBodyUnlogged(c.was[0].id())

@@ -83,7 +83,21 @@ func (s *Store) Update(b Body) error {
 	next := *s.slot(n)
 	b.Bytes = next.Bytes
 	next.Body = b
-	return s.install(next, nil)
+	return s.install(next, s.unbundledCopy(next))
+}
+
+// unbundledCopy returns the bytes of a bundle's pinned member that is to become a copy, or nil.
+// Renaming it would take a sync of its own, and a merge can release thousands. A new copy takes none.
+func (s *Store) unbundledCopy(next slot) []byte {
+	old := s.slot(s.slotOf[next.id()])
+	if next.Role != Copy || old.Role != Pinned || s.fs.Locate(old.file).File == "" || !s.takesCopy(old.Bytes) {
+		return nil
+	}
+	data, err := s.load(old)
+	if _, err := s.check(old, s.Entry(old.Index).Key, data, err); err != nil {
+		return nil // the renaming, or the next read, meets it
+	}
+	return data
 }
 
 func (s *Store) checkOrder(b *Body) error {
@@ -118,7 +132,8 @@ func (s *Store) install(next slot, data []byte) error {
 		old := s.unshelve(n)
 		c.was, next.listed = append(c.was, old), next.listed || old.listed
 		// One version never has two durable files, which could disagree on its role.
-		if old.Role != Copy || next.Role == Copy {
+		unbundled := data != nil && next.Role == Copy && old.Role == Pinned && s.fs.Locate(old.file).File != ""
+		if (old.Role != Copy || next.Role == Copy) && !unbundled {
 			c.from = old.file
 		}
 	}

@@ -8,6 +8,6 @@
 
 **Not chosen, on paper.** A mark in the stored type would be signed and cross by courier, but b5f928ba would serve it as part of the content type.
 
-**Left.** A version from an earlier release or from an import is still counted unpacked by a device that lacks it.
+**Left.** A version from an earlier release or from an import is still counted unpacked by a device that lacks it. An export does not give the packed size, and the news goes out before the chunks are read. No fix was tried, and `TestAKeepCountsAnImportedLayerByItsPackedSize` is marked.
 
 **Test.** `TestWhetherALargeKeepFitsGoesByItsPackedSize` failed before for a layer. A photo that cannot fit is still refused.

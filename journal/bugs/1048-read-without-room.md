@@ -6,7 +6,7 @@
 
 **Fix.** Such a read is told `no-room`.
 
-**Open.** The item is in the island, so the seed still breaks `unreadable-at-end`, and we have left that rule as it is. To fetch it anyway would break the promise that partial transfers stay within the budget. Not yet tried: moving displaced bodies to a device with room, which that seed does not have.
+**Open.** The item is in the island, so the seed still breaks `unreadable-at-end`, and we have left that rule as it is. A body must be whole before its signature can be checked, partial transfers must stay within the budget, and no backup may be evicted. So only moving backups to another device could make the room. That seed has none with room, and neither has the marked test, where no answer but the refusal keeps all three promises. Where another has room, backups already move on, as `TestBackupsThatLeaveNoRoomForAReadMoveOn` shows. Moving displaced bodies too was not tried.
 
 **Cost.** Reads have a sixth reason.
 

@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `TestAHandoverSaysThatABodyCannotBeRead`. The count of versions in doubt has none.
+**Test.** `TestAHandoverSaysThatABodyCannotBeRead` and `TestAHandoverInDoubtSaysSoAndEndsWithTheNews`.

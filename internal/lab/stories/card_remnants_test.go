@@ -8,9 +8,11 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/wire"
 )
 
 // Bug 1418.
@@ -87,4 +89,24 @@ func TestAQueuedWriteIsSavedOnACardThatIsKeptFull(t *testing.T) {
 	}
 	s.Play(owner, scenario.DiskOK)
 	s.Within(time.Minute, "it is saved", isSaved)
+}
+
+// Bug 1422.
+func TestAHandoverInDoubtSaysSoAndEndsWithTheNews(t *testing.T) {
+	t.Parallel()
+	s := beginUnder(t, "lru", crew(4, 3000, 3000))
+	s.walk(hill, backup, newcomer)
+	s.expectToRead(s.Save(owner, note), colleague)
+	s.Play(colleague, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
+	s.Drop = func(frame medium.Delivery, _ int) bool {
+		return frame.From == colleague && (s.bringsNews(frame) || s.carriesKind(frame, wire.Custody) || s.carriesKind(frame, wire.Found))
+	}
+	s.Place(colleague, beside(hill, colleague))
+	s.RunFor(70 * time.Second)
+	isSafe := s.handsOverTo(backup, newcomer)
+	if isSafe() || s.Node(backup).Holdup().Doubted == 0 {
+		t.Errorf("it is held up by %+v", s.Node(backup).Holdup())
+	}
+	s.Drop = nil
+	s.Within(2*time.Minute, "the handover is safe", isSafe)
 }
