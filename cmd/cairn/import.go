@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +29,8 @@ device those that it lacks. Importing twice is harmless. It exits 1 if any is re
 or if they do not all fit.
 
 A FOLDER stands for its *.cairn files. Each file is imported and reported by itself,
-so on a small budget a later one can evict what an earlier one brought.
+the latest last. Those with versions that the device had not listed must fit together.
+What the others brought can be evicted.
 
 FILE may also be one that "cairn revoke" wrote. The device then tells all that it meets.
 It exits 2 if a device that the file was to revoke has a replacement that stays trusted.`,
@@ -36,27 +39,58 @@ It exits 2 if a device that the file was to revoke has a replacement that stays 
 		files := exportsAmong(args)
 		switch {
 		case len(args) == 0:
-			return s.importAndReport(stopped, "-", "")
+			return s.importAndReport(stopped, "-")
 		case len(files) == 0:
 			return badInput(fmt.Errorf("%s is a folder with no *.cairn file: \"cairn put NAME %[1]s\" saves its files, and \"cairn restore\" an unpacked export", args[0]))
 		case len(args) == 1 && files[0] == args[0]:
-			return s.importAndReport(stopped, files[0], "")
+			return s.importAndReport(stopped, files[0])
 		}
-		var failures []error
-		for _, path := range files { // a bad file must not keep out the news in the others
-			if err := s.importAndReport(stopped, path, path+": "); s.ctx.Err() != nil {
-				return cmp.Or(err, s.ctx.Err())
-			} else if err != nil {
-				failures = append(failures, fmt.Errorf("%s: %w", path, err))
-			}
-		}
-		return errors.Join(failures...)
+		return s.importEach(stopped, files)
 	})
 	stopped.addFlags(command)
 }
 
-func (s *session) importAndReport(stopped stoppedDevice, path, label string) error {
-	imported, err := s.importFile(stopped, path)
+// importEach takes the latest file last, since each can evict what the earlier ones have brought.
+func (s *session) importEach(stopped stoppedDevice, files []string) error {
+	slices.SortStableFunc(files, func(a, b string) int { return writtenAt(a).Compare(writtenAt(b)) })
+	var failures []error
+	var withNews []string
+	mayHaveEvicted := false
+	for _, path := range files { // a bad file must not keep out the news in the others
+		imported, err := s.importFiles(stopped, path)
+		mayHaveEvicted = mayHaveEvicted || len(withNews) > 0 && (imported.Fresh > 0 || err != nil)
+		if err = s.reportImport(imported, err, path+": "); s.ctx.Err() != nil {
+			return cmp.Or(err, s.ctx.Err())
+		} else if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", path, err))
+		} else if imported.News > 0 && !writtenAt(path).IsZero() {
+			withNews = append(withNews, path)
+		}
+	}
+	if mayHaveEvicted { // no later export will carry those again, so they must fit together
+		together, err := s.importFiles(stopped, withNews...)
+		if err == nil && together.Refused > 0 {
+			err = fmt.Errorf("the files with new versions do not fit together: %w", refusedVersions(together.Refused, together.Reasons))
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+// writtenAt is zero for a pipe, which cannot be read twice.
+func writtenAt(path string) (at time.Time) {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() { // its import tells of an error
+		at = info.ModTime()
+	}
+	return at
+}
+
+func (s *session) importAndReport(stopped stoppedDevice, path string) error {
+	imported, err := s.importFiles(stopped, path)
+	return s.reportImport(imported, err, "")
+}
+
+func (s *session) reportImport(imported client.Imported, err error, label string) error {
 	switch revoked := strings.Join(imported.Revoked, ", "); {
 	case errors.Is(err, archive.ErrBadFile):
 		return badInput(err)
@@ -74,15 +108,20 @@ func (s *session) importAndReport(stopped stoppedDevice, path, label string) err
 	return err
 }
 
-func (s *session) importFile(stopped stoppedDevice, path string) (imported client.Imported, err error) {
+// importFiles takes them as one.
+func (s *session) importFiles(stopped stoppedDevice, paths ...string) (imported client.Imported, err error) {
 	var source io.Reader
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return imported, badInput(err)
+	if paths[0] != "-" {
+		var files []io.Reader
+		for _, path := range paths {
+			file, err := os.Open(path)
+			if err != nil {
+				return imported, badInput(err)
+			}
+			defer file.Close()
+			files = append(files, file)
 		}
-		defer file.Close()
-		source = file
+		source = io.MultiReader(files...)
 	} else if isTerminal(s.in) {
 		return imported, badInput(errors.New("name a FILE that \"cairn export\" or \"cairn revoke\" wrote"))
 	} else {

@@ -916,12 +916,13 @@ components:
     Imported:
       type: object
       required: [fresh, known, refused, reasons]
-      properties: {fresh: *count, known: *count, refused: *count, reasons: &texts {type: array, items: *text}, revoked: *texts}
+      properties: {fresh: *count, news: {type: integer, description: "Of the fresh ones, those that the device had not even listed."}, known: *count, refused: *count, reasons: &texts {type: array, items: *text}, revoked: *texts}
     Restored:
       type: object
       required: [fresh, known, refused, reasons, without_backup]
       properties:
         fresh: *count
+        news: *count
         known: *count
         refused: *count
         reasons: *texts

@@ -18,6 +18,7 @@ type Device interface {
 	Identity() *identity.Identity
 	Wall() time.Time
 	List(core.Query) core.Page
+	Entry(owner, name string) core.Listed
 	OtherDevices() []core.OtherDevice
 	Export(owner, name string) (s *item.Sealed, age time.Duration, ok bool)
 	Chunk(owner, name string, c item.Chunk) (*item.Sealed, error)

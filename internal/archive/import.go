@@ -47,7 +47,7 @@ func Restore(r io.Reader, d Device) (schema.Imported, error) {
 type taken struct {
 	owner, name  string
 	version      item.Version
-	fresh        bool
+	fresh, news  bool
 	bytes        int
 	chunkErr     error
 	chunksToCome int // in the file
@@ -76,6 +76,7 @@ func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (res
 		if head.acceptance != nil && d.IsAccepted(sealed, head.acceptance) {
 			flags = append(slices.Clip(flags), core.Accepted)
 		}
+		news := isNews(d, sealed)
 		fresh, err := false, errRecordDamaged
 		if intact {
 			fresh, err = d.Import(sealed, age.Duration, flags...)
@@ -92,7 +93,7 @@ func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (res
 			result.Refused++
 			result.Reasons = addReason(result.Reasons, len(all)+result.Refused, sealed, err)
 		} else if s, err := item.Parse(sealed); err == nil {
-			all = append(all, taken{s.Owner, s.Name, s.Version, fresh, s.Size, nil, len(s.List().Chunks)})
+			all = append(all, taken{s.Owner, s.Name, s.Version, fresh, news, s.Size, nil, len(s.List().Chunks)})
 		}
 		return nil
 	})
@@ -115,6 +116,11 @@ func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (res
 	return result, err
 }
 
+func isNews(d Device, sealed []byte) bool {
+	c, _, err := item.ParseHead(sealed)
+	return err == nil && !c.IsChunk() && d.Entry(c.Owner, c.Name).Version < c.Version
+}
+
 func keysOf(versions []taken) (keys []item.Key) {
 	for _, t := range versions {
 		keys = append(keys, t.key())
@@ -129,7 +135,9 @@ func (t taken) count(result *schema.Imported, refusal error) {
 			result.Reasons = append(result.Reasons, fmt.Sprintf("%s/%s: %v", t.owner, t.name, refusal))
 		}
 	case t.fresh:
-		result.Fresh++
+		if result.Fresh++; t.news {
+			result.News++
+		}
 	default:
 		result.Known++
 	}

@@ -29,7 +29,8 @@ func (n *Node) startChunks() {
 		},
 	})
 	n.cache.InUse = func(i store.Index) bool {
-		return slices.ContainsFunc(n.fetching.list, func(f *fetch) bool { return f.item == i && !f.ahead })
+		return n.fetching.importing && n.fetching.imported.has(i) ||
+			slices.ContainsFunc(n.fetching.list, func(f *fetch) bool { return f.item == i && !f.ahead })
 	}
 	n.fetching.worth, n.fetching.filling = map[store.Index]float32{}, map[store.Index]bool{}
 }
@@ -102,6 +103,7 @@ func (n *Node) UseFile() (done func()) {
 		if n.fetching.files--; n.fetching.files > 0 {
 			return
 		}
+		n.fetching.imported = nil
 		n.endFetches(func(f *fetch) bool {
 			if f.fileDone == nil {
 				return false

@@ -55,6 +55,8 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration, flags ...Im
 	if err != nil {
 		return false, err
 	}
+	n.fetching.importing = true
+	defer func() { n.fetching.importing = false }()
 	if s.IsChunk() {
 		return n.importChunk(s)
 	}
@@ -73,6 +75,9 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration, flags ...Im
 		return false, err
 	}
 	i, _ := n.store.Find(s.Key())
+	if n.fetching.files > 0 && n.store.Entry(i).Version == s.Version {
+		n.fetching.imported.set(i, true)
+	}
 	if n.hold(i, s); s.Deleted || n.store.Entry(i).Version > s.Version || n.readsCurrent(i) {
 		return n.news.Count() > before, nil
 	}

@@ -64,12 +64,14 @@ func (f *fetch) lend() (done func()) {
 
 // fetching is the large versions that are being read or completed.
 type fetching struct {
-	list    []*fetch
-	worth   map[store.Index]float32 // of the chunks that are asked for ahead
-	filling map[store.Index]bool    // those of them that only complete a base
-	files   int                     // that are being imported or exported
-	due     bool
-	swept   bool // the chunks from before the start are being read back, or have been
+	list      []*fetch
+	worth     map[store.Index]float32 // of the chunks that are asked for ahead
+	filling   map[store.Index]bool    // those of them that only complete a base
+	files     int                     // that are being imported or exported
+	imported  flags                   // the items that those have brought. A file must evict other copies, not its own
+	importing bool                    // just now. For anything else, such as a backup, those give way like any copy
+	due       bool
+	swept     bool // the chunks from before the start are being read back, or have been
 }
 
 // fetchOf finds or begins a fetch.

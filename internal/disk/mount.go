@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -24,7 +25,14 @@ type mount struct {
 	handle   *os.File // holds the lock
 	info     os.FileInfo
 	id       folderID
-	mounting [2]uint64 // its device, and its number if the system gives that
+	mounting [3]uint64 // its device, and its number if the system gives that
+	place    place
+}
+
+// place tells a card from the disk under its mount point, which may have the copy that the folder was moved from.
+type place struct {
+	kind  int64 // of file system
+	depth int   // below the mount point
 }
 
 // folderID is the same in any mounting of some file systems. Others number themselves by their block device, and FAT numbers its inodes anew.
@@ -46,7 +54,7 @@ func (d *Dir) readLabel() string {
 
 // isAgain reports whether m is this folder in another mounting. A copy that is moved into its place in the same one is not.
 func (d *Dir) isAgain(m mount) bool {
-	return m.id == d.id || d.label != "" && d.label == d.readLabel() && m.mounting != d.mounting
+	return m.id == d.id || d.label != "" && d.label == d.readLabel() && m.mounting != d.mounting && m.place == d.place
 }
 
 func openMount(path string) (m mount, err error) {
@@ -60,11 +68,21 @@ func openMount(path string) (m mount, err error) {
 	if err != nil {
 		return m, errors.Join(err, m.handle.Close())
 	}
-	var more unix.Statx_t
-	_ = unix.Statx(int(m.handle.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &more) // failing that, the device must tell
-	folder := m.info.Sys().(*syscall.Stat_t)
-	m.id, m.mounting = folderID{system.Fsid, folder.Ino}, [2]uint64{folder.Dev, more.Mnt_id}
+	m.id, m.mounting = folderID{system.Fsid, m.info.Sys().(*syscall.Stat_t).Ino}, m.mountingAbove(0)
+	for m.place.kind = int64(system.Type); m.place.depth < maxDepth && m.mountingAbove(m.place.depth+1) == m.mounting; {
+		m.place.depth++
+	}
 	return m, nil
+}
+
+// maxDepth ends the way up on the root's file system, whose top is its own parent.
+const maxDepth = 64
+
+// mountingAbove returns that of the folder so many levels up.
+func (m mount) mountingAbove(levels int) [3]uint64 {
+	var info unix.Statx_t
+	_ = unix.Statx(int(m.handle.Fd()), "."+strings.Repeat("/..", levels), 0, unix.STATX_MNT_ID, &info) // failing that, no mounting counts as new
+	return [3]uint64{uint64(info.Dev_major), uint64(info.Dev_minor), info.Mnt_id}
 }
 
 func (m mount) lock() error {

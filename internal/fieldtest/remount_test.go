@@ -62,3 +62,19 @@ func mountAgain(t *testing.T, meanwhile func(ada *device, image string)) {
 		t.Errorf("a second process opens the folder: %v", err)
 	}
 }
+
+// Bug 1420.
+func TestACopyUnderTheMountPointIsNotTakenForTheCard(t *testing.T) {
+	t.Parallel()
+	ada, _ := pair(t, func(*device) {}, "mkfs.ext4")
+	at, image := ada.path("moved"), ada.path("moved.img")
+	ada.run("sh", "-c", `mkdir "$0" && echo label > "$0/format" && mkfs.ext4 -q -d "$0" "$1" 16M && mount -o loop "$1" "$0"`, at, image)
+	folder, err := disk.Open(at)
+	if ada.run("umount", "--lazy", at); err != nil {
+		t.Fatal(err)
+	}
+	defer folder.Close()
+	if folder.WriteFile("body", nil) == nil {
+		t.Error("the copy has been written to")
+	}
+}

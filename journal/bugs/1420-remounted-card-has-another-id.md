@@ -8,6 +8,8 @@
 
 **Fix.** On a new mount it is also known by the text of its `format` file, which has the disk ID. The outbox goes by its parent's. An earlier copy has that text too, so after any remount the node reads back the small bodies that a partner counts on, as it did its chunks.
 
-**Cost.** Those reads.
+**That caused another.** A second tester had moved the folder to a card, and left the old one under the mount point. When the card dropped off, the node wrote there, and after a restart served an older text. So the new mount must also be of the same kind, and at the same mount point.
 
-**Test.** `TestACardThatComesBackWithAnotherIDNeedsNoRestart` in `internal/fieldtest` failed before.
+**Cost.** Those reads. A copy on another such card passes for the folder.
+
+**Test.** `TestACardThatComesBackWithAnotherIDNeedsNoRestart` and `TestACopyUnderTheMountPointIsNotTakenForTheCard` in `internal/fieldtest` failed before.

@@ -3,6 +3,7 @@ package schema
 // Imported counts what an import did with a file's versions.
 type Imported struct {
 	Fresh   int      `json:"fresh"`             // new to this device
+	News    int      `json:"news,omitempty"`    // of those, the ones that it had not even listed
 	Known   int      `json:"known"`             // already here, or superseded
 	Refused int      `json:"refused"`           // forged, damaged or without room
 	Reasons []string `json:"reasons"`           // for the first few refusals
