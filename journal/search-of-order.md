@@ -57,3 +57,4 @@ Each run was on a later tree than the one before, and later changes redraw its s
 | 67016623 | `latest-not-on-top` | The product's: [bug 1456](bugs/1456-own-clock-passes-for-anothers.md) |
 | 67005574 | `unreadable-at-end` | The product's: displaced bodies leave no room for a read, as in [bug 1048](bugs/1048-read-without-room.md) |
 | 67019383 | `let-go-early` | The checker's, which is left as it is. A third gave way 4 s after its owner had lost its disk unnoticed. The checker allows for that only if the owner had reported its pin, or nothing |
+| 69005903 | `signed-out-of-order` | The product's: [bug 1471](bugs/1471-refused-pipelined-edit-passes-correction.md) |

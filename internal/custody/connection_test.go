@@ -136,3 +136,22 @@ func TestAQueuedEditTakesNoDeletionAlongPastASignedOne(t *testing.T) { // bug 14
 		t.Errorf("the later deletion gets %+v, and the earlier %+v", c.results[1000], c.results[1001])
 	}
 }
+
+func TestARefusedEditsRepeatStaysBehindItsCorrectionOnTheSameConnection(t *testing.T) { // bug 1471
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	c.run(20 * time.Second)
+	edit, correction, sent := firstTry("gate is safe", "a"), firstTry("gas leak", "b"), c.now
+	piped := []writing.Request{edit, correction}
+	for n := range piped {
+		piped[n].Arrived, piped[n].Connection = owner.clock()+time.Duration(n), 7
+	}
+	c.step()
+	owner.expect(writing.Saved, firstTry("not searched", "c"))
+	c.run(time.Second)
+	owner.writer().Note(c.repeatOf(correction, sent))
+	owner.writer().Cancel(owner.begin(piped[0]))
+	owner.expect(writing.Saved, piped[1])
+	owner.expectUnconfirmed(writing.Superseded, c.repeatOf(edit, sent))
+	c.expectOnTop("gas leak")
+}

@@ -134,11 +134,17 @@ func (wr *Writer) hasLost(r *receipt) bool {
 // ticket gives a write its ticket, or corrects that by one more request.
 func (wr *Writer) ticket(known *receipt, r Request) {
 	before, try := known.ticket, wr.tryOf(r)
+	var met []*receipt
 	if signed := wr.receipts.byVersion[holding.VersionID{Key: known.key, Version: wr.signed[known.key].Last}]; signed != nil && known.request != 0 {
-		try = try.Behind(wr.run, signed.ticket)
+		if moved := try.Behind(wr.run, signed.ticket); moved.Arrived != try.Arrived {
+			try, met = moved, slices.Clone(wr.receipts.recent)
+		}
 	}
-	for _, ahead := range wr.queues[known.key] { // that can give a connection's requests one time, and they are read in their order
-		if t := ahead.ticket; ahead.receipt != known && try.Kind == order.First && try.Connection != 0 && t.Connection == try.Connection && t.Run == wr.run {
+	for _, w := range wr.queues[known.key] {
+		met = append(met, w.receipt)
+	}
+	for _, ahead := range met { // that can give a connection's requests one time, and they are read in their order
+		if t := ahead.ticket; ahead != known && ahead.key == known.key && try.Kind == order.First && try.Connection != 0 && t.Connection == try.Connection && t.Run == wr.run {
 			try.Arrived = max(try.Arrived, t.Latest+1)
 		}
 	}
