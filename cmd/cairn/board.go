@@ -64,6 +64,7 @@ func (o *boardOptions) run(s *session, args []string) error {
 	}
 	if err == nil {
 		s.noteQueuedOn(b)
+		s.noteDeliveredOn(b)
 	}
 	if b.Behind {
 		fmt.Fprintln(s.log, behindWarning)

@@ -64,7 +64,7 @@ func (s *session) isAboutQueued(owner, name string, queued []client.QueuedWrite)
 	}
 	wasRead := func(q client.QueuedWrite) bool { return !q.Delete && s.hasSeenQueued(q) }
 	if _, _, isRecord := board.KindOf(name); isRecord && !last.Delete && slices.ContainsFunc(queued, wasRead) { // which has no version to name
-		return false, s.changedSinceQueued(owner, name)
+		return false, s.changedUnread(owner, name)
 	}
 	_, read, err := s.lastSeen(owner, name, io.Discard)
 	if read {
@@ -73,7 +73,7 @@ func (s *session) isAboutQueued(owner, name string, queued []client.QueuedWrite)
 	return !read, err
 }
 
-func (s *session) changedSinceQueued(owner, name string) error {
+func (s *session) changedUnread(owner, name string) error {
 	return s.failedOn(owner, name, &client.Error{
 		Kind: client.ErrConditionFailed, Reason: "changed-unseen", Detail: `Not written. Since you last read or wrote this record, an edit has been queued or saved. Read "cairn board" first.`,
 	})
@@ -127,9 +127,11 @@ func (s *session) lastSeen(owner, name string, log io.Writer) (version uint64, r
 	if floor != 0 && floor < listed.Version && owner == status.Device && s.wasQueued(id, listed.Version, floor) {
 		floor = listed.Version
 	}
-	if _, _, isRecord := board.KindOf(name); isRecord && floor < listed.Version && lastSawQueued(id, floor) {
+	if _, _, isRecord := board.KindOf(name); isRecord && isUndelivered(id, floor) && listed.Held && floor == listed.Version {
+		return 0, false, s.changedUnread(owner, name)
+	} else if isRecord && floor < listed.Version && lastSawQueued(id, floor) {
 		if !wasShownQueued(id, listed, asked) {
-			return 0, false, s.changedSinceQueued(owner, name)
+			return 0, false, s.changedUnread(owner, name)
 		}
 		floor = listed.Version
 	}

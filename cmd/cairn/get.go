@@ -63,7 +63,7 @@ func (o *getOptions) run(s *session, args []string) error {
 		fields := versionJSON(got, err != nil)
 		fields["follow_ups"] = followUps
 		if err := printJSON(s.out, fields); err != nil {
-			return err
+			return s.noteUndelivered(got, err)
 		}
 	}
 	if err != nil {
@@ -72,7 +72,7 @@ func (o *getOptions) run(s *session, args []string) error {
 	fmt.Fprintf(s.log, "%s/%s: owner %[1]s, %[3]s\n", got.Owner, name, describeVersion(got))
 	s.tellFollowUps(followUps)
 	if err := o.deliver(s, got); err != nil || o.Preview && !s.isWhole(got) { // no later write may count on a preview
-		return err
+		return s.noteUndelivered(got, err)
 	}
 	return s.noteShown(got)
 }
