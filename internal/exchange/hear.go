@@ -40,9 +40,11 @@ func (x *Exchange) HearWants(now, toldAt time.Duration, from item.DeviceID, r *w
 			x.groupHas(now, e, from, w.empty())
 		}
 		if w.from = from; w.empty() {
+			e.endPlea(now, from)
 			e.withdraw(now, from)
 		} else {
 			x.Inventory.Lacks(from, i)
+			x.hearPlea(now, e, &w)
 			e.put(now, w)
 		}
 		if x.offer(e) {
@@ -103,7 +105,7 @@ func (x *Exchange) Learned(now time.Duration, i store.Index) {
 	e := x.table.find(i)
 	if e != nil {
 		x.dropJob(e)
-		e.pool = nil
+		e.pool, e.plea = nil, nil
 		e.wants, e.told, e.inVain, e.inGroupAt = e.wants[:0], want{}, 0, wire.LongAgo
 	}
 	if x.Plain || !x.Inventory.Near(i) || x.Store.Entry(i).Deleted {
@@ -143,6 +145,7 @@ func (x *Exchange) Arrived(now time.Duration, i store.Index) {
 		}
 		e.pursued, e.deadline, e.hunger = false, wire.LongAgo, hunger{}
 	}
+	x.answerPlea(now, e)
 	if x.offer(e); x.owesWord(now, e) || now < x.fresh[i] {
 		x.prompt(e, now+x.turnToSpeak())
 	} else if e.told.stands(now) {

@@ -16,6 +16,10 @@ const (
 	worthAFrame = 1000
 	// longestPause is the most time between two tellings of a want that has come to nothing.
 	longestPause = 10 * time.Minute
+	// Nobody tells when a distant holder is back, so what the user keeps is asked for every keptPause.
+	keptPause = time.Minute
+	// LeastKeptReads is what a kept item is still worth after a few hops.
+	LeastKeptReads = 100
 	// wayLasts is how long a way that has brought one item is likely to bring another.
 	wayLasts = time.Minute
 	// priceMargin is how far under the price a want is still told: others may add theirs, and the price may fall.
@@ -121,7 +125,7 @@ func (x *Exchange) consider(now time.Duration, e *entry, least int) {
 	if w.empty() && !x.leftToPull(now, e, from) {
 		e.pursued = false // it is among the wishes again once there is room
 	}
-	if !x.due(now, e, &w) {
+	if w.inRush || !x.due(now, e, &w) {
 		return
 	}
 	// Taking a want back saves as much air as it would have been given.
@@ -152,7 +156,7 @@ func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
 		again = e.toldAt + x.idlePause(now, e, w)
 	} else if spare && x.encouraged(e) {
 		again = min(again, x.telling.metAt+listPeriods*x.Air.Period()) // what it waited behind has come, and it has not followed
-	} else if !spare && x.refreshIsLate(now, e) && x.outbids(now, e, w) {
+	} else if !spare && e.pursued && x.outbids(now, e, w) {
 		again = e.toldAt + 2*listPeriods*x.Air.Period() // it would have come by now, so its holders have probably lost the list
 	}
 	if x.telling.floorAt == now {
@@ -173,6 +177,9 @@ func (x *Exchange) idlePause(now time.Duration, e *entry, w *want) time.Duration
 	tries := min(e.inVain, 10)
 	if renewed := w.is(passed) && w.until > e.told.until+lifeUnit; renewed || e.pursued && x.telling.metAt > e.pursuedAt && now < x.telling.metAt+wayLasts {
 		tries = min(tries, fairTries)
+	}
+	if !w.is(passed) && w.once.Amount() >= LeastKeptReads {
+		return min(x.Air.Period()*2<<tries, keptPause)
 	}
 	return min(x.Air.Period()*2<<tries, longestPause)
 }

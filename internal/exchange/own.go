@@ -16,7 +16,7 @@ const (
 	// A want's way is counted in these: a good hop between groups, and one within a group, which the members gain by too.
 	goodHop, memberHop = 4, 2
 	// An outdated copy is due to be current within refreshWithin. Most are by refreshLateAfter, at their usual worth.
-	// The rest count for lateRefreshReads until it is too late (journal/talk.md).
+	// The rest count for lateRefreshReads (journal/talk.md), and as much again for each further such time, so that no price keeps one out for good.
 	refreshLateAfter, refreshWithin, lateRefreshReads = 10 * time.Second, time.Minute, 8
 	// vitalReads is the worth of a version that a write waits for. Passed on a dozen times, it still outranks any reads.
 	vitalReads, leastVital = 1e10, 1e6
@@ -56,8 +56,8 @@ func (x *Exchange) ownWant(now time.Duration, e *entry, from source) want {
 	}
 	worth := x.Host.Worth(e.index)
 	once := worth.Own
-	if once > 0 && x.refreshIsLate(now, e) {
-		once = max(once, lateRefreshReads)
+	if once > 0 {
+		once = max(once, x.lateReads(now, e, from))
 	}
 	if !from.inGroup && worth.Group > once {
 		once, w.flags = once+worth.Group, forGroup
@@ -70,7 +70,7 @@ func (x *Exchange) ownWant(now time.Duration, e *entry, from source) want {
 		w.waiting, w.deadline = air.Scale(e.waiting), e.deadline
 	}
 	x.passOn(now, e, &w, from)
-	if w.empty() {
+	if x.followPlea(now, e, &w); w.empty() {
 		w = want{until: now + wantLife}
 	}
 	if from.usable() && (!e.found || e.inVain < 2) || x.wayFound(now, e, &w) || x.justLost(now, e) || w.waits(now) && x.comesFromAfar(e.index) {
@@ -89,9 +89,14 @@ func (x *Exchange) ownWant(now time.Duration, e *entry, from source) want {
 	return w
 }
 
-func (x *Exchange) refreshIsLate(now time.Duration, e *entry) bool {
+// lateReads is what an outdated copy's wait has made its refresh worth. Once it is overdue, that is spent only on a holder in reach.
+func (x *Exchange) lateReads(now time.Duration, e *entry, from source) float32 {
 	_, outdated := x.Store.Held(e.index)
-	return outdated && e.pursued && now > e.pursuedAt+refreshLateAfter && now < e.pursuedAt+refreshWithin
+	waited := now - e.pursuedAt
+	if !outdated || !e.pursued || waited <= refreshLateAfter || waited >= refreshWithin && !from.usable() {
+		return 0
+	}
+	return min(lateRefreshReads*float32(1+waited/refreshWithin), starvedReads/2)
 }
 
 // passOn raises this device's want to what it could do for a neighbour.

@@ -26,9 +26,11 @@ func (x *Exchange) heedPatient(now time.Duration, w *want) {
 	}
 }
 
-// heldBack reports whether sending an item at this grade must wait for such a read.
+// heldBack reports whether sending an item at this grade must wait for such a read, or for a plea.
 func (x *Exchange) heldBack(now time.Duration, e *entry, grade air.Grade) bool {
-	if grade >= unhurried || now >= x.patientUntil {
+	if x.yieldsToPleas(now, e, grade) {
+		return true
+	} else if grade >= unhurried || now >= x.patientUntil {
 		return false
 	} else if now < x.legs[e.index].until {
 		return x.nextHop(now, e) == nil

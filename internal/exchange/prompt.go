@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/wire"
 )
 
@@ -71,6 +72,9 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 		}
 		return 0
 	}
+	if w.inRush {
+		return x.tellPlea(now, e, w, from)
+	}
 	grade, pause := x.grade(now, e, &w, from), x.Air.Period()/2
 	if !w.waits(now) && !starving && !x.Host.Urgent(e.index) && !x.lost(e) && x.Air.WritesFollow(now) {
 		return now + pause // its frame would only collide with theirs
@@ -131,16 +135,18 @@ func (x *Exchange) worthRetrying(now time.Duration, e *entry, w *want) bool {
 
 // leadsOn reports whether this device hears another group, or a member that no waiting neighbour does. A group can be strung out in a row.
 func (x *Exchange) leadsOn(now time.Duration, e *entry) bool {
-	if x.audience.frontier >= worstLink {
-		return true
-	}
+	return x.audience.frontier >= worstLink || !x.unreached(now, e).Empty()
+}
+
+// unreached returns the good neighbours that no waiting one reaches.
+func (x *Exchange) unreached(now time.Duration, e *entry) link.Mask {
 	unreached := x.Links.Good()
 	for at := range e.wants {
 		if w := &e.wants[at]; w.waits(now) {
 			unreached = unreached.Without(x.Links.Covered(w.from))
 		}
 	}
-	return unreached.Count() > 0
+	return unreached
 }
 
 // owesWord reports whether members are still asking other groups for an item that has arrived here.

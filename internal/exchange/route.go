@@ -33,7 +33,7 @@ func (x *Exchange) routed(now time.Duration, w *want) bool {
 
 // farReaching reports whether a want is that of a read which gets a route. On busy air a brief one does not: each hop must then pay for itself.
 func (x *Exchange) farReaching(now time.Duration, w *want) bool {
-	return w.waits(now) && (now < x.patientUntil || x.Air.Spare(now))
+	return w.waits(now) && !w.inRush && (now < x.patientUntil || x.Air.Spare(now))
 }
 
 // nextHop returns the want of the neighbour through which a waiting read is nearest, or nil.

@@ -118,7 +118,7 @@ func (x *Exchange) Send(now time.Duration) time.Duration {
 		} else {
 			errand, next = nil, max(next, errandGrade)
 		}
-		if grade == 0 && now >= x.patientUntil {
+		if grade == 0 && now >= max(x.patientUntil, x.crowd.quietUntil) {
 			return wire.Never
 		} else if grade == 0 || errand == nil && s.job != nil && x.heldBack(now, s.job.entry, grade) {
 			return now + x.Air.Period()

@@ -40,6 +40,7 @@ type entry struct {
 	waiting   float32       // reads on this device,
 	deadline  time.Duration // until then
 	hunger    hunger
+	plea      *plea
 }
 
 // table holds the entries of the items that anybody nearby wants.

@@ -43,6 +43,9 @@ func (x *Exchange) Await(now time.Duration, i store.Index, deadline time.Duratio
 	ws.count, ws.at = ws.count*math.Exp(-float64(now-ws.at)/float64(waitMemory))+1, now
 	share := float32(min(fairWaits*waitMemory.Seconds()/ws.count, 1))
 	e, reads := x.table.entry(i), waitReads*share*share
+	if ws.count < fewWaits && x.mayPlead(i) {
+		reads = pleaReads
+	}
 	if x.InReach(i) {
 		x.miss(now, e)
 	}

@@ -43,6 +43,7 @@ type want struct {
 	waiting         air.Grade // if it does so by the deadline
 	missing         uint8     // the pieces that it still needs, or 0 for all
 	way             uint8     // the air that the item would still need after this device, in quarters of a good hop
+	inRush          bool      // it is a plea among many, see crowd.go
 	spent           bool      // the item has since been sent within its reach
 }
 

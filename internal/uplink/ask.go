@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/exchange"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
@@ -283,6 +284,15 @@ func (l *link) idlesOn(now time.Duration, ref transfer.Ref) bool {
 	return a != nil && a.Ref == ref && a.stands(now) && now > max(a.madeAt, l.asks.fedAt)+foundWithin+foundTrips*l.roundTrip
 }
 
+// rests reports whether an ask that has come to nothing is not to be made again yet.
+// Nobody tells when a holder is back, so what is kept rests for long only to leave its place to others.
+func (as *asks) rests(now time.Duration, a *ask, c *claim) bool {
+	if c.reads >= exchange.LeastKeptReads && as.standing[c.class] < maxAsks/2 && now >= a.until+askLife {
+		return false
+	}
+	return now < a.restUntil && c.reads <= 4*a.reads
+}
+
 func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
 	as := &l.asks
 	a := as.of[c.Key]
@@ -293,7 +303,7 @@ func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
 	case a == nil:
 	case a.covers(u.now, &c) && c.reads <= 4*max(a.reads, leastReads):
 		return true
-	case c.class <= Wanted && (u.now < a.restUntil && c.reads <= 4*a.reads || p != nil && p.from == l.ID):
+	case c.class <= Wanted && (as.rests(u.now, a, &c) || p != nil && p.from == l.ID):
 		return true
 	case c.class <= Wanted && as.inVain(u.now, c.Ref) && u.now > as.fedAt+askLife && c.reads < a.reads*echoShare && u.now < a.until+echoFor:
 		return true // an idle link has not brought it for more, and this may be that want come round a ring

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/sim"
@@ -34,8 +33,8 @@ func TestEverybodyInACrowdGetsANoteFromTwoHopsAway(t *testing.T) {
 		s.RunFor(5 * time.Second)
 		readers = slices.DeleteFunc(readers, func(device int) bool { return s.Await(reads[device]).Outcome == record.OK })
 	}
-	if judge := knownbug.Always(t, 161, `^([1-6]?\d|7[0-8]) readers`); len(readers) > 0 { // up to a quarter
-		judge.Errorf("%d readers were refused %d times", len(readers), tries)
+	if len(readers) > 0 {
+		t.Errorf("%d readers were refused %d times", len(readers), tries)
 	}
 	s.End()
 }

@@ -94,3 +94,33 @@ func TestAHazardPassesRelaysThatCannotStoreIt(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1469. Four crews stand in a row, and their photos need more air than there is.
+func TestAHazardPassesPhotosThatFillTheAir(t *testing.T) {
+	t.Parallel()
+	sc := crew(0)
+	var all, photos []int
+	for hop := range 4 {
+		all = append(all, addCrew(sc, 6, mobility.Point{X: float64(hop * simtest.Hop)})...)
+	}
+	for range 2 {
+		for member := range all {
+			photos = append(photos, addItems(sc, all[member%4*6+member/4], "photos/", 1, 200_000)...)
+			sc.Items[len(sc.Items)-1].Exists = false
+		}
+	}
+	hazard := addHazards(sc, owner, 1, 200)[0]
+	s := begin(t, sc)
+	s.RunFor(10 * time.Second)
+	for n, photo := range photos {
+		if n == len(photos)-20 { // 5 s before the end
+			s.Write(owner, owner, hazard, 200)
+		}
+		by := sc.Items[photo].Owner
+		s.Write(by, by, photo, 200_000)
+		s.RunFor(time.Second / 4)
+	}
+	if holders := s.holding(all, hazard); holders < len(all) {
+		t.Errorf("after 5 s, %d of %d devices have the hazard", holders, len(all))
+	}
+}
