@@ -75,7 +75,7 @@ func (x *Exchange) followPlea(now time.Duration, e *entry, w *want) {
 
 // hearPlea takes any want, before it is put in its entry.
 func (x *Exchange) hearPlea(now time.Duration, e *entry, w *want) {
-	if e.plea != nil && !e.unmet(now) {
+	if e.plea != nil && now < x.crowd.rushUntil && !e.unmet(now) {
 		x.standBy(now, e.plea)
 	}
 	if x.followPlea(now, e, w); !w.inRush {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/sim"
@@ -14,8 +15,24 @@ import (
 // This is the black box's audit, on half of its crowd. The notes that have to travel need about 7 s of the air.
 func TestEverybodyInACrowdGetsANoteFromTwoHopsAway(t *testing.T) {
 	t.Parallel()
+	if left := readAcrossCrowd(t, 12); left > 0 {
+		t.Errorf("%d readers were refused four times", left)
+	}
+}
+
+// No neighbour of the reader knows a holder, so the search has no direction.
+func TestEverybodyInACrowdGetsANoteFromThreeHopsAway(t *testing.T) {
+	t.Parallel()
+	left := readAcrossCrowd(t, 8)
+	if judge := knownbug.Expect(t, 161, `^[1-5]?\d readers`); left > 0 {
+		judge.Errorf("%d readers were refused four times", left)
+	}
+}
+
+// readAcrossCrowd has each device read a note from half the crowd's length away, and returns how many four tries leave without it.
+func readAcrossCrowd(t *testing.T, columns int) int {
 	longtest.Only(t, "it plays 312 devices")
-	const devices, columns, spacingM, tries = 312, 12, 15, 4
+	const devices, spacingM, tries = 312, 15, 4
 	sc := crew(0)
 	var notes []int
 	for device := range devices {
@@ -33,8 +50,6 @@ func TestEverybodyInACrowdGetsANoteFromTwoHopsAway(t *testing.T) {
 		s.RunFor(5 * time.Second)
 		readers = slices.DeleteFunc(readers, func(device int) bool { return s.Await(reads[device]).Outcome == record.OK })
 	}
-	if len(readers) > 0 {
-		t.Errorf("%d readers were refused %d times", len(readers), tries)
-	}
 	s.End()
+	return len(readers)
 }
