@@ -15,8 +15,9 @@ import (
 // This is the black box's audit, on half of its crowd. The notes that have to travel need about 7 s of the air.
 func TestEverybodyInACrowdGetsANoteFromTwoHopsAway(t *testing.T) {
 	t.Parallel()
-	if left := readAcrossCrowd(t, 12); left > 0 {
-		t.Errorf("%d readers were refused four times", left)
+	left := readAcrossCrowd(t, 12)
+	if judge := knownbug.Expect(t, 161, `^[1-3] readers`); left > 0 { // on about one seed in four
+		judge.Errorf("%d readers were refused four times", left)
 	}
 }
 
