@@ -6,7 +6,7 @@
 
 **Cause.** The hub fetched every chunk that was wanted at once, and dropped them before their turn on the slower link.
 
-**Fix.** It fetches for a link only as many as its free budget holds, or half of its room for transfers (`roomToRelay`). A waiting read's are not held back. In the simulator it is sent 7.6 MB and not 14.6, and the van has all after 128 s and not 222.
+**Fix.** It fetches for a link only as many as its free budget holds, or half of its room for transfers (`roomToRelay`). A waiting read's are not held back. In the simulator it is sent 7.6 MB and not 14.6, and the van has all after 128 s and not 222. On the real nodes it was 10.4 MB and 139 s, in one run.
 
 | Tried | Result |
 | --- | --- |
