@@ -13,11 +13,17 @@ import (
 
 // keepWordOfStatus is for a write over a standing status that does not say anew what its writer has seen, and so only mends its note.
 func (s *Server) keepWordOfStatus(write *core.WriteRequest) error {
-	_, name, _ := item.Followed(write.Name)
+	owner, name, _ := item.Followed(write.Name)
 	if kind, _, isRecord := board.KindOf(name); !isRecord || !kind.HasStatus(path.Base(write.Name)) || item.SameAsOf(write.Type).Version != 0 {
 		return nil
 	}
 	last, given := s.lastType(write.Name), item.MediaType(write.Type)
+	was, wasNamed := item.About(last)
+	about, named := item.About(given)
+	movesOn := named && about != was || !named && item.Look(owner) == item.Look(s.device.Identity().Device)
+	if others := s.threads().standing(owner, name).OthersUpTo(); wasNamed && was <= others && movesOn && (!named || about > others) {
+		return nil // it is the first word on the next record of that ID
+	}
 	if earlier, body := s.earlier(write); item.IsUrgent(last) != item.IsUrgent(write.Type) && item.MediaType(last) == given && earlier.Place == write.Place {
 		if before, _ := io.ReadAll(io.LimitReader(body, item.MaxUrgentBytes+1)); bytes.Equal(before, write.Body) {
 			return nil // it will be signed as the same version

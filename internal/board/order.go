@@ -38,12 +38,26 @@ func newOrder(words []word) order {
 	}
 	for i, w := range words {
 		o.saw[i], o.stepsBack[i] = map[int]bool{}, w.over > w.rank || w.rank == 0 || slices.Contains(w.saw, sawFurther)
+		isLost := func(name string) bool {
+			return len(name) == len(w.name()) && named[name] == nil && named[w.By+"/"+name] == nil
+		}
+		if slices.ContainsFunc(w.saw, isLost) { // it may have named a word that has been mended since
+			o.stepsBack[i] = o.stepsBack[i] || slices.ContainsFunc(words, func(other word) bool { return other.mended > 0 && other.rank > w.rank })
+		}
 		for next := slices.Clone(direct[i]); len(next) > 0; next = next[1:] {
 			if j := next[0]; j != i && !o.saw[i][j] {
 				o.saw[i][j], next = true, append(next, direct[j]...)
 				o.stepsBack[i] = o.stepsBack[i] || words[j].rank > w.rank
 			}
 		}
+	}
+	return o
+}
+
+// below notes the steps back from the status in the record's body, which has this rank. That may have been there before any edit.
+func (o order) below(own int) order {
+	for i, w := range o.words {
+		o.stepsBack[i] = o.stepsBack[i] || w.rank < own
 	}
 	return o
 }

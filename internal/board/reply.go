@@ -50,7 +50,7 @@ func Before(r schema.Record) schema.Record {
 // that may be about an earlier record of this name, take back more than this one does, name words that this one cannot, or have another user's note.
 func (r Reply) Label() string {
 	over := slices.Index(r.Kind.Statuses, r.Over)
-	o := newOrder(wordsOf(r.Kind, r.Thread))
+	o := r.order()
 	for n := 1; ; n++ {
 		label := r.NthLabel(n)
 		if o.any(func(i int) bool {
@@ -67,6 +67,10 @@ func (r Reply) Label() string {
 			return label
 		}
 	}
+}
+
+func (r Reply) order() order {
+	return newOrder(wordsOf(r.Kind, r.Thread)).below(slices.Index(r.Kind.Statuses, r.Own))
 }
 
 func (r Reply) hasRead(w word) bool {
@@ -99,7 +103,7 @@ func (r Reply) mayBeOfAnother(f schema.FollowUp) bool {
 // It names the words that its writer has read. It also names those that it is a plain step onward from, read or not,
 // since the device knows them to be earlier even where the ages do not tell.
 func (r Reply) Parameters() (_ string, unread []schema.Claim) {
-	o, rank := newOrder(wordsOf(r.Kind, r.Thread)), slices.Index(r.Kind.Statuses, r.Status)
+	o, rank := r.order(), slices.Index(r.Kind.Statuses, r.Status)
 	meant := r.meantByOver(o)
 	isKnown := func(i int) bool {
 		w := o.words[i]

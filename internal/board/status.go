@@ -16,7 +16,7 @@ const cancelled = "cancelled"
 // Otherwise both are shown, and the status is the one that leaves more to do.
 func Judge(r *schema.Record, kind schema.Kind, own schema.Claim, thread []schema.FollowUp) {
 	rank := func(c schema.Claim) int { return slices.Index(kind.Statuses, c.Status) }
-	o := newOrder(wordsOf(kind, thread))
+	o := newOrder(wordsOf(kind, thread)).below(rank(own))
 	// The record's own word is the oldest even after an edit, or mending a slip in it would bring its victim back.
 	r.Present, r.Disputes, r.Saw = own, []schema.Claim{}, o.names()
 	if w, found := o.safest(func(int) bool { return true }); found {

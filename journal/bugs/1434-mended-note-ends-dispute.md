@@ -8,7 +8,7 @@
 
 **Fix.** The device gives such an edit the old `saw=` and `over=`, with the time since the status was first said (`board/mended.go`). That time decides what it replaces.
 
-**Its first form** left two cases, which another tester found. An edit with a new `about=` passed for a new word. And a word that had gone back from the mended one named a version that was gone, and so was no step back any more. `mark` now says so in the word itself, as `further` in `saw=`. A program's step back needs `over=` for that.
+**Its first form** left two cases, which another tester found. An edit with a new `about=` passed for a new word. And a word that had gone back from the mended one named a version that was gone, and so was no step back any more. `mark` now says so in the word itself, as `further` in `saw=`. A program's counts as one if it names a lost word beside a mended further one. A third tester then found that a put for the next record of an ID passed for a mend, and it no longer does.
 
 **Not chosen.** Letting the old time also decide what replaces it. An edit of "found" to "still trapped" would then stay hidden under an "evacuated" that had never seen it. So a mended slip in an old "found" still opens a dispute.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A mark about a version that its device lacks takes a new label, and no place.
 
-The same tester's leads were mended with it. A label also stays in use if its word is a step back that the user has not read, or has a full list of names. And a step back from the status in the record's body now counts as one, so an unseen "evacuated" disputes it. Judging that by the present body failed, since any edit of the record undid it. The mark says so itself ([1434](1434-mended-note-ends-dispute.md)).
+The same tester's leads were mended with it. A label also stays in use if its word is a step back that the user has not read, or has a full list of names. And a step back from the status in the record's body now counts as one, so an unseen "evacuated" disputes it. Counting it only until the next edit failed, and so did leaving it to the mark to say ([1434](1434-mended-note-ends-dispute.md)), which missed `put`. Now any status below the body's counts, so an owner who raises that can cause a dispute.
 
 **Cost.** More labels such as `found (2)`.
 
