@@ -176,3 +176,10 @@ None broke a promise. Each change draws the run anew, and a run has few alarms, 
 **Left.** If news of over half of the lots is stuck, or no tally crosses either, all owners are in doubt at all sites. Nothing was played at 3,200 devices.
 
 **Test.** `TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites` failed before, and passes on 60 seeds. Its case without tallies is marked.
+
+## What is left, traced
+
+We printed each alarm's origin on seed 7734 at 90 writes a second, which refused 0.84% of reads in that run. Every spell began at a radio link that carried 23 to 59% of the frames, and none at a link over IP.
+One had no tally, and one was of 5 lots. In the others the last tally left 18 to 31 lots open, and so all owners were doubted.
+
+**Tried: 64 lots**, with three quotes a state to make room. On a later build that seed refused 3.62% with 32 lots and 2.93% with 64, in one run each. That is within what builds differ by, and doubles each tally, so it was not kept. Lots that follow sites were not built.
