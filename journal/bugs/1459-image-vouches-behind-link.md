@@ -1,6 +1,6 @@
 # 1459. A site served on the word of an image, behind a link's backlog
 
-**Fixed** for a link's backlog, and **partly** for news that is stuck by radio at another site. **Found** by a model testing the fix of [bug 1321](1321-doubt-spares-on-an-images-word.md) from outside.
+**Partly fixed.** **Found** by a model testing the fix of [bug 1321](1321-doubt-spares-on-an-images-word.md) from outside.
 
 **Showed** on real processes, in 4 runs of 5. An owner edited a hazard at one site, and returned to another on an older card. The link came up behind 4,000 notes. Its site was in doubt, yet served the old text for all 190 s that were watched.
 
@@ -13,6 +13,11 @@ And at a linked site, a word on earlier runs spares nothing while an alarm singl
 
 **Cost.** 20 bytes for each restarted owner, once on a connection that is behind. Under a narrow alarm, those owners' older items in its lots are refused too.
 
-**Open.** If the edit is stuck by radio at another site, and no tally narrows the alarm, the old version is still served. So it is behind a link, by reading, if a slow clock has numbered the forgotten edit outside that span.
+**Open.** The old version is still served in these cases. A second tester showed the first two on real processes, 2 times in 2 each, too late for a fix to land.
 
-**Tests.** All cases of `TestNoSiteServesOnTheWordOfAnImageBehindALinksBacklog` failed before, and pass on 20 seeds. `TestNoSiteServesOnTheWordOfAnImageWhileAnothersRadioHoldsTheEditUp` failed before, and its case without tallies is marked.
+- The owner has written again and restarted once more. Its span then begins above the forgotten edit.
+- The way leads through a site with one van for each link. Spans do not go by radio.
+- The edit is stuck by radio at another site, and no tally narrows the alarm.
+- By reading: a slow clock has numbered the forgotten edit outside the span.
+
+**Tests.** Three cases of `TestNoSiteServesOnTheWordOfAnImageBehindALinksBacklog` failed before, and pass on 20 seeds. Its other two are marked. `TestNoSiteServesOnTheWordOfAnImageWhileAnothersRadioHoldsTheEditUp` failed before, and its case without tallies is marked.

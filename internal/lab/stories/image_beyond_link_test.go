@@ -20,8 +20,9 @@ func TestNoSiteServesOnTheWordOfAnImageBehindALinksBacklog(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	const backlog = 800
-	for name, c := range map[string]struct{ restart, base bool }{
+	for name, c := range map[string]struct{ restart, base, again, vans bool }{
 		"after an outage": {}, "in a comparison": {restart: true}, "through a base": {base: true},
+		"after another write and start": {again: true}, "through a site with two vans": {vans: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -33,6 +34,11 @@ func TestNoSiteServesOnTheWordOfAnImageBehindALinksBacklog(t *testing.T) {
 				sc.Links = nil
 				addBase(sc, eastVan, westVan)
 			}
+			if c.vans {
+				addSite(sc, 2, 2, simtest.Together)
+				sc.Links = []scenario.Link{satellite(eastVan, eastVan+1), satellite(westVan, eastVan+2)}
+			}
+			other := addItems(sc, owner, "notes/", 1, 200)[0]
 			sc.Links[0].BitsPerS = core.MinLinkBitsPerSecond
 			s := onDemand(t, sc)
 			s.Expect(s.ReadPatiently(colleague, note), record.OK)
@@ -50,7 +56,17 @@ func TestNoSiteServesOnTheWordOfAnImageBehindALinksBacklog(t *testing.T) {
 				s.Flush(eastVan)
 				s.Play(eastVan, scenario.Kill, scenario.Start)
 			}
+			if c.again {
+				s.RunFor(10 * time.Second)
+				s.Save(owner, other)
+				s.Play(owner, scenario.Kill, scenario.Start)
+			}
 			s.RunFor(time.Minute)
+			var judge testing.TB = t
+			if c.again || c.vans {
+				judge = knownbug.Expect(t, 1459, `^device \d still serves a version before \d+$`)
+				s.MayBreak("converged/still-serving", "that is the open bug", upTo(owner, eastReader)...)
+			}
 			s.Play(eastVan, scenario.Relink)
 			s.RunFor(59 * time.Second)
 			if !s.Status(colleague).Behind {
@@ -58,7 +74,7 @@ func TestNoSiteServesOnTheWordOfAnImageBehindALinksBacklog(t *testing.T) {
 			}
 			for _, device := range []int{owner, backup, colleague} {
 				if s.servesOlderThan(edit, device) {
-					t.Errorf("device %d still serves a version before %d", device, edit.Version)
+					judge.Errorf("device %d still serves a version before %d", device, edit.Version)
 				}
 			}
 			s.awaitNews(6*time.Minute, colleague, last)
