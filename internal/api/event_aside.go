@@ -93,8 +93,14 @@ func (s *Server) furtherOf(r request, write core.WriteRequest) (queue func()) {
 	self, given := s.device.Identity().Device, item.MediaType(write.Type)
 	var writes []core.WriteRequest
 	if e, isNew := newEventOf(r, &write); isNew && !cot.Listed(self, write.Name, given, 0, 0).IsDescribed() {
+		queued := s.outbox.List()
 		for _, word := range cot.FurtherOfStamped(e, self, write.Name, given, s.wordsAbout(e, write.Name), write.RepeatAfter > promptRepeat) {
 			over := &writing.Seen{Versions: []item.Version{s.device.Entry(self, word.Name).Version}, OnlyNow: true}
+			for _, entry := range queued {
+				if entry.Write.Name == word.Name {
+					over.Keys = append(over.Keys, entry.Write.IdempotencyKey)
+				}
+			}
 			writes = append(writes, core.WriteRequest{Name: word.Name, Type: word.Type(), Body: write.Body, Place: write.Place, Subject: write.Name, Seen: over})
 		}
 	}

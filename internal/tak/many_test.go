@@ -2,12 +2,15 @@ package tak
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/cot"
+	"example.com/cairn/internal/knownbug"
 )
 
 // sayApart stores a marker in so many words that know nothing of each other, as from phones at as many devices that were apart.
@@ -58,4 +61,31 @@ func TestAProgramReplacesMoreWordsThanOneTypeCanName(t *testing.T) {
 	must(s[0].api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
 	merge(0, s...)
 	s[1].draws("house")
+}
+
+// Bug 1437.
+func TestAProgramsQueuedWritesReplaceMoreWordsThanOneTypeCanName(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	at := time.Now().Add(-time.Minute).Truncate(time.Millisecond)
+	for _, uid := range []string{"house", "shed"} {
+		s[0].put(uid, marker(uid, "NEW", at), at)
+		s[1].sayApart(20, uid, "GAS")
+	}
+	merge(0, s...)
+	s[0].MoveTo(1)
+	at = time.Now().Truncate(time.Millisecond)
+	for _, remarks := range []string{"FIRST", "LAST"} {
+		at = at.Add(time.Second)
+		s[0].put("house", marker("house", remarks, at), at)
+	}
+	s[0].put("shed", marker("shed", "AIRED", at), at)
+	must(s[0].api.Delete(t.Context(), "tak/shed", client.WriteOptions{Queue: true, Wait: client.NoWait}))
+	s[0].MoveTo(0)
+	eventually(t, "nothing waits", func() bool {
+		return !slices.ContainsFunc(must(s[0].api.Outbox(t.Context())), func(w client.QueuedWrite) bool { return w.State == schema.StateWaiting })
+	})
+	s[0].draws("house", "LAST")
+	if judge := knownbug.Always(t, 1437, "^the old word outlasts rm$"); strings.Contains(s[0].features("shed"), "GAS") {
+		judge.Error("the old word outlasts rm")
+	}
 }

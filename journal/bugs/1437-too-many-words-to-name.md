@@ -12,6 +12,10 @@
 
 A program's put gets them too. They are queued after it, since a put that is not saved must never appear. A crash between the two leaves a dispute until the next edit.
 
+A third tester found that a second put failed to write over a further item that still waited. It now names that write.
+
+**Open.** An `rm` that drops such a put from the outbox drops its further items too, so the old words that only those named still stand. No fix was tried, for lack of time. `TestAProgramsQueuedWritesReplaceMoreWordsThanOneTypeCanName` shows both, and its end is marked. After any `rm`, a further item can still be read by its own name.
+
 **Cost.** An item for each twelve words.
 
 **Test.** `TestAClientReplacesMoreWordsThanOneTypeCanName` and the one after it, in `internal/tak`.
