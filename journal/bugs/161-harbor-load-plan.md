@@ -1,6 +1,6 @@
 # 161. In a crowd of hundreds, far reads and keeps are slow
 
-**Open.** **Found** by the black box at 41fce4a. Its audit gathers 640 devices 15 m apart, and each then reads a note from about two hops away, up to four times.
+**Open** beyond two hops, and [nearly mended within them](#one-helper-for-each-read). **Found** by the black box at 41fce4a. Its audit gathers 640 devices 15 m apart, and each then reads a note from about two hops away, up to four times.
 
 **Shows** as `unreadable-at-end` and `not-kept`. No answer is wrong: the reads are refused, and the keep says what it lacks.
 
@@ -54,6 +54,49 @@ Our first guess was that the allowance alone is to blame. But with more wants to
 | O, Z, F and L | 38 |
 
 In each, the crowd went on sending 1.1 to 1.5 MB of bodies in every 5 s, for some 25 to 55 more readers served. So the air is full of bodies that serve no waiting read, whatever becomes of the wants.
-**Next:** trace who asks for those. Relays that the reader names were not built.
 
-**Test.** `TestEverybodyInACrowdGetsANoteFromTwoHopsAway` is marked, and takes 20 s. `TestLargePlans/harbor` is marked too, but CI does not play it.
+## One helper for each read
+
+A trace of each transfer, with the want that it answered, showed who asks for those bodies.
+
+- A hundred devices overhear the first hop, and each then holds the note. Ten to twenty began to send it in the same tick, since their inventories did not yet show one another.
+- Every relay's want drew a transfer of its own, also after the reader had its answer.
+- A refused read raises its group's demand. Those copies ranked with a waiting read's second hop.
+- Idle filling, moves and thirds went on beyond carrier sense.
+
+**Fix in part** (`exchange/crowd.go`). [The design](../../docs/design.md#the-exchange) describes pleas and rushes. The helper picks itself, by a delay that grows with its way, so the reader need not know the owner's place.
+
+| Added in turn, on the 312 | Refused four times, seed 1 | Seed 2 |
+| --- | --- | --- |
+| Nothing but [bug 860](860-lone-group-backs-off-for-nobody.md)'s fixes; 58 without them | 39 | |
+| Helpers take turns by their way, and pleas borrow further | 21 | |
+| A plea counts 64-fold, and an owner in earshot as a holder | 14 | |
+| Fetching ahead and idle placing pause | 9 | |
+| Pleas get no route | 2 to 5 | 5 |
+| **Those who only overheard the note stand by, and other helpers' wants end with the answer** | 0 | 0 |
+| The same without the pause | | 36 |
+
+These changed nothing that we could tell from chance, and are not kept: no bids, a shorter draw for the turn, no sending over poor links, a worth that grows with the size, and the owner as a holder.
+
+The first form treated every plea so. A lone read from a camp of 100, over three or four hops, then took 3 s in place of 0.5 s, and one in six was refused. So helpers take turns only in a rush.
+
+| As it stands | Before | After |
+| --- | --- | --- |
+| 312 devices, two hops | 39 to 58 | 0 on four seeds, and 1 on two |
+| 312 in eight columns, three hops | 72 | 14 to 33 on six seeds |
+| 640 in 25 columns, of which a fifth read over four hops; one seed | 209 | 132 |
+
+**Open.** Beyond two hops no neighbour knows a holder, so the search is still blind: over half of the pleas told among the 640. Letting those borrow less took 170 refused readers to 132. Less still, or fewer blind helpers, gave 123 to 143.
+The black box's crowd has such readers too. Neither it nor the large keeps have been played again. **Next:** let a refused read's second try use the way that its first found.
+
+## What it cost
+
+During a rush, keeps, refreshes and fetching ahead have one period in 64, and a plea is not passed into a thin chain that leads out of the crowd unless its helper knows a holder.
+These runs also have the fixes of bugs 1467 to 1469. Devices in `harbor` miss too often to plead: a run of 12 crews had no plea.
+
+| Miss in %, seeds 1 to 3 | Before | After |
+| --- | --- | --- |
+| `harbor --crews 8 --seconds 500 --measure-from 250` | 29.24, 23.19, 32.79 | 28.79, 23.13, 32.62 |
+| `waypoint --crews 6 --seconds 300 --measure-from 150` | 30.23, 30.86, 31.30 | 30.67, 30.31, 31.84 |
+
+**Tests.** The mark of `TestEverybodyInACrowdGetsANoteFromTwoHopsAway` allows 3 readers, where it allowed 78. `TestEverybodyInACrowdGetsANoteFromThreeHopsAway` is marked for the rest. `TestLargePlans/harbor` is marked too, but CI does not play it.

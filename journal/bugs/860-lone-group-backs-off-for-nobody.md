@@ -46,3 +46,6 @@ Each of the three stories failed on at least 28 seeds of 30 before. The first te
 On 3 of 1,500 further seeds the first read took 2.52 to 2.66 s. The empty device needed 2.3 to 2.4 s of that to get its catalog, which is the start's own wait.
 
 **Cost.** A device that reads in a row on spare air can take more than the lists' share for its wants: at most three short frames for each answer. An owner on an older release ignores the request for its echo.
+With bug 1452's fix, the miss on three seeds changed by +0.14, +0.25 and -0.05 points on 8 crews of `harbor`, and by -0.45, -0.73 and +0.05 on 6 of `waypoint`. That is within their noise.
+
+`TestAReadIsNotRefusedBeforeAnybodyHasBeenAsked` now got through its 100 notes within its 15 s on 3 seeds of 40, and panicked. It stops at the last note.
