@@ -32,6 +32,7 @@ Each run was on a later tree than the one before, and later changes redraw its s
 | 66000000, without the excuse for deleted bytes | 6,000 | 6, two by that |
 | 67000000, at 936cc0c1 | 20,000 | 11, six by `level-too-soon` |
 | 68000000, at 005995cb | 8,000 | 1 |
+| 69000000, at 86cc526f | 20,000 | 3 |
 
 | Seeds | Rule | Whose mistake |
 | --- | --- | --- |
@@ -58,3 +59,4 @@ Each run was on a later tree than the one before, and later changes redraw its s
 | 67005574 | `unreadable-at-end` | The product's: displaced bodies leave no room for a read, as in [bug 1048](bugs/1048-read-without-room.md) |
 | 67019383 | `let-go-early` | The checker's, which is left as it is. A third gave way 4 s after its owner had lost its disk unnoticed. The checker allows for that only if the owner had reported its pin, or nothing |
 | 69005903 | `signed-out-of-order` | The product's: [bug 1471](bugs/1471-refused-pipelined-edit-passes-correction.md) |
+| 69017769; 69012687 | `latest-not-on-top`; `level-too-soon` | **Not traced:** [bug 1473](bugs/1473-two-seeds-of-order.md) |
