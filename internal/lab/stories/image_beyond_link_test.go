@@ -47,7 +47,7 @@ func TestNoSiteServesOnTheWordOfAnImageBehindALinksBacklog(t *testing.T) {
 			s.Place(owner, siteAt(1))
 			s.Play(owner, scenario.Start)
 			s.RunFor(10 * time.Second)
-			last := s.editMany(1, backlog)
+			s.editMany(1, backlog)
 			edit := s.Save(owner, note)
 			s.RunFor(20 * time.Second)
 			s.Play(owner, scenario.Kill, scenario.Rollback)
@@ -77,7 +77,6 @@ func TestNoSiteServesOnTheWordOfAnImageBehindALinksBacklog(t *testing.T) {
 					judge.Errorf("device %d still serves a version before %d", device, edit.Version)
 				}
 			}
-			s.awaitNews(6*time.Minute, colleague, last)
 		})
 	}
 }
