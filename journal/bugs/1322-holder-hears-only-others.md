@@ -1,6 +1,6 @@
 # 1322. An old copy was served for good beside a holder that hears only others
 
-**Fixed.** **Found** by a model reading the journal (R2.6), and shown in the simulator.
+**Fixed**, but for one case. **Found** by a model reading the journal (R2.6), and shown in the simulator.
 
 **Cause.** A neighbour that cannot be asked cast doubt only on its own items. For the rest we relied on [its recital](50-deaf-holder.md), which only a device that hears nobody makes.
 
@@ -44,3 +44,5 @@ Each device tells its state once more every 4 s meanwhile, with 18 to 50 bytes m
 Telling that only once the link was known to work one way left 14 of 40. `TestALouderRadioThatIsHeardByTurnsLeavesNoOldCopyServed` shows it.
 
 **Tests.** `TestAMateOutOfALouderRadiosEarshotServesNoOldCopy` has lost its mark. `TestALouderRadiosDoubtCrossesTheIslandAndSparesOtherOwners` has six hops, a link, restarts and a pause. Both failed before, and pass on 60 seeds.
+
+**Open.** That word goes only one hop. A tester had two devices two hops apart hear the radio in turns of 21 s, and all served the old text for the 150 s that were watched, in 3 runs of 3. It came too late for a fix; passing the word on is the one to try. `TestALouderRadioThatIsHeardByTurnsTwoHopsApartLeavesNoOldCopyServed` is marked.

@@ -1,9 +1,11 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -230,6 +232,30 @@ func TestALouderRadioThatIsHeardByTurnsLeavesNoOldCopyServed(t *testing.T) {
 	for s.RunFor(44 * time.Second); s.Now() < met+4*time.Minute; s.RunFor(time.Second) {
 		if s.servesOlderThan(edit, colleague) {
 			t.Fatalf("after %v the old version is served", s.Now()-met)
+		}
+	}
+}
+
+// The same, but only a third device joins the two.
+func TestALouderRadioThatIsHeardByTurnsTwoHopsApartLeavesNoOldCopyServed(t *testing.T) {
+	t.Parallel()
+	const between = 5
+	s := begin(t, crew(6, 3000))
+	s.MayBreak("converged/still-serving", "that is the open bug", colleague, colleaguesMate, between)
+	s.Expect(s.ReadPatiently(colleague, note), record.OK)
+	s.walk(hill, colleague, colleaguesMate, between)
+	edit := s.Save(owner, note)
+	s.RunFor(time.Minute)
+	met, hearers := s.Now(), []int{colleague, colleaguesMate}
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		inVan := func(device int) bool { return device == backup || device == newcomer }
+		apart := slices.Contains(hearers, frame.From) && slices.Contains(hearers, to)
+		return apart || inVan(frame.From) != inVan(to) && (frame.From != backup || to != hearers[(s.Now()-met)/(21*time.Second)%2])
+	}
+	s.walk(hill, backup, newcomer)
+	for s.RunFor(44 * time.Second); s.Now() < met+2*time.Minute; s.RunFor(time.Second) {
+		if s.servesOlderThan(edit, colleague) {
+			knownbug.Expect(t, 1322, "^the old version is still served$").Fatal("the old version is still served")
 		}
 	}
 }
