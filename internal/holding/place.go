@@ -71,6 +71,7 @@ type Placer struct {
 	short             map[item.DeviceID]time.Duration // those that take no thirds
 	burdens           *burdens
 	beat, patientBeat wire.Beat
+	heldBackUntil     time.Duration // after a write was refused for the room of repairs
 }
 
 // Placement asks a peer for room, offers a version once the peer accepts, and ends when any peer has stored it.
@@ -133,7 +134,7 @@ func newPlacer(s *Shelf, partners *Partners) *Placer {
 	return &Placer{
 		Device: s.Device, shelf: s, partners: partners,
 		active: map[uint64]*Placement{}, shunned: map[item.DeviceID]shun{}, crowded: map[item.DeviceID]time.Duration{},
-		short: map[item.DeviceID]time.Duration{}, burdens: s.burdens,
+		short: map[item.DeviceID]time.Duration{}, burdens: s.burdens, heldBackUntil: s.Now,
 	}
 }
 
@@ -337,6 +338,7 @@ func (pl *Placer) engageNext(p *Placement) bool {
 	}
 	if pl.takesRoomOfRepairs(p, peers) {
 		p.Ticket, p.Refusals, p.Refused = 0, p.Refusals+1, true
+		pl.heldBackUntil = pl.Now + TurnedAwayFor
 		return false
 	}
 	id, found := pl.choose(p, peers, p.left...)

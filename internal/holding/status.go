@@ -46,5 +46,8 @@ func (h *Holder) Status() Status {
 	if h.Now < h.Intake.fullUntil || h.Shelf.backupBytes() > h.Shelf.backupAllowance() {
 		status.Risks = append(status.Risks, "Backups have filled their share of the copy budget, so this device turns others away.")
 	}
+	if h.Now < h.Placer.heldBackUntil {
+		status.Risks = append(status.Risks, "A write was lately refused to leave the room for repairing a lost device. Delete items, or give the crew larger copy budgets.")
+	}
 	return status
 }

@@ -6,7 +6,8 @@
 
 **Fix.** Each device follows the handshakes of all writes in earshot, and counts them until the beacons do (`holding/bookings.go`). One that keeps mostly large versions counts the room in whole photos.
 A second tester found that this refused an empty crew's first photo if only its van could hold one. It now applies only if two others could (`TestAPhotoThatOnlyOneOtherCouldHoldIsSaved`).
+That tester also found quick writers passing the rule in turns. Only every fourth beacon told a half-empty budget's room, but any beacon ended a booking. A beacon now tells it whenever it has shrunk. `TestPhotosInQuickTurnsLeaveThatRoomToo` failed without that on only 1 seed of 16. The case on real nodes had failed 3 times of 3, and held in one run.
 
-**Cost.** Nothing more is sent. If a refusal or a receipt is not overheard, that write counts for up to 10 s too long, which can refuse another near the bound. Writers who cannot hear each other still rely on beacons.
+**Cost.** A few more long beacons. If a refusal or a receipt is not overheard, that write counts for up to 10 s too long, which can refuse another near the bound. That tester saw notes refused just after a burst of photos, and a photo just after a deletion had made its room. Neither was traced. Writers who cannot hear each other still rely on beacons.
 
 **Tests.** `TestPhotosThatAreSentAtOnceLeaveThatRoomToo` and `TestLargePhotosLeaveThatRoomInOnePiece`. Both cases hold on real nodes with budgets of 5 MB.

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,6 +116,9 @@ func TestNotesOutlastPhotosAndAHazardOutlastsNotes(t *testing.T) {
 		if saved := s.saveUntilRefused(items); saved < 5 || saved == len(items) {
 			t.Fatalf("%d of %d like %s were saved", saved, len(items), sc.Items[items[0]].Name)
 		}
+	}
+	if !slices.ContainsFunc(slices.Concat(s.Status(owner).Risks, s.Status(backup).Risks, s.Status(colleague).Risks), func(risk string) bool { return strings.Contains(risk, "room for repairing") }) {
+		t.Error("no status tells of the refusals")
 	}
 	s.Save(owner, hazard)
 	s.Save(owner, marks[0]) // an edit takes no room
