@@ -8,6 +8,6 @@
 
 **Cost.** None that one run shows. `harbor --crews 8 --seconds 900 --measure-from 300 --seed 51` missed 15.63% before and 15.49% after, with all writes saved in time.
 
-**Left of R1.9,** all beyond the promise of one lost device, and not tried: only the owner places abroad, older versions go only on spare air, and no link carries a third.
+**The rest of R1.9** is [bug 1464](1464-only-a-running-owner-places-abroad.md).
 
 **Tests.** `TestAnEditTakesThePlaceOfThePinAbroad` and `TestAnOwnerLeavesThePinAbroadUntilItsEditIsThere` failed before.

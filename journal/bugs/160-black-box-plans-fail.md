@@ -210,3 +210,16 @@ Notices are 3.5 points of the talk. No other of its some twenty kinds is over 1.
 So all together gain 4 s, and a third of the runs stay late. That row also takes away the period on which drowned news depends, and slows the audits that find old disks. The safe form gains nothing that we can measure.
 
 We also looked for waste. Of the repairs' pieces in four plans, at most 4% were of a version that had been on the air whole before the loss, so keeping more of what is overheard cannot help.
+
+## Giving way after any loss nearby
+
+**None of these was kept.** We split the air that six slow survivors sensed into steps of 5 s. In three plans, precautions and copies from 150 to 250 m away took a fifth of it or more, for 15 s or longer. In the other three, it was other repairs.
+So we let such senders suppose a repair for ten minutes after any lost disk that they know of. The plans are 1, 2, 3, 4, 8, 9, 19, 42, 4671 and 5202, in the simulator.
+
+| Change | Runs | Mean of the slowest repairs, s | 60 s or more |
+| --- | --- | --- | --- |
+| none | 20 | 61.6 | 13 |
+| while their frames wait, copies keep one period in ten and precautions two; a survivor repeats its last offers sooner | 20 | 60.1 | 11 |
+| those, large writes keep four, and shorter waits count | 10 | 60.8 | 6 |
+
+That is within the noise. We think that a survivor which gets almost no air makes nobody's frames wait, so those who starve it have no sign of it.

@@ -105,3 +105,13 @@ The whole plan in the simulator, one draw each, 80 s after its load:
 
 The 28 losses are all device 105's. It and four survivors that it sensed had about 10 MB to send, of losses before 200 s. That is 46 s of the 66 s that it had, so **the air does not excuse them**.
 It sensed 32 s of needed pieces, some for later losses, 27 s of talk and 10 s of writes, of which 20 s overlapped. Notices were 6.5 s of that talk, the states of catalogs 2.7 and needs 2.7.
+
+## The smallest first
+
+**Tried, and not kept.** When not all can be repaired in time, the earliest deadline is no longer the best order. The quarter plan to 300 s, one draw each:
+
+| Change | Versions on one device for 60 s or more | Lost without excuse |
+| --- | --- | --- |
+| none | 71 | 26 |
+| once the repairs nearby need over 50 s of air, the smallest bodies of all survivors go first | 81 | 26 |
+| senders [give way after any loss nearby](160-black-box-plans-fail.md#giving-way-after-any-loss-nearby) | 94 | 30 |
