@@ -92,6 +92,4 @@ We had begun a build and the fault scripts on the same disk at about that moment
 Nobody has traced these.
 
 - The device that stopped answering status under load did not do so again in 16 runs.
-- A killed owner's export once lacked 7 of its own items. It named them, but exited 0.
-- After 1,600 stalled large reads, a node still took 425 MB 95 s later.
 - `TestWritesLeaveACrewTheRoomToRepairALostMember` once left a photo on one device, on seed 19 of an uncommitted build. That seed passes at d1b43e00, and 60 of 60 pass at f04b7324.
