@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -50,6 +51,7 @@ func (o *boardOptions) run(s *session, args []string) error {
 		o.Prefix = schema.RecordPrefix + args[0] + "/"
 	}
 	b, err := s.Board(s.ctx, o.Selection, o.wait.option())
+	answered := time.Now()
 	switch {
 	case err != nil:
 		return err
@@ -63,7 +65,7 @@ func (o *boardOptions) run(s *session, args []string) error {
 		err = s.printBoard(b)
 	}
 	if err == nil {
-		s.noteQueuedOn(b)
+		s.noteQueuedOn(b, answered)
 		s.noteDeliveredOn(b)
 	}
 	if b.Behind {

@@ -127,7 +127,7 @@ func (s *session) lastSeen(owner, name string, log io.Writer) (version uint64, r
 	if floor != 0 && floor < listed.Version && owner == status.Device && s.wasQueued(id, listed.Version, floor) {
 		floor = listed.Version
 	}
-	if _, _, isRecord := board.KindOf(name); isRecord && isUndelivered(id, floor) && listed.Held && floor == listed.Version {
+	if _, _, isRecord := board.KindOf(name); isRecord && isUndelivered(id, floor) && listed.Held {
 		return 0, false, s.changedUnread(owner, name)
 	} else if isRecord && floor < listed.Version && lastSawQueued(id, floor) {
 		if !wasShownQueued(id, listed, asked) {

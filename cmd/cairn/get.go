@@ -50,6 +50,7 @@ func (o *getOptions) run(s *session, args []string) error {
 	if o.given("wait") {
 		o.Wait = o.wait.option()
 	}
+	before := s.floorOfRecord(owner, name)
 	stop := s.transferring("Waiting for "+args[0], owner, name, false)
 	got, err := s.Get(s.ctx, owner, name, o.ReadOptions)
 	if stop(); err == nil && o.Preview && got.Type == "" && !got.Unchanged {
@@ -63,7 +64,7 @@ func (o *getOptions) run(s *session, args []string) error {
 		fields := versionJSON(got, err != nil)
 		fields["follow_ups"] = followUps
 		if err := printJSON(s.out, fields); err != nil {
-			return s.noteUndelivered(got, err)
+			return s.noteUndelivered(got, before, err)
 		}
 	}
 	if err != nil {
@@ -72,7 +73,7 @@ func (o *getOptions) run(s *session, args []string) error {
 	fmt.Fprintf(s.log, "%s/%s: owner %[1]s, %[3]s\n", got.Owner, name, describeVersion(got))
 	s.tellFollowUps(followUps)
 	if err := o.deliver(s, got); err != nil || o.Preview && !s.isWhole(got) { // no later write may count on a preview
-		return s.noteUndelivered(got, err)
+		return s.noteUndelivered(got, before, err)
 	}
 	return s.noteShown(got)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/board"
@@ -144,7 +145,7 @@ func (s *session) write(ctx context.Context, name string, c content, options cli
 		floor, _ := userFloors{}.Raise(id, 0)
 		_, _ = userFloors{}.Raise(sentOver(id, c), floor)
 		if _, _, isRecord := board.KindOf(name); isRecord && written.Queued != nil && !c.deleted {
-			noteQueuedNow(id)
+			noteQueuedBy(id, time.Now())
 		}
 	case fresh != "":
 		own.remove(fresh)

@@ -22,14 +22,14 @@ func wroteNote(id client.ItemID, c content) client.ItemID {
 }
 
 // noteQueuedOn is for a board that has been shown. Without its note, a write only passes for unread.
-func (s *session) noteQueuedOn(b client.Board) {
+func (s *session) noteQueuedOn(b client.Board, answered time.Time) {
 	note := func(q *client.QueuedWrite) {
 		if q == nil {
 			return
 		}
 		if id, err := s.itemID(s.ctx, q.Owner, q.Name); err == nil && !s.hasSeenQueued(*q) {
 			_, _ = userFloors{}.Raise(shownQueued(id, *q), 1)
-			noteQueuedNow(id)
+			noteQueuedBy(id, answered.Add(-time.Duration(q.AgeMs)*time.Millisecond))
 		}
 	}
 	for _, r := range b.Records {
@@ -40,17 +40,17 @@ func (s *session) noteQueuedOn(b client.Board) {
 	}
 }
 
-// A saved version does not tell its key. So these note when, and at which floor, the user last saw a queued write of an item.
+// A saved version does not tell its key. So these note by when the last queued write of an item that the user saw was made, and their floor then.
 func queuedNotes(id client.ItemID) (when, overFloor client.ItemID) {
 	when, overFloor = id, id
 	when.Name, overFloor.Name = id.Name+"\nqueued by", id.Name+"\nqueued over"
 	return when, overFloor
 }
 
-func noteQueuedNow(id client.ItemID) {
+func noteQueuedBy(id client.ItemID, written time.Time) {
 	when, overFloor := queuedNotes(id)
 	floor, _ := userFloors{}.Raise(id, 0)
-	_, _ = userFloors{}.Raise(when, uint64(time.Now().UnixMilli())+1)
+	_, _ = userFloors{}.Raise(when, uint64(written.UnixMilli())+2)
 	_, _ = userFloors{}.Raise(overFloor, floor+1)
 }
 

@@ -1,6 +1,9 @@
 package main
 
-import "example.com/cairn/client"
+import (
+	"example.com/cairn/client"
+	"example.com/cairn/internal/board"
+)
 
 // A read that fails to deliver its body has still raised the floor. These notes keep a follow-up from taking that for a reading.
 func deliveryNotes(id client.ItemID) (failed, onBoard client.ItemID) {
@@ -9,9 +12,19 @@ func deliveryNotes(id client.ItemID) (failed, onBoard client.ItemID) {
 	return failed, onBoard
 }
 
+// floorOfRecord is 0 for any other item.
+func (s *session) floorOfRecord(owner, name string) (floor uint64) {
+	if _, _, isRecord := board.KindOf(name); isRecord {
+		if id, err := s.itemID(s.ctx, owner, name); err == nil {
+			floor, _ = userFloors{}.Raise(id, 0)
+		}
+	}
+	return floor
+}
+
 // noteUndelivered returns the failure that it is given, which may be nil.
-func (s *session) noteUndelivered(v client.Version, failure error) error {
-	if id, err := s.itemID(s.ctx, v.Owner, v.Name); err == nil && failure != nil {
+func (s *session) noteUndelivered(v client.Version, floorBefore uint64, failure error) error {
+	if id, err := s.itemID(s.ctx, v.Owner, v.Name); err == nil && failure != nil && floorBefore < v.Version {
 		failed, _ := deliveryNotes(id)
 		_, _ = userFloors{}.Raise(failed, v.Version) // the command fails anyway
 	}

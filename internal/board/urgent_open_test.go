@@ -1,0 +1,23 @@
+package board
+
+import (
+	"testing"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/knownbug"
+)
+
+func TestMakingAnOldWordUrgentAfterARestartReopensNothing(t *testing.T) {
+	k := newTalk("ada", "bo")
+	k.say("bo", "found", false)
+	k.say("ada", "evacuated", false)
+	k.meet("ada", "bo")
+	k.age = func(s *spoken, it *schema.Item) {
+		if it.AgeGuessed = s.by == "ada"; s.by == "bo" {
+			it.SameAs, it.Version, it.AgeMs = &schema.SameAs{Version: it.Version, EarlierMs: it.AgeMs}, it.Version+1, 0
+		}
+	}
+	if judge := knownbug.Always(t, 1474, "^it shows found evacuated$"); k.shown("ada") != "evacuated" {
+		judge.Errorf("it shows %s", k.shown("ada"))
+	}
+}
