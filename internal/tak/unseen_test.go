@@ -141,6 +141,9 @@ func TestARestoredCopyOfAReplacedWordStaysReplaced(t *testing.T) {
 	ada.say(s, emergency("sos", "HURT", time.Now()), marker("house", "SAFE", time.Now()))
 	copies := []client.Version{export("sos"), export("house")}
 	ada.say(s, emergency("sos", "TRAPPED", time.Now()))
+	bo.see("sos", "TRAPPED") // or its words rightly replace nothing
+	bo.see("house", "SAFE")
+	bo.settle()
 	bo.say(s, deletion("sos", time.Now()), marker("house", "GAS", time.Now()))
 	for _, c := range copies {
 		must(s[2].api.Put(t.Context(), c.Name, c.Body, client.WriteOptions{Type: c.Type, Queue: true}))
