@@ -28,15 +28,19 @@ const (
 	blindHops, blindShare = 4, 1.0 / 3
 	// A rush begins with rushPleas in rushWithin. It lasts until those who are refused have had another try.
 	rushPleas, rushWithin, rushLasts = 16, 2 * time.Second, 2 * patientWait
+	// Its pleas hold other copies back for firstFor in each rushCycle.
+	firstFor, rushCycle = 20 * time.Second, time.Minute
 )
 
 // crowd is what a device knows of all pleas around it.
 type crowd struct {
-	began      [rushPleas]time.Duration // the latest, in a ring
-	count      int
-	rushUntil  time.Duration
-	firstUntil time.Duration // while a plea of the rush has found a holder, and goes before all other copies
-	quietUntil time.Duration // the latest of any plea's
+	began                [rushPleas]time.Duration // the latest, in a ring
+	count                int
+	rushSince, rushUntil time.Duration
+	helpedUntil          time.Duration // when a run of helpers has ended
+	helpers              int           // heard in that run
+	firstUntil           time.Duration // while a plea of the rush has found a holder, and goes before all other copies
+	quietUntil           time.Duration // the latest of any plea's
 }
 
 // plea is this device's part in one.
@@ -67,6 +71,9 @@ func (x *Exchange) followPlea(now time.Duration, e *entry, w *want) {
 		p.since, p.until, p.luck, p.helped = now, w.deadline, x.Rand.Float32(), false
 		c.began[c.count%rushPleas] = now
 		if c.count++; c.count >= rushPleas && now < c.began[c.count%rushPleas]+rushWithin {
+			if now >= c.rushUntil {
+				c.rushSince = now
+			}
 			c.rushUntil = now + rushLasts
 		}
 	}
@@ -82,7 +89,14 @@ func (x *Exchange) hearPlea(now time.Duration, e *entry, w *want) {
 		return
 	}
 	p, c := e.plea, &x.crowd
-	if w.is(sourced) {
+	if w.is(sourced) && w.is(passed) {
+		if now >= c.helpedUntil {
+			c.helpers = 0
+		}
+		c.helpers, c.helpedUntil = c.helpers+1, now+rushWithin
+	}
+	// Pleas that holders answer by themselves need no room. However long a rush lasts, it leaves other copies their turns.
+	if w.is(sourced) && now < c.helpedUntil && c.helpers >= rushPleas && (now-c.rushSince)%rushCycle < firstFor {
 		c.firstUntil = max(c.firstUntil, min(w.deadline, now+patientWait))
 		x.patientUntil = max(x.patientUntil, c.firstUntil)
 	}

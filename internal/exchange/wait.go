@@ -35,6 +35,8 @@ type waits struct {
 	at    time.Duration
 
 	quickTries int // used since the last of them was answered
+	last       *entry
+	atOnce     bool // the latest began while the one before still waited
 }
 
 // Await fetches an item for a read that waits until the deadline.
@@ -43,6 +45,7 @@ func (x *Exchange) Await(now time.Duration, i store.Index, deadline time.Duratio
 	ws.count, ws.at = ws.count*math.Exp(-float64(now-ws.at)/float64(waitMemory))+1, now
 	share := float32(min(fairWaits*waitMemory.Seconds()/ws.count, 1))
 	e, reads := x.table.entry(i), waitReads*share*share
+	ws.last, ws.atOnce = e, ws.last != nil && ws.last != e && now < ws.last.deadline
 	if ws.count < fewWaits && x.mayPlead(i) {
 		reads = pleaReads
 	}

@@ -49,3 +49,5 @@ On 3 of 1,500 further seeds the first read took 2.52 to 2.66 s. The empty device
 With bug 1452's fix, the miss on three seeds changed by +0.14, +0.25 and -0.05 points on 8 crews of `harbor`, and by -0.45, -0.73 and +0.05 on 6 of `waypoint`. That is within their noise.
 
 `TestAReadIsNotRefusedBeforeAnybodyHasBeenAsked` now got through its 100 notes within its 15 s on 3 seeds of 40, and panicked. It stops at the last note.
+
+Reads that wait at the same time get no quick tries. In `TestAWipedOwnerGetsItsItemsBackBeforeACrowdGetsCopies`, 40 such readers used theirs as the owner started. It got level after 6.3 s on average over eight seeds, against 4.5 s without quick tries, and seed 2 failed at 10 s. That difference may be chance: without them it took up to 8 s.

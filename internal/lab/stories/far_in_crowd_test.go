@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -53,4 +54,32 @@ func readAcrossCrowd(t *testing.T, columns int) int {
 	}
 	s.End()
 	return len(readers)
+}
+
+// Bug 1475. Each reader misses seldom, and all of them take a fifth of the air.
+func TestSteadyReadingInACrowdLeavesAKeepItsAir(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const devices, keeper = 76, 40
+	sc := crew(0)
+	var notes []int
+	for device := range devices {
+		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: float64(device % 9 * 5), Y: float64(device / 9 * 5)})...)
+		notes = append(notes, addItems(sc, device, "notes/", 10, 2000)...)
+	}
+	photos := addItems(sc, owner, "photos/", 5, 100_000)
+	s := beginUnder(t, "lru", sc) // so that reads miss
+	s.RunFor(20 * time.Second)
+	for n := range 500 {
+		if n == 100 {
+			if _, err := s.Node(keeper).Keep(s.Clock(keeper), core.Selection{Prefix: "photos/"}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.Read(n%devices, n%devices, notes[n*97%len(notes)])
+		s.RunFor(60 * time.Millisecond)
+	}
+	if held := s.holding([]int{keeper}, photos...); held < len(photos) {
+		t.Errorf("after 24 s, %d of %d kept photos have come", held, len(photos))
+	}
 }
