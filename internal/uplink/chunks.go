@@ -2,7 +2,6 @@ package uplink
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -96,27 +95,4 @@ func (t *turns) order(now time.Duration, q *request) Class {
 		return min(q.rank(now), Awaited)
 	}
 	return min(q.rank(now), Wanted)
-}
-
-// roomToRelay returns how many more bytes of chunks may be sought for a far end. On a full budget, any beyond the room for
-// transfers would be dropped before their turn, and fetched again.
-func (u *Uplinks) roomToRelay(l *link) int64 {
-	room := max(u.BudgetBytes-u.Store.UsedBytes(), int64(u.Transfers.ScratchBytes)/2)
-	for _, q := range l.requests.list {
-		if !q.isChunk || q.data != nil {
-			continue
-		}
-		if i, known := u.Store.Find(q.Key); known && (u.Transfers.Has(q.Ref) || u.isComing(q)) {
-			room -= u.bytesOf(i)
-		}
-	}
-	return room
-}
-
-// isComing is false for a chunk that has long been sought in vain, so that it leaves its place to the next.
-func (u *Uplinks) isComing(q *request) bool {
-	return q.seeking && u.now < q.soughtAt+yieldFor || slices.ContainsFunc(u.open, func(l *link) bool {
-		a := l.asks.of[q.Key]
-		return a != nil && a.stands(u.now) && u.now < l.asks.fedAt+yieldFor
-	})
 }

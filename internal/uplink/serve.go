@@ -29,17 +29,15 @@ const (
 // request is a far end's claim.
 type request struct {
 	claim
-	base     transfer.Base
-	perByte  float32
-	seeking  bool
-	soughtAt time.Duration
-	again    bool // it has been sought a second time
-	arrived  bool // since it was last sought
-	absent   bool // it could not be sent, and nobody waits, so it is passed over until the next look
-	putOff   bool // see roomToRelay
-	isChunk  bool
-	pushed   bool // it was made before the far end asked
-	bytes    int  // of a version that is Written
+	base    transfer.Base
+	perByte float32
+	seeking bool
+	again   bool // it has been sought a second time
+	arrived bool // since it was last sought
+	absent  bool // it could not be sent, and nobody waits, so it is passed over until the next look
+	isChunk bool
+	pushed  bool // it was made before the far end asked
+	bytes   int  // of a version that is Written
 
 	// A request that has begun goes on to its end, since the read that waited for it is likely to be tried again.
 	data   []byte // nil until then
@@ -140,21 +138,15 @@ func (u *Uplinks) admit(l *link, q *request) {
 func (u *Uplinks) reviewRequests(l *link) {
 	rs := &l.requests
 	rs.sent = slices.DeleteFunc(rs.sent, func(s sending) bool { return u.now > s.at+pulledFor })
-	room := u.roomToRelay(l)
 	for _, q := range rs.list {
 		i, known := u.Store.Find(q.Key)
-		switch q.absent, q.putOff = false, false; {
+		switch q.absent = false; {
 		case q.data == nil && !q.stands(u.now), known && u.Store.Entry(i).Version > q.Version:
 			rs.remove(q.Ref)
 		case q.data != nil || !known || u.refOf(i) != q.Ref || !u.lacks(i) || u.Transfers.Has(q.Ref):
-		case q.isChunk && room <= 0 && u.now >= q.deadline && !u.isComing(q):
-			q.putOff, q.seeking = true, false
 		case !q.seeking, q.arrived && u.now < q.deadline && u.hasTurn(l, q):
 			q.seeking, q.arrived, q.again = true, false, q.seeking
 			u.Host.Fetch(i, q.deadline)
-			if q.soughtAt = u.now; q.isChunk {
-				room -= u.bytesOf(i)
-			}
 		}
 	}
 }
@@ -182,7 +174,7 @@ func (u *Uplinks) Arrived(key item.Key) {
 // Worth returns the reads that far ends would save if this device had an item.
 func (u *Uplinks) Worth(i store.Index) (reads float32) {
 	for _, l := range u.open {
-		if q := l.requests.of[u.Store.Entry(i).Key]; q != nil && q.stands(u.now) && !q.putOff {
+		if q := l.requests.of[u.Store.Entry(i).Key]; q != nil && q.stands(u.now) {
 			reads = max(reads, min(q.reads, maxSentReads)/2)
 		}
 	}

@@ -1,20 +1,17 @@
-# 1457. A hub with a small budget was sent large bodies twice over
+# 1457. A hub with a small budget is sent large bodies twice over
 
-**Fixed for what it relays, and open for what it renews.** **Found** by a model testing links from outside, as a lead.
+**Open.** **Found** by a model testing links from outside, as a lead.
 
 **Showed** on real nodes. A hub of 3 MB lay between links of 2 and 0.5 Mbit/s, and the far van kept seven photos of 1 MB. After 200 s the hub had been sent 13.6 MB, and the van had four.
 
-**Cause.** The hub fetched every chunk that was wanted at once, and dropped them before their turn on the slower link.
-
-**Fix.** It fetches for a link only as many as its free budget holds, or half of its room for transfers (`roomToRelay`). A waiting read's are not held back. In the simulator it is sent 7.6 MB and not 14.6, and the van has all after 128 s and not 222. On the real nodes it was 10.4 MB and 139 s, in one run.
+**Cause.** The hub fetches every chunk that is wanted at once, and drops them before their turn on the slower link. One that has the earlier versions also fetches the new ones for itself.
 
 | Tried | Result |
 | --- | --- |
-| Only not seeking the further chunks | No gain: the far end's want still gave them their worth |
-| Renewing outdated copies by turns, as far as they fit together | No gain, so it is not in |
+| Not seeking the chunks that would not fit | No gain: the far end's want still gave them their worth |
+| Taking that worth away too | In the simulator the hub was sent 7.6 MB and not 14.6, and the van had all after 128 s and not 222. On real nodes it was 10.4 MB and 139 s. It went in, and is undone: a second tester cut one site's link, and the chunks that could not come then took every turn. A photo from another site was lacking after 120 s, and had taken 5 |
+| Renewing outdated copies by turns | No gain |
 
-**Cost.** With a full default budget, about 1.2 MB of a keep's chunks are sought at a time for each link.
+Left to try is the second, with turns that go to the least lately sought.
 
-**Left.** A hub that has the earlier versions also fetches the new ones for itself, and they evict each other. It is then sent 11 to 16 MB.
-
-**Test.** `TestASmallHubFetchesChunksNoFasterThanItPassesThemOn` failed before. Its case of edits is marked.
+**Test.** `TestASmallHubFetchesChunksNoFasterThanItPassesThemOn`, marked.
