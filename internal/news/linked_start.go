@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
 )
 
@@ -105,11 +106,17 @@ func (n *News) awaitRedial(now time.Duration, f *FarEnd) {
 	}
 }
 
+// awaitsEchoers reports whether a neighbour has answered with news that has yet to come. A lull is no sign that it has left.
+func (n *News) awaitsEchoers(now time.Duration) bool {
+	s := &n.start
+	return now < s.echoAt+gatherFor+othersFor && slices.ContainsFunc(s.echoers, func(id item.DeviceID) bool { return n.gaps.byPeer[id] != nil })
+}
+
 // stepFarEnds lets a far end vouch for a start that has found no neighbour, and ends the start once nobody is awaited.
 func (n *News) stepFarEnds(now time.Duration) {
 	s := &n.start
 	vouches := func(f *FarEnd) bool { return !n.isAwaited(now, f) }
-	if !s.level && (n.NoRadio || n.HearsNobody(now)) && slices.ContainsFunc(n.farEnds, vouches) && !n.Items.AwaitsDisplaced() {
+	if !s.level && (n.NoRadio || n.HearsNobody(now) && !n.awaitsEchoers(now)) && slices.ContainsFunc(n.farEnds, vouches) && !n.Items.AwaitsDisplaced() {
 		n.becomeLevel(now)
 	}
 	if s.level && !n.awaitsFarEnds(now, nil) && (len(n.farEnds) == 0 || !n.Items.AwaitsDisplaced()) {

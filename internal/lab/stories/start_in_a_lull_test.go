@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
@@ -25,7 +24,7 @@ func TestAFarEndDoesNotVouchInALullOfANeighbourThatHasShownNews(t *testing.T) { 
 	}
 	s.Play(westVan, scenario.Start)
 	if s.RunFor(4300 * time.Millisecond); s.Status(westVan).Level {
-		knownbug.Expect(t, 1472, "^it is level without the edit$").Error("it is level without the edit")
+		t.Error("it is level without the edit")
 	}
 	s.Within(10*time.Second, "it goes on without them", func() bool { return s.Status(westVan).Level })
 }
