@@ -80,12 +80,12 @@ func (n *News) HadForgotten(owner item.DeviceID, at time.Duration) bool {
 	return !unconfirmed
 }
 
-// MayBeForgottenAfar reports whether tallies show that news of an owner's lot is stuck, perhaps at another site.
+// MayBeForgottenAfar reports whether news of an owner may be stuck at another site.
 // The owner's word does not reach there, so nobody would name a version that it has forgotten. Only Tick changes it.
 func (n *News) MayBeForgottenAfar(owner item.DeviceID) bool { return n.forgotten.afar.has(owner) }
 
 func (n *News) weighForgotten(now time.Duration) {
-	if n.forgotten.afar = 0; n.doubted != allOwners && n.SiteIsLinked(now) {
-		n.forgotten.afar = n.alarm.standing(now)
+	if n.forgotten.afar = 0; n.SiteIsLinked(now) {
+		n.forgotten.afar = n.doubted
 	}
 }

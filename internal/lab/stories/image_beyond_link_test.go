@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -62,11 +61,6 @@ func TestNoSiteServesOnTheWordOfAnImageBehindALinksBacklog(t *testing.T) {
 				s.Play(owner, scenario.Kill, scenario.Start)
 			}
 			s.RunFor(time.Minute)
-			var judge testing.TB = t
-			if c.again || c.vans {
-				judge = knownbug.Expect(t, 1459, `^device \d still serves a version before \d+$`)
-				s.MayBreak("converged/still-serving", "that is the open bug", upTo(owner, eastReader)...)
-			}
 			s.Play(eastVan, scenario.Relink)
 			s.RunFor(59 * time.Second)
 			if !s.Status(colleague).Behind {
@@ -74,7 +68,7 @@ func TestNoSiteServesOnTheWordOfAnImageBehindALinksBacklog(t *testing.T) {
 			}
 			for _, device := range []int{owner, backup, colleague} {
 				if s.servesOlderThan(edit, device) {
-					judge.Errorf("device %d still serves a version before %d", device, edit.Version)
+					t.Errorf("device %d still serves a version before %d", device, edit.Version)
 				}
 			}
 		})
@@ -83,16 +77,11 @@ func TestNoSiteServesOnTheWordOfAnImageBehindALinksBacklog(t *testing.T) {
 
 func TestNoSiteServesOnTheWordOfAnImageWhileAnothersRadioHoldsTheEditUp(t *testing.T) { // bug 1459
 	t.Parallel()
-	t.Run("tallies cross", func(t *testing.T) {
-		if servesAnImageWithTheEditStuckAfar(t, true) {
-			t.Error("the old version is still served")
+	for _, tallied := range []bool{true, false} {
+		if servesAnImageWithTheEditStuckAfar(t, tallied) {
+			t.Errorf("the old version is still served (tallies cross: %v)", tallied)
 		}
-	})
-	t.Run("none does", func(t *testing.T) {
-		if servesAnImageWithTheEditStuckAfar(t, false) {
-			knownbug.Expect(t, 1459, "^the old version is still served$").Error("the old version is still served")
-		}
-	})
+	}
 }
 
 // servesAnImageWithTheEditStuckAfar has the edit on one device of the east, whose notices are all lost.
@@ -112,9 +101,6 @@ func servesAnImageWithTheEditStuckAfar(t *testing.T, tallied bool) bool {
 		return frame.From == eastMate && (s.bringsNews(frame) || !tallied && s.mayHaveTally(frame))
 	}
 	s.MayBreak("survives/late-repair", "all of its custody messages are lost", eastMate)
-	if !tallied {
-		s.MayBreak("converged/still-serving", "that is the open bug", upTo(owner, eastReader)...)
-	}
 	s.walk(siteAt(1), eastMate)
 	s.RunFor(time.Minute)
 	return s.servesOlderThan(edit, backup)
