@@ -216,6 +216,14 @@ func (s *sample) loseBoth(at Millis) {
 	s.named["final"].Status, s.named["final"].Version = http.StatusServiceUnavailable, 0
 }
 
+// loseKeptNote makes the lost hazard a note, and has the keep lack so many.
+func (s *sample) loseKeptNote(at Millis, unheld int) {
+	s.loseBoth(at)
+	s.Items[hazard].Name = notesPrefix + "hazard"
+	s.Files = slices.DeleteFunc(s.Files, func(f File) bool { return f.Item == hazard })
+	s.named["keep"].Unheld = unheld
+}
+
 func (s *sample) wipe(at Millis, device int) {
 	s.Faults = append(s.Faults, Fault{at * second, "kill", device, 0}, Fault{at * second, "wipe", device, 0}, Fault{(at + 5) * second, "start", device, 0})
 }
@@ -462,6 +470,9 @@ func TestEdgesOfRules(t *testing.T) {
 		{"so may a far holder", "hasty-miss", kept, func(s *sample) { s.missEarly("no-holder"); s.leave(120, dee) }},
 
 		{"nothing is never ready", "empty-success", broken, func(s *sample) { s.named["keep"].Kind, s.named["keep"].Ready = kindReady, true }},
+		{"a note that went with two disks cannot be kept", "not-kept", excused, func(s *sample) { s.loseKeptNote(110, 1) }},
+		{"but all others can", "not-kept", broken, func(s *sample) { s.loseKeptNote(110, 2) }},
+		{"and so can one that had its minute", "not-kept", broken, func(s *sample) { s.loseKeptNote(120, 1) }},
 		{"a member has its crew's keep", "not-kept", broken, func(s *sample) { s.named["keep"].Unheld = noKeep }},
 
 		{"displaced bodies count", "over-budget", broken, func(s *sample) {

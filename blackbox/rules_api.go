@@ -3,6 +3,7 @@ package blackbox
 import (
 	"net/http"
 	"slices"
+	"strings"
 )
 
 const (
@@ -44,7 +45,7 @@ func (c *checker) checkForm(x *Exchange) {
 	case x.Kind == kindReset:
 		c.hold("no-reset", x.Reason == "reset", x)
 	case x.Kind == kindKeep && x.Method == http.MethodGet && !c.lostDisk(x.Device, 0, x.End):
-		c.hold("not-kept", x.Unheld == 0, x, "lacks", x.Unheld)
+		c.holdUnless("not-kept", x.Unheld == 0, x.Unheld != noKeep && x.Unheld <= c.notesLostForGood(), x, "lacks", x.Unheld)
 	case x.Kind == kindStranger:
 		c.hold("keep-astray", x.Unheld == noKeep, x, "follows a crew that it is not in")
 	case x.Kind == kindReady:
@@ -110,4 +111,15 @@ func (c *checker) checkWatches() {
 			c.hold("watch-gap", listed[e.Item] || deleted[e.Item], "device", w.Device, "from", w.From, "ms dropped", e)
 		}
 	}
+}
+
+// notesLostForGood counts the notes that nobody can keep: the loss of their top version is excused, and no disk has a file of it.
+func (c *checker) notesLostForGood() (lost int) {
+	for _, s := range c.stories {
+		if strings.HasPrefix(s.Name, notesPrefix) && s.top != nil && !s.top.deleted && c.mayBeLost(s, s.top) &&
+			!slices.ContainsFunc(c.Files, func(f File) bool { return f.Item == s.number && f.Version == s.top.number }) {
+			lost++
+		}
+	}
+	return lost
 }
