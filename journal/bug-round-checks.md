@@ -53,6 +53,26 @@ These were read against 0f21b032.
 | `TestItemsOfTheLastReleaseKeepTheirMeaning` | Strict again: old items arrive after the upgrade |
 | The tests of a superseded event, a phone's set clock, a type's length, a full list and a twin's version; the rigs; `simtest.Start` | As strict, or stricter |
 
+These were changed after f04b7324.
+
+| Change | Verdict |
+| --- | --- |
+| Marks taken off seed 1890 and bugs 860, 1292, 1372, 1379, 1381, 1388, 1404, 1408 and 1410; those of 161, 1133, 1214, 1215 and 1322 narrowed | Stricter. All four tests above that were marked after they failed are strict again |
+| `wasOnImage` and `isKeptUnnamed` | Narrower. Both excuses remain |
+| `hasLost`, in `level-too-soon` | A new excuse, for a version that the answering device lost with its disk. Its first form did not check the disk, and was narrowed |
+| `TestNobodyKeepsSendingWhatCannotFit` | It still allows no byte, but **no longer sees** what the others send each other |
+| Bug 940's new story of three hops | **Eased**: it waits 30 s, so it does not cover a read straight after the write |
+| Bug 1257's new test | It waits until the writer's name is known, and so avoids the case that is open |
+| Bug 1423's new test of a first photo | Its case of 3 and 6 MB became one of 10 and 20 MB |
+
+No second model has read these:
+
+- `TestARestoredCopyOfAReplacedWordStaysReplaced` was **changed after it failed** once under load. Its phone now waits to be shown the words that it replaces. The cause is inferred.
+- `TestAReadIsNotRefusedBeforeAnybodyHasBeenAsked` ran out of notes once reads were quicker, and now stops at its last.
+- `board.txtar` had asked for bug 1436. The test of 1271 now gives its ages as guesses.
+- Two new stories were eased while they were written: a crew whose van writes too fills two thirds of what it could, not three quarters, and a base's repairs lost their case of 19.2 kbit/s with no rate, which takes 58 to 60 s.
+- `TestALargeBudgetOnOneMemberLetsASmallCrewSave` keeps its eased workload. The first asked for more than could be repaired.
+
 ## Promises that say less than at b5f928ba
 
 Only changes that the README's known issues did not name are listed.
@@ -93,3 +113,11 @@ Nobody has traced these.
 
 - The device that stopped answering status under load did not do so again in 16 runs.
 - `TestWritesLeaveACrewTheRoomToRepairALostMember` once left a photo on one device, on seed 19 of an uncommitted build. That seed passes at d1b43e00, and 60 of 60 pass at f04b7324.
+- `TestAWipedOwnerGetsItsItemsBackBeforeACrowdGetsCopies` failed on seed 2 at ebfe0d92. It passes since the fix of 1475, perhaps only by being drawn anew. That owner pulls nothing for the 2 to 8 s until it is level.
+- `TestLinkThatIsBehindPutsTheSiteBeyondItInDoubt` fails on seeds 20 and 24 of 40: the doubt lingers for over 20 s.
+- A wiped device refused four queued writes as `order-unknown`, perhaps needlessly. Another refused one as `superseded` after two queued deletions.
+- Notes were once refused just after a burst of photos, and one write just after the deletion that freed its room.
+- After `rm tak/UID`, a further item of that event could still be read by its name.
+- When a stick's files do not fit together, the older file's photos once stayed, and not the newest's.
+- Folders of d3c70b5 and 41fce4a each once showed false conflicts, where a holder had missed 11 of the owner's restarts.
+- A stopped owner's export can have the older text, with no note of its unconfirmed edit.

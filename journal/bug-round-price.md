@@ -40,3 +40,17 @@ Neither run broke a promise, or listed any miss as `catching-up`.
 | copies refreshed | 99.0, 99.2 | 93.8, 94.8 | |
 
 No run broke a promise, and `catching-up` was 0.00 in each. `storms` converged in 17 s, where it had taken 10.
+
+f04b7324 and 32989c65 were played alternately, and ebfe0d92 then alone. Only the ends of the first two outputs were kept, so their miss is the sum of its rounded causes.
+
+| % | f04b7324, up to bug 1411 | 32989c65, up to 1456 | ebfe0d92, up to 1471 |
+| --- | --- | --- | --- |
+| `harbor`: miss | 18.1 | 18.3 | 18.03 |
+| writes saved in 5 s | | | 99.8 |
+| copies refreshed | | | 99.2 |
+| `waypoint`: miss | 29.3 | 29.3 | 29.75 |
+| writes saved in 5 s | | | 99.9 |
+| copies refreshed | | | 94.2 |
+
+No run broke a promise, and `catching-up` was 0.00 in each. **`waypoint` misses 0.4 points more** in the last step, which has the fixes of bugs 161 and 1467 to 1469. They were not played one by one. The likeliest is 1467, which gives late refreshes more air.
+Bug 1475's fix came later, and is not priced. Nor are those of 1459 and 1472, which act only at linked sites.

@@ -1,6 +1,6 @@
 # 1423. Photos that were sent at once all took the same room
 
-**Fixed.** **Found** by a model testing full budgets from outside. A crew of three saved 16 large photos, eight at a time. After the owner's loss, 10 stayed on one disk. With six budgets that each fit one photo, 2 of 6 did.
+**Fixed**, but for [bug 1476](1476-mixed-photos-leave-no-repair-room.md). **Found** by a model testing full budgets from outside. A crew of three saved 16 large photos, eight at a time. After the owner's loss, 10 stayed on one disk. With six budgets that each fit one photo, 2 of 6 did.
 
 **Causes.** [The rule for the room of repairs](1277-no-room-for-a-repair.md) counted only the write that it judged, and beacons show a write only once it is stored. It also added up scraps of room in which no photo fits.
 

@@ -1,0 +1,46 @@
+package stories
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/noise"
+)
+
+func TestPhotosOfMixedSizesLeaveAnUnequalCrewTheRoomForARepair(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const rounds = 8
+	judge := knownbug.Expect(t, 1476, `^[1-3] photos have one holder$`)
+	for round := range uint64(rounds) {
+		if single := fillWithMixedPhotosAndLoseOne(t, seed*rounds+round); single > 0 {
+			judge.Errorf("%d photos have one holder", single)
+		}
+	}
+}
+
+func fillWithMixedPhotosAndLoseOne(t *testing.T, seed uint64) (single int) {
+	sc, random := crew(4), rand.New(rand.NewPCG(seed, 0))
+	sc.Seed, sc.CopyBudgetBytes, sc.Radio.BitsPerS = seed, 5_000_000, 24_000_000
+	sc.Specials = []scenario.Special{{Device: backup, CopyBudgetBytes: 2 * sc.CopyBudgetBytes}}
+	var sizes []int
+	for n := range 60 {
+		sizes = append(sizes, []int{60_000, 200_000, 400_000, 900_000}[random.IntN(4)])
+		addItems(sc, n%3, "photos/", 1, min(sizes[n], 200_000))
+	}
+	s := beginUnder(t, "lru", unwritten(sc))
+	defer s.Close()
+	for n, bytes := range sizes {
+		if bytes == s.Items[n].Bytes {
+			s.Await(s.Write(n%3, n%3, n, bytes))
+		} else if write, err := s.WriteLarge(n%3, n%3, n, noise.Bytes(bytes), 5*time.Second, time.Minute); err == nil {
+			s.Await(write)
+		}
+		s.RunFor(time.Second / 2)
+	}
+	return s.loseForGood(owner, time.Minute)
+}
