@@ -97,7 +97,7 @@ func (s *Server) furtherOf(r request, write core.WriteRequest) (queue func()) {
 		for _, word := range cot.FurtherOfStamped(e, self, write.Name, given, s.wordsAbout(e, write.Name), write.RepeatAfter > promptRepeat) {
 			over := &writing.Seen{Versions: []item.Version{s.device.Entry(self, word.Name).Version}, OnlyNow: true}
 			for _, entry := range queued {
-				if entry.Write.Name == word.Name {
+				if entry.Write.Name == word.Name && entry.Write.Subject == write.Name { // not a word that was set aside
 					over.Keys = append(over.Keys, entry.Write.IdempotencyKey)
 				}
 			}

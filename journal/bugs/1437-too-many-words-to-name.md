@@ -12,7 +12,7 @@
 
 A program's put gets them too. They are queued after it, since a put that is not saved must never appear. A crash between the two leaves a dispute until the next edit.
 
-A third tester found that a second put failed to write over a further item that still waited. It now names that write.
+A third tester found that a second put failed to write over a further item that still waited. It now names that write. The first form of that also named a waiting word that had been set aside, and erased it. Three tests of bug 1406 caught that in CI. Why such a put makes a further item at all is not traced.
 
 **Open.** An `rm` that drops such a put from the outbox drops its further items too, so the old words that only those named still stand. No fix was tried, for lack of time. `TestAProgramsQueuedWritesReplaceMoreWordsThanOneTypeCanName` shows both, and its end is marked. After any `rm`, a further item can still be read by its own name.
 
