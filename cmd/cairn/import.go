@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -32,8 +33,9 @@ A FOLDER stands for its *.cairn files. Each file is imported and reported by its
 the latest last. Those with versions that the device had not listed must fit together.
 What the others brought can be evicted.
 
-FILE may also be one that "cairn revoke" wrote. The device then tells all that it meets.
-It exits 2 if a device that the file was to revoke has a replacement that stays trusted.`,
+FILE may also be one that "cairn revoke" wrote. That is taken before any export, and
+the device then tells all that it meets. It exits 2 if a device that the file was to
+revoke has a replacement that stays trusted.`,
 		Example: "  cairn import maps.cairn\n  cairn import /media/stick\n  cairn import maps.cairn --identity ada.id --data cairn-data",
 	}, func(s *session, args []string) error {
 		files := exportsAmong(args)
@@ -50,13 +52,38 @@ It exits 2 if a device that the file was to revoke has a replacement that stays 
 	stopped.addFlags(command)
 }
 
-// importEach takes the latest file last, since each can evict what the earlier ones have brought.
+// inImportOrder puts revocations first, or a finder's versions in the others would erase saved ones.
+// The latest export goes last, since each can evict what the earlier ones have brought.
+func inImportOrder(files []string) []string {
+	var revocations, exports []string
+	for _, path := range files {
+		if mayBeExport(path) {
+			exports = append(exports, path)
+		} else {
+			revocations = append(revocations, path)
+		}
+	}
+	slices.SortStableFunc(exports, func(a, b string) int { return writtenAt(a).Compare(writtenAt(b)) })
+	return append(revocations, exports...)
+}
+
+func mayBeExport(path string) bool {
+	if writtenAt(path).IsZero() {
+		return true
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return true // its import tells of the error
+	}
+	defer file.Close()
+	return archive.IsExport(bufio.NewReader(file))
+}
+
 func (s *session) importEach(stopped stoppedDevice, files []string) error {
-	slices.SortStableFunc(files, func(a, b string) int { return writtenAt(a).Compare(writtenAt(b)) })
 	var failures []error
 	var withNews []string
 	mayHaveEvicted := false
-	for _, path := range files { // a bad file must not keep out the news in the others
+	for _, path := range inImportOrder(files) { // a bad file must not keep out the news in the others
 		imported, err := s.importFiles(stopped, path)
 		mayHaveEvicted = mayHaveEvicted || len(withNews) > 0 && (imported.Fresh > 0 || err != nil)
 		if err = s.reportImport(imported, err, path+": "); s.ctx.Err() != nil {
@@ -68,6 +95,7 @@ func (s *session) importEach(stopped stoppedDevice, files []string) error {
 		}
 	}
 	if mayHaveEvicted { // no later export will carry those again, so they must fit together
+		slices.Reverse(withNews) // within one import, what comes first keeps its room
 		together, err := s.importFiles(stopped, withNews...)
 		if err == nil && together.Refused > 0 {
 			err = fmt.Errorf("the files with new versions do not fit together: %w", refusedVersions(together.Refused, together.Reasons))

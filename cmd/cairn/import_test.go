@@ -7,65 +7,135 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/archive"
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/cut"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/node"
 	"example.com/cairn/internal/noise"
 )
 
+// couriers has two devices of one incident, in a working folder of its own. Bo's identity is in bo.id.
+type couriers struct {
+	*testing.T
+	*session
+	incident *identity.Incident
+	ada, bo  *identity.Identity
+}
+
+func newCouriers(t *testing.T) couriers {
+	t.Chdir(t.TempDir())
+	c := couriers{T: t, session: &session{ctx: t.Context(), out: io.Discard, log: io.Discard, rawLog: io.Discard}}
+	var err error
+	c.incident, err = identity.NewIncident("flood", rand.Reader)
+	c.check(err)
+	c.ada, err = c.incident.Enroll("ada", rand.Reader)
+	c.check(err)
+	c.bo, err = c.incident.Enroll("bo", rand.Reader)
+	c.check(err, c.bo.Save("bo.id"))
+	return c
+}
+
+func (c couriers) check(errs ...error) {
+	c.Helper()
+	if err := errors.Join(errs...); err != nil {
+		c.Fatal(err)
+	}
+}
+
+// exportOfAda writes a file that is some days old. Its items' names begin with the file's.
+func (c couriers) exportOfAda(name string, daysOld, items, bodyBytes int) {
+	source, err := node.OpenStopped(c.ada, name+" folder")
+	c.check(err)
+	for n := range items {
+		for _, s := range c.sealAsAda(fmt.Sprint(name, n), noise.Bytes(bodyBytes)) {
+			_, err := source.Import(s.Bytes, 0)
+			c.check(err)
+		}
+	}
+	var file bytes.Buffer
+	c.check(archive.Export(&file, source, archive.Order{}), source.Close())
+	c.check(os.WriteFile(name, file.Bytes(), 0o600), os.Chtimes(name, time.Time{}, time.Now().AddDate(0, 0, -daysOld)))
+}
+
+func (c couriers) held(stopped stoppedDevice, prefix string) (count int) {
+	c.check(stopped.open(node.OpenStopped, func(d *node.Device) error {
+		count = len(d.List(core.Query{Prefix: prefix, HeldOnly: true}).Items)
+		return nil
+	}))
+	return count
+}
+
+// sealAsAda returns a version, and its chunks if it is large.
+func (c couriers) sealAsAda(name string, body []byte) []*item.Sealed {
+	if len(body) <= item.MaxBodyBytes {
+		return []*item.Sealed{c.ada.Seal(item.Commit{Name: name, Version: 5}, body)}
+	}
+	var chunks []*item.Sealed
+	list, err := cut.Body(bytes.NewReader(body), func(chunk item.Chunk, part []byte) error {
+		chunks = append(chunks, c.ada.Seal(chunk.Commit(item.KeyOf(c.ada.Device, name)), part))
+		return nil
+	})
+	c.check(err)
+	return slices.Insert(chunks, 0, c.ada.Seal(item.Commit{Name: name, Version: 5, Size: len(body)}, list.Encode()))
+}
+
+func (c couriers) smallDevice(dir string) stoppedDevice {
+	d, err := node.Open(node.Config{Identity: c.bo, DataDir: dir, BudgetBytes: 2_000_000})
+	c.check(err)
+	c.check(d.Close())
+	return stoppedDevice{"bo.id", dir}
+}
+
 // Bug 1442. Each file takes over half of the budget.
 func TestAStickWhoseNewFilesDoNotFitTogetherIsRefused(t *testing.T) {
-	t.Chdir(t.TempDir())
-	check := func(errs ...error) {
-		t.Helper()
-		if err := errors.Join(errs...); err != nil {
-			t.Fatal(err)
-		}
-	}
-	incident, err := identity.NewIncident("flood", rand.Reader)
-	check(err)
-	ada, err := incident.Enroll("ada", rand.Reader)
-	check(err)
-	bo, err := incident.Enroll("bo", rand.Reader)
-	check(err, bo.Save("bo.id"))
-	source, err := node.OpenStopped(ada, "ada")
-	check(err)
 	const records = 12
-	for n, day := range []string{"wednesday", "thursday"} {
-		for record := range records {
-			_, err := source.Import(ada.Seal(item.Commit{Name: fmt.Sprint(day, record), Version: 5}, noise.Bytes(100_000)).Bytes, 0)
-			check(err)
-		}
-		var file bytes.Buffer
-		check(archive.Export(&file, source, archive.Order{Prefix: day}))
-		check(os.WriteFile(day, file.Bytes(), 0o600), os.Chtimes(day, time.Time{}, time.Now().AddDate(0, 0, n-2)))
-	}
-	check(source.Close())
-	smallDevice := func(dir string) stoppedDevice {
-		d, err := node.Open(node.Config{Identity: bo, DataDir: dir, BudgetBytes: 2_000_000})
-		check(err)
-		check(d.Close())
-		return stoppedDevice{"bo.id", dir}
-	}
-	s := &session{ctx: t.Context(), out: io.Discard, log: io.Discard, rawLog: io.Discard}
-	if s.importEach(smallDevice("both new"), []string{"thursday", "wednesday"}) == nil {
+	c := newCouriers(t)
+	c.exportOfAda("wednesday", 2, records, 100_000)
+	c.exportOfAda("thursday", 1, records, 100_000)
+	if c.importEach(c.smallDevice("both new"), []string{"thursday", "wednesday"}) == nil {
 		t.Error("it has taken more than fits, and says nothing")
 	}
 
-	daily := smallDevice("one a day")
-	check(s.importEach(daily, []string{"wednesday"}))
+	daily := c.smallDevice("one a day")
+	c.check(c.importEach(daily, []string{"wednesday"}))
 	for range 2 {
-		check(s.importEach(daily, []string{"thursday", "wednesday"}))
-		check(daily.open(node.OpenStopped, func(d *node.Device) error {
-			if held := len(d.List(core.Query{Prefix: "thursday", HeldOnly: true}).Items); held != records {
-				return fmt.Errorf("it holds %d of the latest records", held)
-			}
-			return nil
-		}))
+		c.check(c.importEach(daily, []string{"thursday", "wednesday"}))
+		if held := c.held(daily, "thursday"); held != records {
+			t.Fatalf("it holds %d of the latest records", held)
+		}
+	}
+}
+
+func TestAStickThatDoesNotFitLeavesAllOfItsLatestFile(t *testing.T) { // bug 1480
+	for _, items := range []int{3, 12} {
+		c := newCouriers(t)
+		c.exportOfAda("wednesday", 2, items, 1_200_000/items)
+		c.exportOfAda("thursday", 1, items, 1_200_000/items)
+		bo := c.smallDevice("bo")
+		if c.importEach(bo, []string{"thursday", "wednesday"}) == nil {
+			t.Error("it has taken more than fits, and says nothing")
+		}
+		if held := c.held(bo, "thursday"); held != items {
+			t.Errorf("it holds %d of the latest file's %d items", held, items)
+		}
+	}
+}
+
+func TestARevocationIsInForceForTheExportsThatAreImportedWithIt(t *testing.T) { // bug 1479
+	c := newCouriers(t)
+	c.exportOfAda("finder", 1, 1, 100)
+	_, err := c.incident.Revoke("ada")
+	c.check(err, c.incident.SaveRevocation("lost"))
+	for _, files := range [][]string{{"lost", "finder"}, {"finder", "lost"}} {
+		bo := c.smallDevice(files[0] + " first")
+		if err := c.importEach(bo, files); err == nil || c.held(bo, "finder") > 0 {
+			t.Errorf("with %s, the finder's version was not refused: %v", bo.dataDir, err)
+		}
 	}
 }

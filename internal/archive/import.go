@@ -31,10 +31,16 @@ var (
 // is counted and skipped. If the file turns out bad, the versions before the fault stay.
 func Import(r io.Reader, d Device) (schema.Imported, error) {
 	file := bufio.NewReader(r)
-	if start, _ := file.Peek(len(magic)); string(start) != magic {
+	if !IsExport(file) {
 		return importRevocations(file, d)
 	}
 	return importVersions(file, d)
+}
+
+// IsExport reports whether a file begins as an export does, and consumes none of it.
+func IsExport(file *bufio.Reader) bool {
+	start, _ := file.Peek(len(magic))
+	return string(start) == magic
 }
 
 // Restore is Import for a file that a person trusts. It also takes a version of d's own under a key that has

@@ -174,6 +174,7 @@ func (n *Node) admitChunk(s *item.Sealed, needed bool) (_ store.Index, stored bo
 // importChunk takes a chunk from a file, if a list here names it. The version that it is of may be outdated.
 func (n *Node) importChunk(s *item.Sealed) (fresh bool, err error) {
 	if i, known := n.store.Find(s.Key()); known && n.readsCurrent(i) {
+		n.chunks.SetKept(i, n.chunks.Standing(s.Key()) == chunks.Kept) // at once, or the file's next chunk could evict it
 		return false, nil
 	}
 	of, chunk, _ := item.ParseChunkName(s.Name)
