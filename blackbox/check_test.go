@@ -219,8 +219,22 @@ func (s *sample) loseBoth(at Millis) {
 // loseKeptNote makes the lost hazard a note, and has the keep lack so many.
 func (s *sample) loseKeptNote(at Millis, unheld int) {
 	s.loseBoth(at)
-	s.Items[hazard].Name = notesPrefix + "hazard"
-	s.Files = slices.DeleteFunc(s.Files, func(f File) bool { return f.Item == hazard })
+	s.lackNote(hazard, unheld)
+}
+
+// loseUnheardDeletion wipes ada and cy just after a note's deletion, of which bob, who keeps the notes, never hears.
+func (s *sample) loseUnheardDeletion() {
+	s.wipe(32, ada)
+	s.wipe(32, cy)
+	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	s.lackNote(closed, 1)
+	s.named["catalog"].Entries = append(s.named["catalog"].Entries, Entry{Item: closed, Version: 50})
+}
+
+// lackNote makes an item a note that no disk has, and has the keep lack so many.
+func (s *sample) lackNote(item, unheld int) {
+	s.Items[item].Name = notesPrefix + s.Items[item].Name
+	s.Files = slices.DeleteFunc(s.Files, func(f File) bool { return f.Item == item })
 	s.named["keep"].Unheld = unheld
 }
 
@@ -473,6 +487,23 @@ func TestEdgesOfRules(t *testing.T) {
 		{"a note that went with two disks cannot be kept", "not-kept", excused, func(s *sample) { s.loseKeptNote(110, 1) }},
 		{"but all others can", "not-kept", broken, func(s *sample) { s.loseKeptNote(110, 2) }},
 		{"and so can one that had its minute", "not-kept", broken, func(s *sample) { s.loseKeptNote(120, 1) }},
+		{"or one that a disk has", "not-kept", broken, func(s *sample) {
+			s.loseKeptNote(110, 1)
+			s.Files = append(s.Files, File{cy, hazard, 20, 1, "copy"})
+		}},
+		{"a lost item that is no note excuses none", "not-kept", broken, func(s *sample) { s.loseKeptNote(110, 1); s.Items[hazard].Name = "hazard" }},
+		{"nor does one that the keeper does not list", "not-kept", broken, func(s *sample) {
+			s.loseKeptNote(110, 1)
+			x := s.named["catalog"]
+			x.Entries, x.Gone = x.Entries[1:], []int{hazard}
+		}},
+		{"though another does", "not-kept", broken, func(s *sample) { s.loseKeptNote(110, 1); s.named["catalog"].Device = cy }},
+		{"a lost deletion has erased what a keeper still lists", "not-kept", excused, (*sample).loseUnheardDeletion},
+		{"unless a disk has that", "not-kept", broken, func(s *sample) {
+			s.loseUnheardDeletion()
+			s.Files = append(s.Files, File{cy, closed, 50, 1, "copy"})
+		}},
+		{"a deletion that is not lost excuses nothing", "not-kept", broken, func(s *sample) { s.loseUnheardDeletion(); s.Faults = s.Faults[6:] }},
 		{"a member has its crew's keep", "not-kept", broken, func(s *sample) { s.named["keep"].Unheld = noKeep }},
 
 		{"displaced bodies count", "over-budget", broken, func(s *sample) {

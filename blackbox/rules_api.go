@@ -45,7 +45,7 @@ func (c *checker) checkForm(x *Exchange) {
 	case x.Kind == kindReset:
 		c.hold("no-reset", x.Reason == "reset", x)
 	case x.Kind == kindKeep && x.Method == http.MethodGet && !c.lostDisk(x.Device, 0, x.End):
-		c.holdUnless("not-kept", x.Unheld == 0, x.Unheld != noKeep && x.Unheld <= c.notesLostForGood(), x, "lacks", x.Unheld)
+		c.holdUnless("not-kept", x.Unheld == 0, x.Unheld != noKeep && x.Unheld <= c.notesLostForGood(x.Device), x, "lacks", x.Unheld)
 	case x.Kind == kindStranger:
 		c.hold("keep-astray", x.Unheld == noKeep, x, "follows a crew that it is not in")
 	case x.Kind == kindReady:
@@ -113,12 +113,18 @@ func (c *checker) checkWatches() {
 	}
 }
 
-// notesLostForGood counts the notes that nobody can keep: the loss of their top version is excused, and no disk has a file of it.
-func (c *checker) notesLostForGood() (lost int) {
-	for _, s := range c.stories {
-		if strings.HasPrefix(s.Name, notesPrefix) && s.top != nil && !s.top.deleted && c.mayBeLost(s, s.top) &&
-			!slices.ContainsFunc(c.Files, func(f File) bool { return f.Item == s.number && f.Version == s.top.number }) {
-			lost++
+// notesLostForGood counts the notes that a device lists at the end, but cannot keep: no disk has a file of the listed version,
+// and the loss of the top one is excused. That may be an edit or deletion which erased the listed one, unheard by this device.
+func (c *checker) notesLostForGood(device int) (lost int) {
+	for _, x := range c.catalogs {
+		if x.Device != device {
+			continue
+		}
+		for s, listed := range c.listedIn(x) {
+			if strings.HasPrefix(s.Name, notesPrefix) && listed != 0 && s.top != nil && c.mayBeLost(s, s.top) &&
+				!c.onAnyDisk(s, listed) && !c.onAnyDisk(s, s.top.number) {
+				lost++
+			}
 		}
 	}
 	return lost

@@ -92,6 +92,9 @@ func (c *checker) mayBeLost(s *story, v *version) bool {
 		slices.ContainsFunc(s.displaced, func(x *Exchange) bool { return x.Version == v.number }) {
 		return false
 	}
+	if c.gaveWayToLost(s, v) {
+		return true
+	}
 	since := v.first.Sent
 	if v.write != nil {
 		since = v.write.began

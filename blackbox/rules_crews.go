@@ -64,7 +64,27 @@ func (c *checker) lostWithCrew(s *story, v *version) bool {
 		!slices.ContainsFunc(v.shown, func(by showing) bool { return by.to > life.to || !slices.Contains(crew, by.device) }) &&
 		!slices.ContainsFunc(v.write.tries, func(x *Exchange) bool { return x.Version == v.number && x.End > life.to }) &&
 		!slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.Version == v.number && h.to > life.to }) &&
-		!slices.ContainsFunc(c.Files, func(f File) bool { return f.Item == s.number && f.Version == v.number })
+		!c.onAnyDisk(s, v.number)
+}
+
+// gaveWayToLost reports whether only a crew had pinned a version, on two devices, when it wrote a successor that was then lost with it.
+func (c *checker) gaveWayToLost(s *story, v *version) bool {
+	for _, next := range s.versions {
+		if !next.lostWithCrew || next.number <= v.number {
+			continue
+		}
+		var holders []int
+		for device := range c.Devices {
+			if s.pinned(device, v.number, span{next.write.began, never}) {
+				holders = append(holders, device)
+			}
+		}
+		crew := c.mayHaveHeard(s.Owner, span{next.write.began, next.first.End})
+		if len(holders) >= 2 && !slices.ContainsFunc(holders, func(device int) bool { return !slices.Contains(crew, device) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayHaveHeard gives a device and all that its word can have reached during a span, through any others.

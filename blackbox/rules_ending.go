@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"iter"
 	"net/http"
 	"slices"
 )
@@ -113,6 +114,23 @@ func (c *checker) checkTop(s *story) {
 // checkCatalogs: after the calm, every device lists the highest version of every item, and no deleted one.
 func (c *checker) checkCatalogs() {
 	for _, x := range c.catalogs {
+		for s, listed := range c.listedIn(x) {
+			var want int64
+			if s.top != nil && !s.top.deleted {
+				want = s.top.number
+			}
+			if listed == want {
+				c.hold("catalog-behind", true)
+			} else {
+				c.holdUnless("catalog-behind", false, s.top != nil && c.mayBeLost(s, s.top), x, "lists item", s.number, "as", listed, "not", want)
+			}
+		}
+	}
+}
+
+// listedIn gives each item with its version in one of the audit's catalogs, or with 0.
+func (c *checker) listedIn(x *Exchange) iter.Seq2[*story, int64] {
+	return func(yield func(*story, int64) bool) {
 		differs := map[int]int64{}
 		for _, item := range x.Gone {
 			differs[item] = 0
@@ -125,17 +143,15 @@ func (c *checker) checkCatalogs() {
 			if !changed && s.Exists && len(s.writes) > 0 {
 				listed = s.writes[0].tries[0].Version
 			}
-			var want int64
-			if s.top != nil && !s.top.deleted {
-				want = s.top.number
-			}
-			if listed == want {
-				c.hold("catalog-behind", true)
-			} else {
-				c.holdUnless("catalog-behind", false, s.top != nil && c.mayBeLost(s, s.top), x, "lists item", s.number, "as", listed, "not", want)
+			if !yield(s, listed) {
+				return
 			}
 		}
 	}
+}
+
+func (c *checker) onAnyDisk(s *story, version int64) bool {
+	return slices.ContainsFunc(c.Files, func(f File) bool { return f.Item == s.number && f.Version == version })
 }
 
 // checkFiles: the disks bear out the answers about backups, deletions and the budget.

@@ -121,3 +121,29 @@ func TestEdgesOfALostCrew(t *testing.T) {
 	}
 	checkEdges(t, edges)
 }
+
+// Others heard of the version before, so it is not lost with the crew. But only the crew had it, and let it go for the lost one.
+func TestEdgesOfAVersionThatGaveWayToALostOne(t *testing.T) {
+	for _, method := range []string{"", http.MethodDelete} {
+		letGo := func(s *sample, at Millis) {
+			s.named["backup"].Entries = nil
+			s.poll("", 18, cy, nil, backup(hazard, 20))
+			s.poll("", at, cy, []int{hazard})
+			s.poll("", 151, ada, []int{hazard})
+			s.loseWithCrew(hazard, cy, method)
+			s.lackNote(hazard, 1)
+			s.miss("final", "no-holder")
+		}
+		for _, rule := range []string{"not-kept", "unreadable-at-end", "one-holder-at-end", "unpinned-at-end"} {
+			checkEdges(t, []edge{
+				{"it is gone too", rule, excused, func(s *sample) { letGo(s, 151) }},
+				{"unless its backup let go before", rule, broken, func(s *sample) { letGo(s, 149) }},
+				{"or a stranger had it pinned", rule, broken, func(s *sample) {
+					letGo(s, 151)
+					s.poll("", 20, bob, nil, backup(hazard, 20))
+					s.poll("", 151, bob, []int{hazard})
+				}},
+			})
+		}
+	}
+}
