@@ -1,33 +1,46 @@
 package simtest
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"example.com/cairn/internal/lab/check"
 )
 
-// breach is a rule that a script may break: on some devices, or on any if it names none.
-type breach struct {
-	rule, why string
-	devices   []int
+// Breach is a rule that a script may break: on some devices, or on any if it names none.
+type Breach struct {
+	rule, why   string
+	devices     []int
+	least, most int // times
 }
 
 // MayBreak names a rule, as PROMISE/RULE, that the script puts out of force by a fault outside the promises, or by an
 // exception to them that the records do not show. With devices, it is so only for those. It is not for bugs: see knownbug.
-func (s Script) MayBreak(rule, why string, devices ...int) {
-	*s.breaches = append(*s.breaches, breach{rule, why, devices})
+func (s Script) MayBreak(rule, why string, devices ...int) *Breach {
+	b := &Breach{rule: rule, why: why, devices: devices, most: math.MaxInt}
+	*s.breaches = append(*s.breaches, b)
+	return b
 }
 
+// Exactly fails the script if the rule is broken more or less often, so that a breach neither hides another nor outlasts its cause.
+func (b *Breach) Exactly(times int) { b.least, b.most = times, times }
+
+// AtMost is for a breach that some seeds do not have.
+func (b *Breach) AtMost(times int) { b.most = times }
+
+// AtLeast is for a breach that counts once for each of the reads which a seed happens to make.
+func (b *Breach) AtLeast(times int) { b.least = times }
+
 // covers reports whether a breach accounts for every violation of a rule. One that the details leave out may be on any device.
-func (b breach) covers(r *check.Result, rule string) bool {
+func (b *Breach) covers(r *check.Result, rule string) bool {
 	left := r.ByRule[rule]
 	for _, f := range r.Details {
 		if string(f.Promise)+"/"+f.Rule == rule && slices.Contains(b.devices, int(f.Device)) {
 			left--
 		}
 	}
-	return b.rule == rule && (len(b.devices) == 0 || left == 0)
+	return b.rule == rule && r.ByRule[rule] <= b.most && (len(b.devices) == 0 || left == 0)
 }
 
 // End has the checker judge the whole script.
@@ -61,12 +74,17 @@ func (s Script) check(calm bool) {
 	}
 	left := r.Violations
 	for rule, times := range r.ByRule {
-		if n := slices.IndexFunc(*s.breaches, func(b breach) bool { return b.covers(&r.Result, rule) }); n >= 0 {
+		if n := slices.IndexFunc(*s.breaches, func(b *Breach) bool { return b.covers(&r.Result, rule) }); n >= 0 {
 			left -= times
 			s.T.Logf("as expected, %s %d: %s", rule, times, (*s.breaches)[n].why)
 		}
 	}
 	if left > 0 || r.Void {
 		s.T.Fatal(r.Verdict(10))
+	}
+	for _, b := range *s.breaches {
+		if times := r.ByRule[b.rule]; times < b.least {
+			s.T.Fatalf("%s is broken %d times, but the script expects %d: %s", b.rule, times, b.least, b.why)
+		}
 	}
 }

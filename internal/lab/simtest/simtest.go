@@ -41,7 +41,7 @@ type Script struct {
 	*sim.Sim
 	T testing.TB
 
-	breaches *[]breach
+	breaches *[]*Breach
 }
 
 // Start starts the devices. The checker judges the script when its test ends, unless End or EndTogether has had it do so.
@@ -51,7 +51,7 @@ func Start(t testing.TB, sc *scenario.Scenario, options sim.Options) Script {
 	if err != nil {
 		t.Fatal(err)
 	}
-	script := Script{s, t, new([]breach)}
+	script := Script{s, t, new([]*Breach)}
 	t.Cleanup(script.Close)
 	return script
 }

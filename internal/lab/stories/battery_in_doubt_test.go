@@ -19,7 +19,7 @@ func TestALowDeviceInDoubtHandsOverWhatMayBeTheLastCopy(t *testing.T) {
 	for name, restarts := range map[string]bool{"running": false, "never level since its start": true} {
 		t.Run(name, func(t *testing.T) {
 			s := beginUnder(t, "lru", crew(4, 3000, 3000))
-			s.MayBreak("converged/still-serving", lastCopyInDoubt, backup, newcomer)
+			s.MayBreak("converged/still-serving", lastCopyInDoubt, backup, newcomer).Exactly(1)
 			version := s.Get(backup, other).Version
 			s.walk(mobility.Point{X: -90}, owner) // so that its silence is no sign of trouble
 			s.walk(hill, backup, newcomer)
@@ -47,7 +47,7 @@ func TestWhoeverIsSentAVersionInDoubtSharesTheDoubtWhileItLasts(t *testing.T) {
 	t.Parallel()
 	const vansMate = 4
 	s := beginUnder(t, "lru", crew(5, 3000))
-	s.MayBreak("converged/still-serving", lastCopyInDoubt, backup, newcomer)
+	s.MayBreak("converged/still-serving", lastCopyInDoubt, backup, newcomer).AtLeast(1)
 	old := s.Get(backup, note).Version
 	s.walk(mobility.Point{X: -90}, owner)
 	s.walk(hill, backup, newcomer)
@@ -94,7 +94,7 @@ func TestATakerThatHasHandedAVersionOnTellsItsDoubtAfterARestart(t *testing.T) {
 func handOnInDoubt(t *testing.T, meanwhile func(s story, next int)) {
 	const vansMate, next = 4, 5
 	s := beginUnder(t, "lru", crew(6, 3000))
-	s.MayBreak("converged/still-serving", lastCopyInDoubt, backup, newcomer, next)
+	s.MayBreak("converged/still-serving", lastCopyInDoubt, backup, newcomer, next).AtLeast(1)
 	old := s.Get(backup, note).Version
 	s.walk(mobility.Point{X: -90}, owner)
 	s.walk(hill, backup, newcomer, next)

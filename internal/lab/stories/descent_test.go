@@ -144,7 +144,7 @@ func TestADeletionErasesAForgottenWriteWhoseRepeatWaits(t *testing.T) {
 	s.Play(colleague, scenario.Start)
 	s.RunFor(30 * time.Second)
 	s.walk(camp, owner, colleague)
-	s.MayBreak("survives/displaced-lost", "no report shows that the owner had signed the repeat")
+	s.MayBreak("survives/displaced-lost", "no report shows that the owner had signed the repeat").Exactly(1)
 	s.Within(time.Minute, "the write is erased", func() bool { return len(s.Holders(note, write.Version)) == 0 })
 	s.EndTogether()
 }

@@ -249,7 +249,7 @@ func TestAWipedOwnerInDoubtServesNoneOfItsEarlierItems(t *testing.T) {
 	s.Play(owner, scenario.Start)
 	s.RunFor(30 * time.Second)
 	s.Expect(s.Read(colleague, owner, note), record.OK)
-	s.MayBreak("survives/late-repair", "all of the backup's custody messages are lost, on a link that counts as good", backup)
+	s.MayBreak("survives/late-repair", "all of the backup's custody messages are lost, on a link that counts as good", backup).Exactly(1)
 	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == backup && s.bringsNews(frame) }
 	s.Play(backup, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
 	s.Place(backup, beside(hill, backup))
@@ -262,7 +262,7 @@ func TestAWipedOwnerInDoubtServesNoneOfItsEarlierItems(t *testing.T) {
 func TestAnImportMakesNoOldVersionLookChecked(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(3, 3000))
-	s.MayBreak("whole/wrong-age", "the import gives only a lower bound of the age, and the records show no import")
+	s.MayBreak("whole/wrong-age", "the import gives only a lower bound of the age, and the records show no import").AtLeast(1)
 	exported := s.Get(owner, note).ReadResult.Sealed
 	s.Play(colleague, scenario.Kill, scenario.Wipe)
 	s.Save(owner, note)
@@ -326,8 +326,8 @@ func TestAnOwnerInDoubtServesNoEarlierItemUntilItHasItsHoldersNews(t *testing.T)
 	edit := s.Save(owner, note)
 	s.Play(owner, scenario.Kill, scenario.Rollback)
 	s.Play(backup, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
-	s.MayBreak("converged/still-serving", lastCopyInDoubt, owner)
-	s.MayBreak("survives/late-repair", "all of the backup's custody messages are lost, on a link that counts as good", backup)
+	s.MayBreak("converged/still-serving", lastCopyInDoubt, owner).Exactly(1)
+	s.MayBreak("survives/late-repair", "all of the backup's custody messages are lost, on a link that counts as good", backup).Exactly(1)
 	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == backup && s.bringsNews(frame) }
 	s.Play(owner, scenario.Start)
 	s.RunFor(time.Minute)

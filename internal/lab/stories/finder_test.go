@@ -23,7 +23,7 @@ func (s story) deleteAtTheTop(v *speaker, finder *identity.Identity) {
 	notice.Uint(deletionForm)
 	notice.Bytes(deletion(sort.Search(int(item.MaxVersion), func(below int) bool { return s.Identities[backup].Verify(deletion(below)) == nil })).Bytes)
 	notice.Age(0, time.Second)
-	s.MayBreak("whole/never-written", "the deletion is forged with the owner's key")
+	s.MayBreak("whole/never-written", "the deletion is forged with the owner's key").AtLeast(1)
 	v.say(wire.Notices, notice)
 	s.RunFor(5 * time.Second)
 	s.Expect(s.Read(colleague, colleague, note), record.Deleted)
@@ -55,7 +55,7 @@ func TestWhatAWipedDeviceTakesFromAFinderErasesNothing(t *testing.T) {
 			b := begin(t, crew(4, 5000)).withBase()
 			t.Cleanup(b.Close)
 			const why = "what a revoked key writes over is kept as displaced, and the records show no revocation"
-			b.MayBreak("survives/needless-conflict", why)
+			b.MayBreak("survives/needless-conflict", why).Exactly(1)
 			write := b.Save(owner, note)
 			b.walk(hill, owner)
 			b.revoke(owner, colleague)
@@ -65,7 +65,7 @@ func TestWhatAWipedDeviceTakesFromAFinderErasesNothing(t *testing.T) {
 			b.Play(newcomer, scenario.Start)
 			b.RunFor(15 * time.Second)
 			if deletes {
-				b.MayBreak("converged/not-erased", why)
+				b.MayBreak("converged/not-erased", why).Exactly(2)
 				b.Expect(b.Delete(owner, owner, note), record.Saved)
 			} else {
 				b.Save(owner, note)

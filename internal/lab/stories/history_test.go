@@ -88,7 +88,7 @@ func TestAnAgeCountsFromWhenTheWriteWasHandedOver(t *testing.T) {
 	write := s.Edit(owner, note)
 	write.WriteRequest.Waited = 5 * time.Minute
 	s.SentBefore(write, write.WriteRequest.Waited)
-	s.MayBreak("survives/saved-over-later", "the write is dated before the run, and so before the version that the lab has put there", owner)
+	s.MayBreak("survives/saved-over-later", "the write is dated before the run, and so before the version that the lab has put there", owner).Exactly(1)
 	s.Expect(write, record.Saved)
 	s.RunFor(5 * time.Second)
 	s.expectAge(note, time.Duration(write.Sent)*time.Millisecond-5*time.Minute, owner, backup, colleague)

@@ -149,7 +149,7 @@ func TestADeviceWithTheKeyCannotDeleteAnothersItem(t *testing.T) {
 
 	// The same notice works with the owner's signature, so nothing else was wrong with it.
 	for _, rule := range []string{"whole/never-written", "true-holdings/not-on-disk", "survives/needless-conflict"} {
-		s.MayBreak(rule, "a deletion that is forged with the owner's key has no write, no body and no parent")
+		s.MayBreak(rule, "a deletion that is forged with the owner's key has no write, no body and no parent").AtLeast(1)
 	}
 	announceDeletion(s.Identities[owner])
 	s.Expect(s.Read(colleague, colleague, note), record.Deleted)

@@ -100,7 +100,7 @@ func servesAnImageWithTheEditStuckAfar(t *testing.T, tallied bool) bool {
 	s.Drop = func(frame medium.Delivery, _ int) bool {
 		return frame.From == eastMate && (s.bringsNews(frame) || !tallied && s.mayHaveTally(frame))
 	}
-	s.MayBreak("survives/late-repair", "all of its custody messages are lost", eastMate)
+	s.MayBreak("survives/late-repair", "all of its custody messages are lost", eastMate).AtMost(1)
 	s.walk(siteAt(1), eastMate)
 	s.RunFor(time.Minute)
 	return s.servesOlderThan(edit, backup)

@@ -45,6 +45,6 @@ func TestADeviceInDoubtDoesNotServeOnTheWordOfAnImage(t *testing.T) { // bug 132
 			t.Errorf("device %d still serves a version before %d", device, edit.Version)
 		}
 	}
-	s.MayBreak("survives/late-repair", "all of the colleague's custody messages are lost", colleague)
+	s.MayBreak("survives/late-repair", "all of the colleague's custody messages are lost", colleague).AtMost(1)
 	s.End()
 }

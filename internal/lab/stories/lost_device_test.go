@@ -187,7 +187,7 @@ func TestAReplacementIsNoTwinAndTakesOverTheItems(t *testing.T) {
 	const spare = 4
 	b := begin(t, crew(5, 5000, 5000)).withBase()
 	t.Cleanup(b.Close)
-	b.MayBreak("converged/still-serving", "a revoked device runs on beside the others, who tell it nothing", owner)
+	b.MayBreak("converged/still-serving", "a revoked device runs on beside the others, who tell it nothing", owner).Exactly(1)
 	first := b.Save(owner, note)
 	if _, err := b.incident.Revoke(b.Owner(note)); err != nil {
 		t.Fatal(err)

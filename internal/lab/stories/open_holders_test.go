@@ -79,7 +79,7 @@ func TestDisplacedBodiesThatFillABudgetAreKeptUntilTheyAreDiscarded(t *testing.T
 	if here := len(s.Status(owner).Displaced); len(displaced) != maps || here != maps {
 		t.Fatalf("%d bodies are left on the backup, and %d on the owner", len(displaced), here)
 	}
-	s.MayBreak("survives/displaced-lost", "one is discarded, and the records show no discard", backup)
+	s.MayBreak("survives/displaced-lost", "one is discarded, and the records show no discard", backup).Exactly(1)
 	if found, err := s.Node(owner).DiscardDisplaced(displaced[0].Owner, displaced[0].Name, displaced[0].Version); !found || err != nil {
 		t.Fatalf("discarding gave %v, %v", found, err)
 	}

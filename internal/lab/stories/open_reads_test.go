@@ -25,7 +25,7 @@ func TestALastCopyThatIsRepairedInDoubtIsNeverServedAndGoesWithTheNews(t *testin
 	s.Play(owner, scenario.Kill)
 	s.RunFor(30 * time.Minute)                       // after which the backup takes the owner for lost
 	s.Play(colleague, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
-	s.MayBreak("converged/still-serving", lastCopyInDoubt, backup)
+	s.MayBreak("converged/still-serving", lastCopyInDoubt, backup).Exactly(1)
 	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == colleague && s.bringsNews(frame) }
 	s.Place(colleague, beside(hill, colleague))
 	s.RunFor(70 * time.Second)

@@ -16,7 +16,6 @@ func TestALostDevicesEarlierVersionIsNoConflictAtACouriersSite(t *testing.T) {
 			sc := crew(3, 1000)
 			far := addCrew(sc, 2, hill)
 			b := begin(t, sc).withBase()
-			b.MayBreak("survives/needless-conflict", "what a revoked key writes over is kept as displaced, and the records show no revocation")
 			carry := func() {
 				s, age, _ := b.Node(backup).Export(b.Clock(backup), b.Owner(note), b.Items[note].Name)
 				if _, err := b.Node(far[0]).Import(b.Clock(far[0]), s.Bytes, age, core.Accepted); err != nil {

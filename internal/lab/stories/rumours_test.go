@@ -45,7 +45,7 @@ func TestAnOwnerOverrulesFalseNewsOfWhatItHasWrittenSinceItsStart(t *testing.T) 
 func TestFalseNewsCannotUseUpAnItemsVersions(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
-	s.MayBreak("survives/needless-conflict", "the owner writes over a version that forged news has made up")
+	s.MayBreak("survives/needless-conflict", "the owner writes over a version that forged news has made up").Exactly(1)
 	write, v := s.Save(owner, note), s.newSpeaker()
 	s.spreadRumour(v, item.MaxVersion)
 	s.expectUntouched(write, owner, backup, colleague)
@@ -153,7 +153,7 @@ func TestAnOwnerKnowsFalseNewsWhateverItHasForgotten(t *testing.T) {
 func TestFalseNewsOfAnUnmarkedVersionIsOverruledOnlyIfItCannotBeTrue(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 5000))
-	s.MayBreak("survives/needless-conflict", "the owner writes over a version that forged news has made up")
+	s.MayBreak("survives/needless-conflict", "the owner writes over a version that forged news has made up").Exactly(1)
 	first, v := s.Get(colleague, note), s.newSpeaker()
 	s.spreadRumour(v, item.Version(first.Version)+1<<30)
 	if s.RunFor(55 * time.Second); s.Get(colleague, note).Digest != first.Digest {
