@@ -48,7 +48,7 @@ Taking the floor from large writes would gain about 3 s, but they already come c
 
 **Cost.** With the other fixes, seed 1's longest repair is about 7 s longer in the simulator, and seed 3's about 7 s shorter. Seed 4's reads miss about 5 points less.
 
-**Test.** `TestBackupsLeaveALivePartnerOnlyOnAirThatNobodyNeeds` failed without either half, and `TestAnOwnersLostItemGoesAheadOfAMovedBackup` without the last change. `TestPromises` plays seeds 1 to 3, and is marked for `slow-repair`.
+**Test.** `TestAnOwnersLostItemGoesAheadOfAMovedBackup` failed without the last change. The test of the two halves [has since gone with its rule](../changed-tests.md). `TestPromises` plays seeds 1 to 3, and is marked for `slow-repair`.
 
 ## Each late repair traced
 
