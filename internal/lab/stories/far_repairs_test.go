@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/noise"
@@ -100,7 +101,7 @@ func TestABaseRepairsOverItsSlowLinkIfTheFasterLeadsToNoRoom(t *testing.T) {
 func TestABaseRepairsManyNotesOverASlowLinkAndSavesMeanwhile(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
-	for _, c := range []struct{ rate, limit, count int }{{32_000, 32_000, 250}, {19_200, 19_200, 140}, {9600, 9600, 60}, {32_000, 0, 250}} {
+	for _, c := range []struct{ rate, limit, count int }{{32_000, 32_000, 250}, {19_200, 19_200, 140}, {9600, 9600, 60}, {32_000, 0, 250}, {19_200, 0, 140}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			count := c.count
@@ -119,6 +120,9 @@ func TestABaseRepairsManyNotesOverASlowLinkAndSavesMeanwhile(t *testing.T) {
 			s.RunFor(20 * time.Second)
 			s.Save(owner, hazard)
 			s.Within(40*time.Second, "the far end keeps all", func() bool { return s.backupsOn(backup) > count })
+			if c.rate == 19_200 && c.limit == 0 {
+				s.T = knownbug.Expect(t, 1496, `^violations: [12]?\d, survives/late-repair \d+\n`)
+			}
 			s.End()
 		})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -47,12 +48,26 @@ func TestALargeReadBesideASlowLinkWaitsForItsChunks(t *testing.T) {
 	}
 }
 
-func TestALargeReadThreeHopsFromASlowLinkWaitsForItsFirstChunk(t *testing.T) { // bug 940
+func largeThreeHopsFromASlowLink(t *testing.T) (story, []byte) {
 	t.Parallel()
 	sc := twoSites(simtest.Hop, 1000)
 	sc.Links[0].BitsPerS = 64_000
 	s, body := onDemand(t, sc), noise.Bytes(600_000)
 	s.awaitNews(time.Minute, eastReader, s.saveLarge(body))
+	return s, body
+}
+
+func TestALargeReadThreeHopsFromASlowLinkWaitsForItsList(t *testing.T) {
+	s, body := largeThreeHopsFromASlowLink(t)
+	began, read := s.Now(), s.readWhileMoving(eastReader)
+	if read.Outcome != record.OK {
+		knownbug.Expect(t, 1497, "^no-holder after 5s$").Fatalf("%v after %v", read.Outcome, s.Now()-began)
+	}
+	s.expectLarge(body, eastReader)
+}
+
+func TestALargeReadThreeHopsFromASlowLinkWaitsForItsFirstChunk(t *testing.T) { // bug 940
+	s, body := largeThreeHopsFromASlowLink(t)
 	s.RunFor(30 * time.Second) // until the west has placed its backups, behind which the list would wait
 	s.Expect(s.readWhileMoving(eastReader), record.OK)
 	s.expectLarge(body, eastReader)

@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/longtest"
 )
 
@@ -120,6 +121,15 @@ func TestAStartWaitsOnlyBrieflyForALinkThatIsDown(t *testing.T) {
 		t.Errorf("its links are %+v", links)
 	}
 	s.End()
+}
+
+func TestAListenerThatNobodyHasDialledWaitsNoLongerThanADialler(t *testing.T) {
+	t.Parallel()
+	s := story{simtest.Start(t, twoSites(10, 1000), sim.Options{})}
+	s.Paths[0].Cut = true
+	s.RunFor(time.Minute)
+	s.Play(eastVan, scenario.Kill, scenario.Start)
+	s.Within(7*time.Second, "it is level", func() bool { return s.Status(eastVan).Level })
 }
 
 func TestAStartWaitsForNewsThatItsFarEndStillLacks(t *testing.T) { // bug 1260
