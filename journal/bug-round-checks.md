@@ -64,14 +64,31 @@ These were changed after f04b7324.
 | Bug 940's new story of three hops | **Eased**: it waits 30 s, so it does not cover a read straight after the write |
 | Bug 1257's new test | It waits until the writer's name is known, and so avoids the case that is open |
 | Bug 1423's new test of a first photo | Its case of 3 and 6 MB became one of 10 and 20 MB |
+| `not-kept`, as first excused (1477) | The old rule was wrong, but the new one was slightly **looser**: it counted lost notes that the keeper did not list. No test covered its conditions of file and prefix, and a lost deletion could still fail it by chance. All three are mended |
+| `TestARestoredCopyOfAReplacedWordStaysReplaced`, changed after it failed once under load | Sound. Its phone now waits to be shown the words that it replaces. The cause is inferred |
+| `TestAReadIsNotRefusedBeforeAnybodyHasBeenAsked`, which ran out of notes once reads were quicker | As strict |
+| `board.txtar`, which had asked for bug 1436; the tests of 38ae4ef7 and 27037cac | Stricter |
+| `TestEmergenciesOnTheMoveWaitForNoTurnAndTheirRepeatsForOne`, rewritten in a902ad07 | Stricter: each move must arrive with no turn at all, where one in any number of turns had done. Its bound on repeats grows with the time taken, so a slow machine tests less |
+| The test of 1271, whose ages now say how much is guessed | Same assertion, and its mark is gone. The input is easier, but is what a node now gives; `board_restarted.txtar` has real nodes |
 
-No second model has read these:
+### Eased tests, played again in their strict form
 
-- `TestARestoredCopyOfAReplacedWordStaysReplaced` was **changed after it failed** once under load. Its phone now waits to be shown the words that it replaces. The cause is inferred.
-- `TestAReadIsNotRefusedBeforeAnybodyHasBeenAsked` ran out of notes once reads were quicker, and now stops at its last.
-- `board.txtar` had asked for bug 1436. The test of 1271 now gives its ages as guesses.
-- Two new stories were eased while they were written: a crew whose van writes too fills two thirds of what it could, not three quarters, and a base's repairs lost their case of 19.2 kbit/s with no rate, which takes 58 to 60 s.
-- `TestALargeBudgetOnOneMemberLetsASmallCrewSave` keeps its eased workload. The first asked for more than could be repaired.
+| Eased | Strict form | Now |
+| --- | --- | --- |
+| A listener with no known caller was no longer held to a dialler's wait | passes on 20 seeds | Put back, as `TestAListenerThatNobodyHasDialledWaitsNoLongerThanADialler` |
+| A base's repairs lost their case of 19.2 kbit/s with no rate | **breaks the minute on 20 of 20** | Put back, and marked as [bug 1496](bugs/1496-late-repairs-with-no-link-rate.md) |
+| 940's story of three hops waits 30 s | **fails on 1 of 100** | Added, and marked as [bug 1497](bugs/1497-far-read-gives-up-on-the-list.md) |
+| 1423's first photo, on budgets of 3 and 6 MB | passes on 20 seeds | Not put back |
+| `MayBreak` had no count, in 1321's story and others | passes on 40 seeds | [Most are counted](bugs/1134-stories-without-the-checker.md). 1321's allows one late repair again |
+| A crew whose van writes too must fill two thirds of what it could, not three quarters | saves 69 to 74.6% on 20 seeds | Left. No promise names either share, and the refusals are a stated cost of 1277 |
+
+These were not played again, and stay as they are.
+
+- `TestALargeBudgetOnOneMemberLetsASmallCrewSave`: its first workload asked for more than could be repaired.
+- `TestAPhonesHeldUpWordLeavesItsLaterOne` and `TestAProgramThatConnectsForEachEventDisputesNothing`: their disputes are the cost of 1298 and 1301.
+- `TestNobodyKeepsSendingWhatCannotFit` and `TestDoubtEndsAHandoverThatIsUnderWay`: their first forms failed on other devices' traffic, and in the set-up.
+- The one-way stories still waive `still-serving` on two devices after the link works both ways.
+- The black box still does not ask whether `no-room` is true, and the search keeps its excuses.
 
 ## Promises that say less than at b5f928ba
 
@@ -121,3 +138,4 @@ Nobody has traced these.
 - When a stick's files do not fit together, the older file's photos once stayed, and not the newest's.
 - Folders of d3c70b5 and 41fce4a each once showed false conflicts, where a holder had missed 11 of the owner's restarts.
 - A stopped owner's export can have the older text, with no note of its unconfirmed edit.
+- `FuzzMutatedFrames` breaks `let-go-early` in 1 of about 840 cases: its twelfth, with `-first 7`, at 5c7bf6ee. A backup reports its version as dropped 60 ms before the successor is pinned. The disk has the bytes until then, so nothing is lost. Which changed message ends the report is not known.

@@ -38,3 +38,16 @@ Nine were played again and held: those two with random bodies, `full_list_stalls
 **At 929612e8,** 23 of the 28 scripts of order hold as they stand. The other five stop in their set-up, as in the first table, and their copies hold.
 
 **Of the sets Devices and Tools,** 26 of 27 held after bug 1283. `upgrade_on_full_disk_keeps_format` stopped in its set-up, since its folder is in memory and [1202](bugs/1202-owner-in-memory-saves-on-one-disk.md) then needs two other disks. With `CAIRN_TRUST_MEMORY=1` it holds.
+
+## All 186 at 5c7bf6ee
+
+By then most of the changes above were in the scripts themselves. Each was played once, twelve at a time on a busy machine, in 15 minutes. 183 hold as they stand, and none shows a new fault.
+
+| Script | As it stands | Changed in the copy | Seen |
+| --- | --- | --- | --- |
+| `outbox_limit_misses_large` | **Fails**: the outbox takes 96 MB | no copy | The limit bounds only memory, and [the manual was corrected](bugs/1018-outbox-limit-and-large-bodies.md) |
+| `full_budget_refuses_deletions` | Stops: the last of its 36 photos is refused, to leave [room for a repair](bugs/1277-no-room-for-a-repair.md) | Four devices save them, and two are lost in turn. It checks that the last neighbour is past 75% | At 90%, all 36 deletions are saved |
+| `upgrade_on_full_disk_keeps_format` | Stops: its folder is in memory | `CAIRN_TRUST_MEMORY=1` | The earlier release refuses the folder |
+
+The three that are in no set were ported anew, as in the table of four above, and hold.
+The keep gets 100 of 100 among 140,000 notes. No device lists a displaced version 0.6 s after the discard; this copy does not search the files. The reader has the edit 10 s after its return.
