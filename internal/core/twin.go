@@ -5,14 +5,13 @@ import "example.com/cairn/internal/wire"
 // hearTwin takes a frame that has this device's name and another session.
 // A live twin is no neighbour, but it may be the only way for news.
 func (n *Node) hearTwin(h wire.Header, messages []byte) {
-	if !n.presence.HearOwnName(n.now, h, messages, &n.radio.out) {
-		return
-	}
+	live := n.presence.HearOwnName(n.now, h, messages, &n.radio.out)
 	for kind, payload := range wire.Messages(messages) {
-		switch r := wire.NewReader(payload); kind {
-		case wire.Level:
+		switch r := wire.NewReader(payload); {
+		case kind == wire.Level && (live || n.news.AnswersStart(payload)):
 			n.news.HearLevel(n.now, n.self, &r)
-		case wire.Notices:
+		case !live:
+		case kind == wire.Notices:
 			n.news.HearNotices(n.now, n.now, n.self, &r)
 		default:
 			n.news.Hear(n.now, n.self, kind, &r)

@@ -1,6 +1,7 @@
 package news
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -146,7 +147,7 @@ func (n *News) awaitsOthers(now time.Duration) bool {
 	s := &n.start
 	s.matchedAt = min(s.matchedAt, now)
 	return slices.ContainsFunc(slices.Clone(n.gaps.list), func(g *gap) bool {
-		return now < s.matchedAt+n.awaitedFor(now, g) && g.since <= s.matchedAt && g.peer != n.self && !n.review(now, g)
+		return now < s.matchedAt+n.awaitedFor(now, g) && g.since <= s.matchedAt && !n.review(now, g)
 	})
 }
 
@@ -201,6 +202,13 @@ func (n *News) oweEcho(token uint32, due time.Duration) {
 		s.echoes = append(s.echoes, token)
 	}
 	n.levelDue = min(n.levelDue, due)
+}
+
+// AnswersStart reports whether a state echoes the token of a start that is under way, and so is no recording.
+func (n *News) AnswersStart(state []byte) bool {
+	var token wire.Writer
+	token.Fixed(uint64(n.start.token), 4)
+	return !n.start.level && bytes.Contains(state, token)
 }
 
 func (n *News) hearEcho(now time.Duration, from item.DeviceID, token uint32, theirs *state, e echoed) {

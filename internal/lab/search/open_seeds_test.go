@@ -19,8 +19,7 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		rule string
 	}{
 		{chain, 54405092, 1133, "converged/not-erased"},
-		{Search{Order: true}, 69017769, 1473, "survives/latest-not-on-top"},
-		{Search{Order: true}, 69012687, 1473, "never-backwards/level-too-soon"},
+		{Search{Order: true}, 69017769, 1394, "survives/latest-not-on-top"},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			judge := knownbug.Expect(t, c.bug, "^"+c.rule+" ")
