@@ -60,6 +60,7 @@ func describeGaps(gaps archive.Gaps) (sentences []string) {
 	say(gaps.Behind, "It may lack later items of any owner, since its device's catalog was not level with another's.")
 	say(len(gaps.Damage) > 0, "It may lack items and deletions of any owner, since its device's folder was damaged: %s.", strings.Join(gaps.Damage, "; "))
 	say(gaps.Queued > 0, "NOT in the file: %s in the outbox, still unsaved.", formatCount(gaps.Queued, "write"))
+	say(gaps.Unconfirmed > 0, "NOT in the file: unconfirmed writes of %s of %s, which another device may have saved.", formatCount(gaps.Unconfirmed, "item"), gaps.Device)
 	say(gaps.Displaced > 0, `NOT in the file: %s; "cairn displaced --out FILE" saves those.`, formatCount(gaps.Displaced, "displaced version"))
 	return sentences
 }

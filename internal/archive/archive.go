@@ -30,6 +30,7 @@ type Device interface {
 	Has(item.Key, item.Version) bool
 	Misses(item.Key, item.Version) bool
 	Unnamed() int
+	UnconfirmedItems(prefix string) int
 	UseFile() (done func())
 	Secure([]item.Key) error
 	Unbudgeted() int64

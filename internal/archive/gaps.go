@@ -30,6 +30,8 @@ type Gaps struct {
 	Unread    int             `json:"unread"`            // of the items that it lacks, those that were held, but damaged or edited meanwhile
 	Carried   int             `json:"carried,omitempty"` // versions that it leaves out, since earlier exports have them
 	Damage    []string        `json:"damage,omitempty"`  // of a stopped device's folder
+	// Unconfirmed counts its own items with a later write that it has signed, and that another device may have saved.
+	Unconfirmed int `json:"unconfirmed,omitempty"`
 }
 
 // Gap is what an export may lack of one owner's items.
@@ -44,7 +46,11 @@ type Gap struct {
 
 // AccountsFor reports whether the export's device knew of another, or was not asked for its items.
 func (g Gaps) AccountsFor(device string) bool {
-	return device == g.Device || g.Owner != "" && item.Look(g.Owner) != item.Look(device) || slices.Contains(g.HeardOf, item.IDOf(device))
+	return device == g.Device || g.leavesOut(device) || slices.Contains(g.HeardOf, item.IDOf(device))
+}
+
+func (g Gaps) leavesOut(owner string) bool {
+	return g.Owner != "" && item.Look(g.Owner) != item.Look(owner)
 }
 
 // survey gathers an export's gaps.
@@ -60,6 +66,9 @@ func surveyGaps(d Device, order Order) *survey {
 		Behind: d.List(core.Query{Limit: 1}).Behind && !order.Stopped, Queued: order.Queued, Displaced: order.Displaced, Damage: order.Damage,
 		Unread: d.Unnamed(),
 	}}
+	if !s.leavesOut(s.Device) {
+		s.Unconfirmed = d.UnconfirmedItems(order.Prefix)
+	}
 	for l := range Catalog(d, core.Query{Owner: order.Owner, WithDeleted: true, AnyDisk: true}) {
 		if gap, seen := s.byOwner[l.Owner]; l.Owner != s.Device && (!seen || l.Checked.Milliseconds() < gap.CheckedMs) {
 			s.byOwner[l.Owner] = Gap{CheckedMs: l.Checked.Milliseconds(), CheckedAtLeast: l.CheckedAtLeast}

@@ -43,3 +43,5 @@ func TestAnExportNamesTheOwnersNotHeardOfLately(t *testing.T) {
 }
 
 func (informed) Unnamed() int { return 0 }
+
+func (informed) UnconfirmedItems(string) int { return 0 }

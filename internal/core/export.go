@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/cairn/internal/chunks"
@@ -27,6 +28,17 @@ func (n *Node) Export(clock Clock, owner, name string) (s *item.Sealed, age time
 
 // hasSavedPending reports whether the listed version is here as a write that the disk has yet to pin. News of it shows that it is saved.
 func (n *Node) hasSavedPending(i store.Index) bool { return n.isPending(i, n.store.Entry(i).Version) }
+
+// UnconfirmedItems counts the own items with a prefix that have a signed write above their current version. Another device may have saved that.
+func (n *Node) UnconfirmedItems(prefix string) int {
+	prefix, items := Selection{Prefix: prefix}.Canonical().Prefix, map[store.Index]bool{}
+	for b := range n.store.Bodies() {
+		if e := n.store.Entry(b.Index); b.Role == store.Pending && e.OwnerID == n.self && b.Version > e.Version && strings.HasPrefix(n.fullName(b.Index).look, prefix) {
+			items[b.Index] = true
+		}
+	}
+	return len(items)
+}
 
 // Witnesses returns the proof that an exported version has replaced those of much earlier runs, or nil.
 func (n *Node) Witnesses(s *item.Sealed) []byte { return n.keeper.Shelf.ExportWitnesses(&s.Commit) }

@@ -13,6 +13,11 @@ func (d *Device) Export(owner, name string) (s *item.Sealed, age time.Duration, 
 	return s, age, ok
 }
 
+// UnconfirmedItems counts the own items with a prefix of which another device may have saved a later write.
+func (d *Device) UnconfirmedItems(prefix string) int {
+	return look(d, func(core.Clock) int { return d.core.UnconfirmedItems(prefix) })
+}
+
 // Import checks a signed version and takes it in. It waits for the write, so that a long import keeps pace with the disk.
 func (d *Device) Import(sealed []byte, age time.Duration, flags ...core.ImportFlag) (fresh bool, err error) {
 	s, err := item.Parse(sealed)
