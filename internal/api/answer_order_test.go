@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,6 +69,32 @@ func TestAWriteJustAfterAPauseIsLaterThanOneThatWasAnswered(t *testing.T) {
 			must(http.ReadResponse(bufio.NewReader(conn), nil)).Body.Close()
 			if edit, correction := <-d.met, put(); correction.Arrived-correction.Unseen < edit.Arrived {
 				t.Errorf("the edit is of %v, and its correction of up to %v before %v", edit.Arrived, correction.Unseen, correction.Arrived)
+			}
+		})
+	}
+}
+
+func TestAPipelinedWriteIsNotDatedByLaterBytesOnItsConnection(t *testing.T) { // bug 1483
+	const note, gap = noteHead + "x", 2 * pulseEvery
+	for name, bursts := range map[string][]int{"in the kernel's buffer": {1, 1, 1, 1}, "in the server's": {2, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, scripted := newScripted(t, Access{})
+			d, listener := clocked{scripted, make(chan core.WriteRequest)}, must(Listen("127.0.0.1:0", Access{})) // the first write lasts until all are sent
+			serve(t, New(d, r.server.outbox, Access{}), listener)
+			conn := must(net.Dial("tcp", listener.Addr().String()))
+			defer conn.Close()
+			var spans [][2]time.Duration // from its sending to that of the next bytes
+			for _, writes := range bursts {
+				sent := radio.Uptime()
+				fmt.Fprint(conn, strings.Repeat(note, writes))
+				time.Sleep(gap)
+				spans = append(spans, slices.Repeat([][2]time.Duration{{sent, radio.Uptime()}}, writes)...)
+			}
+			for n, span := range spans {
+				if got := <-d.met; got.Arrived < span[0]-gap/2 || got.Arrived-got.Unseen >= span[1] {
+					t.Errorf("write %d was sent at %v, and is dated up to %v before %v", n, span[0], got.Unseen, got.Arrived)
+				}
 			}
 		})
 	}

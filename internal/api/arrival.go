@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,16 +15,26 @@ import (
 	"example.com/cairn/internal/radio"
 )
 
-// arrival is when a socket's request reached the machine. It is read much later if the process stood still.
-type arrival struct {
-	arrived atomic.Int64 // the uptime at which the last bytes had come, as of the last read
-	spread  atomic.Int64 // how much earlier the first of them may have come
-	// The segments so far: those that had come by the last answer and by the last read, and those sent. Reads never overlap.
-	answered, received, sent uint32
+// maxBatches is more than the requests that a socket's buffer holds unread.
+const maxBatches = 4096
 
-	taken    atomic.Uint64 // bytes read
-	silentAt atomic.Int64  // the last uptime at which nothing is known to have lain unread
-	silence  atomic.Int64  // silentAt as of the last read, whose bytes came after it
+// batch is the bytes that came on a socket between two looks at it.
+type batch struct {
+	end     uint64        // the count of all bytes up to its last
+	arrived time.Duration // the uptime at which that came
+	spread  time.Duration // how much earlier its first may have come
+	silence time.Duration // an uptime at which none of it had
+}
+
+// arrival is when a socket's requests reached the machine. They are read much later if the process stood still, or behind a slow request.
+type arrival struct {
+	mu     sync.Mutex
+	unread []batch
+	taken  uint64 // bytes read
+	last   batch  // of the last read
+	// The segments so far: those that had come by the last answer and by the last batch, and those sent.
+	answered, received, sent uint32
+	silentAt                 time.Duration // the last uptime at which nothing is known to have lain unread
 
 	// backlog is closed, and set to nil, when the server has dealt with all that has come and asks for more.
 	backlog atomic.Pointer[chan struct{}]
@@ -37,9 +48,11 @@ func (s *socket) beforeRead() {
 
 // noteSilence learns that whatever is read from now on has yet to come, if that is so.
 func (s *socket) noteSilence() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	now := radio.Uptime()
-	if info := s.info(); info != nil && info.Bytes_received == s.taken.Load() {
-		s.silentAt.Store(int64(now))
+	if info := s.info(); info != nil && info.Bytes_received == s.taken {
+		s.silentAt = now
 	}
 }
 
@@ -47,19 +60,60 @@ func (s *socket) noteSilence() {
 func (s *socket) noteOpening() {
 	now := radio.Uptime()
 	if info := s.info(); info != nil {
-		s.silentAt.Store(int64(now - time.Duration(info.Last_data_sent)*time.Millisecond))
+		s.silentAt = now - time.Duration(info.Last_data_sent)*time.Millisecond
 	}
 	s.noteSilence()
 }
 
-func (s *socket) afterRead(bytes int) {
-	s.silence.Store(s.silentAt.Load())
-	s.taken.Add(uint64(bytes))
-	s.backlog.CompareAndSwap(nil, new(make(chan struct{})))
-	if info := s.info(); info != nil {
-		s.arrived.Store(int64(radio.Uptime() - time.Duration(info.Last_data_recv)*time.Millisecond))
-		s.spread.Store(int64(s.spreadOf(info)))
+// noteUnread dates the bytes that wait behind requests of HTTP/1, before later ones take their date from them.
+func noteUnread(open *connections) {
+	for _, conn := range open.all() {
+		if c := conn.(*clientConn); c.handled.Load() && !c.multiplexed.Load() {
+			c.socket.mu.Lock()
+			c.socket.endBatch(0)
+			c.socket.mu.Unlock()
+		}
 	}
+}
+
+// endBatch needs the lock. At least so many bytes have come in all.
+func (s *socket) endBatch(atLeast uint64) {
+	dated := s.taken
+	if len(s.unread) > 0 {
+		dated = s.unread[len(s.unread)-1].end
+	}
+	if info := s.info(); info != nil && max(info.Bytes_received, atLeast) > dated && len(s.unread) < maxBatches {
+		arrived := radio.Uptime() - time.Duration(info.Last_data_recv)*time.Millisecond
+		s.unread = append(s.unread, batch{max(info.Bytes_received, atLeast), arrived, s.spreadOf(info), s.silentAt})
+	}
+}
+
+// withinBatch shortens a buffer so that all that is read into it has one date.
+func (a *arrival) withinBatch(p []byte) []byte {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.unread) == 0 {
+		return p
+	}
+	return p[:min(uint64(len(p)), a.unread[0].end-a.taken)]
+}
+
+func (s *socket) afterRead(bytes int) {
+	s.backlog.CompareAndSwap(nil, new(make(chan struct{})))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.endBatch(s.taken + uint64(bytes))
+	s.taken += uint64(bytes)
+	if at := slices.IndexFunc(s.unread, func(b batch) bool { return b.end >= s.taken }); at >= 0 {
+		s.last = s.unread[at]
+	}
+	s.unread = slices.DeleteFunc(s.unread, func(b batch) bool { return b.end <= s.taken })
+}
+
+func (a *arrival) lastRead() *batch {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return new(a.last)
 }
 
 // spreadOf bounds how long a request took to come. The system keeps no time of its first segment, but that followed the connection's opening or its last answer.
@@ -101,10 +155,12 @@ func (s *Server) date(r request, write *core.WriteRequest) {
 // Only a standstill, or a hang-up within TLS, gets a request dated before its last bytes.
 func (s *Server) answering(open *connections) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		s.ServeHTTP(w, r) // a write's answer is short, and leaves only when its handler has returned
 		if r.Method != http.MethodPut && r.Method != http.MethodDelete {
+			s.ServeHTTP(w, r)
 			return
 		}
+		noteUnread(open)
+		s.ServeHTTP(w, r) // a write's answer is short, and leaves only when its handler has returned
 		if now := radio.Uptime(); s.standstill.before(now, now) > 0 || s.access.Certificate != nil {
 			for _, conn := range open.all() {
 				conn.(*clientConn).socket.noteSilence()
@@ -116,13 +172,17 @@ func (s *Server) answering(open *connections) http.HandlerFunc {
 // waited returns how long ago a request's head reached the machine at least, and by how much more it may have.
 func (s *Server) waited(r request) (atLeast, unseen time.Duration) {
 	conn := r.conn()
-	if conn == nil || conn.socket.arrived.Load() == 0 {
+	if conn == nil {
 		return 0, 0
 	}
-	now, arrived := radio.Uptime(), time.Duration(conn.socket.arrived.Load())
-	spread := arrived - time.Duration(conn.socket.silence.Load())
+	head := conn.parsed.Load()
+	if head == nil || head.arrived == 0 {
+		return 0, 0
+	}
+	now, arrived := radio.Uptime(), head.arrived
+	spread := arrived - head.silence
 	if !conn.multiplexed.Load() { // the answers on a shared connection bound nothing
-		spread = min(spread, time.Duration(conn.socket.spread.Load()))
+		spread = min(spread, head.spread)
 	}
 	spread = max(spread, 0)
 	if unseen = min(s.standstill.before(arrived, now), spread); unseen <= core.AgeError {

@@ -21,6 +21,7 @@ type clientConn struct {
 	// handled is set from when a handler has a request until the connection is idle again.
 	handled, multiplexed atomic.Bool
 	probe                probe
+	parsed               atomic.Pointer[batch] // of the last bytes that net/http has taken to parse
 
 	number    uint64        // tells it from the process's other connections
 	handledAt time.Duration // the uptime at which its last request of HTTP/1 was done
@@ -48,6 +49,9 @@ func (l clientListener) Accept() (net.Conn, error) {
 
 func (c *clientConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	if n > 0 && len(p) > 1 { // with one byte it only watches for a hang-up, while earlier requests may wait in its buffer
+		c.parsed.Store(c.socket.lastRead())
+	}
 	c.refuseUnsecured(err)
 	return n, err
 }

@@ -66,6 +66,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			return errors.Join(err, server.Close())
 		case <-pulse:
 			s.standstill.running(radio.Uptime())
+			noteUnread(connections)
 		case <-rollCall:
 			for _, conn := range connections.all() {
 				conn.(*clientConn).socket.checkPresence()

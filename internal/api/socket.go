@@ -65,7 +65,7 @@ func (s *socket) SetDeadline(t time.Time) error {
 func (s *socket) Read(p []byte) (int, error) {
 	s.beforeRead()
 	s.reading.renew()
-	n, err := s.TCPConn.Read(p)
+	n, err := s.TCPConn.Read(s.withinBatch(p))
 	if n > 0 {
 		s.afterRead(n)
 	}
