@@ -61,7 +61,7 @@ func (s *Server) standingJSON(entry outbox.Entry, stands writing.Waiting) schema
 	queued := schema.QueuedWrite{
 		ID: entry.ID, Owner: s.device.Identity().Device, Name: write.Name, Bytes: entry.Bytes, Type: item.MediaType(write.Type), Urgent: item.IsUrgent(write.Type),
 		Place: placeJSON(write.Place), Extent: extentJSON(write.Place), SameAs: sameAsJSON(write.Type), Delete: write.Delete, IdempotencyKey: write.IdempotencyKey,
-		AgeMs: waited.Milliseconds(), AgeAtLeast: trust == history.SetBack, AgeGuessed: trust == history.WallClock,
+		AgeMs: waited.Milliseconds(), AgeAtLeast: trust == history.SetBack, AgeGuessed: trust == history.WallClock || stands.Timing.OnWallClock,
 		MayBeSaved: stands.MayBeSaved, DroppedMayBeSaved: stands.UndoesSent, FollowsQueued: stands.FollowsQueued,
 		Conditional: stands.MayBeRefused, OverSeen: write.Seen != nil, State: schema.StateWaiting, Detail: "On this device only, until a neighbour takes the second copy.",
 	}

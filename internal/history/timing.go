@@ -21,4 +21,6 @@ type Timing struct {
 	At    time.Duration
 	Trust Trust
 	Blur  time.Duration // how far links may have put it out
+	// OnWallClock says that a SetBack time also counts what a wall clock has told, so it may be too early as well.
+	OnWallClock bool
 }

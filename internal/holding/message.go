@@ -178,12 +178,22 @@ func readVersionID(r *wire.Reader) VersionID { return VersionID{item.Key(r.Fixed
 func (d *Device) WriteTiming(w *wire.Writer, t history.Timing) {
 	w.Age(d.Now-t.At, time.Millisecond)
 	w.Age(t.Blur, time.Millisecond)
+	if t.OnWallClock {
+		t.Trust = setBackOnWallClock
+	}
 	w.Byte(byte(t.Trust))
 }
 
+// setBackOnWallClock stands for both on the air.
+const setBackOnWallClock = history.Measured + 1
+
 func (d *Device) readTiming(r *wire.Reader) history.Timing {
 	at, blur := d.Now-r.Age(time.Millisecond), min(r.Age(time.Millisecond), store.MaxBlur)
-	return history.Timing{At: at, Blur: blur, Trust: history.Trust(r.Uint(uint64(history.Measured)))}
+	trust := history.Trust(r.Uint(uint64(setBackOnWallClock)))
+	if trust > history.Measured {
+		return history.Timing{At: at, Blur: blur, Trust: history.SetBack, OnWallClock: true}
+	}
+	return history.Timing{At: at, Blur: blur, Trust: trust}
 }
 
 // readCommit takes the rest of a message, and returns nil unless that is a commit with a good signature.

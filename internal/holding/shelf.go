@@ -214,7 +214,7 @@ func (s *Shelf) Timing(b store.Body) history.Timing {
 	case b.Version != e.Version && r.before != 0:
 		t.Trust = r.before
 	case s.Store.AgeAtLeast(b.Index, b.Version, t.At) || b.Version != e.Version && s.cameSetBack(b):
-		t.Trust = history.SetBack
+		t.Trust, t.OnWallClock = history.SetBack, s.Store.AgeGuessed(b.Index, b.Version, t.At)
 	case s.Owns(b.Index) && (r.atStart || b.Version == e.Version && s.Store.OnOwnClock(b.Index)): // its news may have come before the start
 		t.Trust = history.OwnClock
 	}
@@ -290,7 +290,9 @@ func (s *Shelf) Announce(sealed *item.Sealed, t history.Timing) {
 	case history.Measured:
 		guess = store.Measured
 	case history.SetBack:
-		guess = store.BlindGuess(s.Rand.Uint32())
+		if guess = store.BlindGuess(s.Rand.Uint32()); t.OnWallClock {
+			guess += store.GuessFor(0)
+		}
 	}
 	l := store.ListingOf(sealed, t.At)
 	l.Packed = s.Chunks.Packed(sealed)

@@ -110,7 +110,9 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 	} else if w.IdempotencyKey == "" { // it was resumed from its commit, which has no conditions
 		w.Request = r
 	}
-	if wr.date(w, r, hadTicket); r.Ticket.Seq == 0 && !r.Inherited {
+	wr.date(w, r, hadTicket)
+	w.timing.OnWallClock = w.timing.Trust == history.SetBack && (w.timing.OnWallClock || wr.countsWallClock(w, r))
+	if r.Ticket.Seq == 0 && !r.Inherited {
 		w.since = max(w.since, wr.tryOf(r).Since())
 	}
 	return w, Result{}
@@ -249,6 +251,11 @@ func (wr *Writer) date(w *write, r Request, hadTicket bool) {
 	default:
 		w.timing = noted
 	}
+}
+
+// countsWallClock reports whether some of the time since a write's first try was read off a wall clock, its client's or this device's.
+func (wr *Writer) countsWallClock(w *write, r Request) bool {
+	return r.Guessed && r.RepeatAfter > time.Millisecond || r.Trust == history.WallClock || store.Guess(wr.run.Off-w.ticket.Run.Off).OnWallClock()
 }
 
 // isBlindSince reports whether the device has since been off for a time that no clock could tell.

@@ -530,3 +530,27 @@ func TestALowerBoundThatRestsOnAWallClockIsAGuessToo(t *testing.T) { // bug 1049
 		s.Close()
 	}
 }
+
+func TestAnUndatedWriteThatIsResentAfterAClockJumpHasBothMarks(t *testing.T) { // bug 1484
+	t.Parallel()
+	sc := crew(3, 3000)
+	sc.Items[note].Exists = false
+	s := begin(t, sc)
+	s.walk(hill, owner)
+	s.RunFor(time.Minute)
+	write := s.Write(owner, owner, note, 3000)
+	write.WriteRequest.First, write.WriteRequest.IfAbsent = false, true
+	s.Expect(write, record.Unconfirmed)
+	s.restartWithClock(24*time.Hour-time.Minute, owner)
+	s.Place(owner, beside(camp, owner))
+	s.RunFor(10 * time.Second)
+	again := s.Repeat(write)
+	again.WriteRequest = write.WriteRequest
+	s.Expect(again, record.Saved)
+	s.RunFor(time.Minute)
+	for device := range s.Identities {
+		if listed := s.listing(device, note); !listed.AgeAtLeast || !listed.AgeGuessed {
+			t.Errorf("device %d gives the age %v with %+v", device, listed.Age, listed.Caveats)
+		}
+	}
+}
