@@ -226,7 +226,7 @@ func TestAnAnswerOverHTTP2MayTakeAnyTime(t *testing.T) {
 		defer server.Close()
 		near, far := net.Pipe()
 		listener := make(pipeListener, 1)
-		listener <- &clientConn{Conn: far}
+		listener <- &clientConn{Conn: far, socket: new(socket)}
 		go server.Serve(listener)
 		answer, err := multiplexing(near, 0).Get("http://localhost/")
 		if err != nil {

@@ -115,3 +115,30 @@ func TestAWriteWhoseOnlyClockIsSetWhileItIsOffStaysAsAConflict(t *testing.T) {
 	s.T = knownbug.Expect(t, 1394, `^violations: 1, survives/latest-not-on-top 1\n`)
 	s.EndTogether()
 }
+
+// A backup with an unset clock cannot tell an hour off from a restart, so its version's age speaks against no number. See bug 1394.
+func TestAnEarlierWriteStaysBelowThoughAnUnsetClockMakesItSeemLater(t *testing.T) {
+	t.Parallel()
+	s := begin(t, crew(3, 1000))
+	s.walk(hill, colleague)
+	s.Save(owner, note)
+	s.Flush(backup)
+	s.Play(backup, scenario.Kill)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.walk(hill, owner)
+	s.Play(owner, scenario.Start)
+	s.RunFor(time.Minute)
+	later := s.Save(owner, note)
+	s.RunFor(time.Hour)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.Play(colleague, scenario.Kill)
+	s.setClock(backup, -50*365*24*time.Hour)
+	s.walk(camp, owner, colleague)
+	for device := range s.Identities {
+		s.Play(device, scenario.Start)
+	}
+	s.RunFor(2 * time.Minute)
+	if got := s.Get(backup, note); got.Digest != later.Digest {
+		t.Errorf("the earlier write is on top: %+v", got.ReadResult)
+	}
+}
