@@ -33,6 +33,7 @@ Each run was on a later tree than the one before, and later changes redraw its s
 | 67000000, at 936cc0c1 | 20,000 | 11, six by `level-too-soon` |
 | 68000000, at 005995cb | 8,000 | 1 |
 | 69000000, at 86cc526f | 20,000 | 3 |
+| 70000000, at 5c7bf6ee | 20,000 | 3 |
 
 | Seeds | Rule | Whose mistake |
 | --- | --- | --- |
@@ -45,7 +46,7 @@ Each run was on a later tree than the one before, and later changes redraw its s
 | 62015098 | `conflict-untold` | The product's: [bug 1332](bugs/1332-twins-earlier-write-on-top.md) |
 | 62017836 | `saved-over-later` | The product's: [bug 1366](bugs/1366-repeat-passes-outranked-edit.md) |
 | 62013185; 63005072; 63011766 | `latest-not-on-top` | The product's: [bug 1367](bugs/1367-image-outranks-a-conflict.md); [bug 1377](bugs/1377-fork-shown-too-early.md); [bug 1378](bugs/1378-guessed-repeat-stays-on-top.md) |
-| 62012273, and probably 65018065 | `latest-not-on-top` | No device can know: [bug 1394](bugs/1394-clock-set-while-off-hides-later-write.md), open |
+| 62012273, 69017769, 70010705, and probably 65018065 | `latest-not-on-top` | No device can know: [bug 1394](bugs/1394-clock-set-while-off-hides-later-write.md), open |
 | 64013052, 64014223 | `not-erased` | [Bug 1133](bugs/1133-excuse-for-bytes-under-a-deletion.md), open |
 | 63003253 | `displaced-lost` | The checker's, which is left as it is. A wiped owner had signed a repeat of the write, and a deletion replaced that knowingly. No report shows a pending body. `TestADeletionErasesAForgottenWriteWhoseRepeatWaits` plays it |
 | 64004388 | `receipt-lost` | The search's, and mended. A slow card still showed a receipt that had gone before the write was queued |
@@ -56,7 +57,7 @@ Each run was on a later tree than the one before, and later changes redraw its s
 | 66003922; 68003322 | `signed-out-of-order`; `needless-conflict` | The product's: [bug 1429](bugs/1429-pipelined-edit-passes-forerunners.md) |
 | 67003681 | `wrong-age` | The product's: [bug 1453](bugs/1453-crash-drops-a-lower-bounds-mark.md) |
 | 67016623 | `latest-not-on-top` | The product's: [bug 1456](bugs/1456-own-clock-passes-for-anothers.md) |
-| 67005574 | `unreadable-at-end` | The product's: displaced bodies leave no room for a read, as in [bug 1048](bugs/1048-read-without-room.md) |
+| 67005574, 70004809, 70013470 | `unreadable-at-end` | The product's: displaced bodies leave no room for a read, as in [bug 1048](bugs/1048-read-without-room.md) |
 | 67019383 | `let-go-early` | The checker's, which is left as it is. A third gave way 4 s after its owner had lost its disk unnoticed. The checker allows for that only if the owner had reported its pin, or nothing |
 | 69005903 | `signed-out-of-order` | The product's: [bug 1471](bugs/1471-refused-pipelined-edit-passes-correction.md) |
-| 69017769; 69012687 | `latest-not-on-top`; `level-too-soon` | **Not traced:** [bug 1473](bugs/1473-two-seeds-of-order.md) |
+| 69012687 | `level-too-soon` | The product's: [bug 1473](bugs/1473-two-seeds-of-order.md) |

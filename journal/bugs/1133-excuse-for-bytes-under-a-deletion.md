@@ -19,6 +19,13 @@ Seeds 1890 and `--chain` 54202008 pass with this change at f04b7324. The first f
 **Left.** An edit is still a conflict if the names of the saved writes are out of reach or too many, as in `--chain` seed 54405092 at f04b7324. So is a write that a full filter seems to have, and a deletion of an item that an earlier release has edited.
 No record of bounded size can tell every old write from a new one. A filter of all saved edits would lengthen every commit of a busy item, and be full after a few hundred.
 
+**Why no fix exists.** Take two pasts of an item that end in the same last edit, and a key that only one of them has used. With enough edits, a commit has no room to tell all such pairs apart, and the backup's list may be out of reach. The same request must then erase the last edit in one past, and must not in the other. Only keeping both is safe in each.
+
+| Tried | Result |
+| --- | --- |
+| Take the edit for new while names are lacking | The marked test passes, and resent writes erase the latest edit in `TestAResentFirstTryErasesNothingAfterTheBackupHasChanged` and others. Undone |
+| Fetch up to 4,096 links of an item's chain, not 64 | The marked test passes, but the limit has only moved, and one busy item could push out all other items' witnesses. Undone |
+
 **Cost.** Those bytes. An earlier release refuses a commit with the second filter.
 
 **Tests.** `TestAWipedOwnersDeletionWithNoBaseErasesANoteOfOverAThousandEdits` in `internal/lab/stories`, `past_test.go` in `internal/custody` and `internal/item`, and `TestSeedsThatOnceFailed`. `TestAWipedOwnersEditWithNoBaseIsNoConflictWhileNamesAreOutOfReach` is marked for what is left.
