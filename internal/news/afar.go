@@ -38,6 +38,17 @@ func (n *News) weighFarEnds(now time.Duration, v *verdict) {
 	}
 }
 
+// echoesFarAlarm reports whether a neighbour waits only for far ends for which this device raises the alarm itself.
+// To take that alarm back would have each wait for the end of the other's doubt.
+func (n *News) echoesFarAlarm(now time.Duration, quotes []quote) bool {
+	for _, q := range quotes {
+		if !slices.ContainsFunc(n.farEnds, func(f *FarEnd) bool { return f.peer == q.peer && f.Behind(now) > doubtAfter }) {
+			return false
+		}
+	}
+	return len(quotes) > 0
+}
+
 // Alarmed reports whether there is an alarm or an all-clear to pass on.
 func (n *News) Alarmed(now time.Duration) bool {
 	raised, cleared := n.alarm.toTell(now, n.mendedAt)
@@ -52,7 +63,7 @@ func (n *News) AppendState(now time.Duration, w *wire.Writer, to *FarEnd) {
 	oneWay := n.hasOneWayWord(now)
 	agreed, open := n.openTally(now)
 	looks := to != nil && len(to.secondLooks) > 0
-	if w.Uint(uint64(n.ages.count<<5 | b2i(looks)<<4 | b2i(open != 0)<<3 | b2i(oneWay)<<2 | b2i(displaced != 0)<<1 | b2i(settled))); displaced != 0 {
+	if w.Uint(uint64(n.ages.count<<6 | b2i(n.expectsLateNews(now))<<5 | b2i(looks)<<4 | b2i(open != 0)<<3 | b2i(oneWay)<<2 | b2i(displaced != 0)<<1 | b2i(settled))); displaced != 0 {
 		w.Fixed(uint64(displaced), 4)
 	}
 	if oneWay {
@@ -81,7 +92,7 @@ type FarState struct {
 // HearState takes a state from a far end that has owed this device news for so long. Its alarm
 // counts only if heeded: a far end that is itself owed old news may be in doubt for just that. Its quotes show whether it is.
 func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, owed time.Duration, heed bool) FarState {
-	theirs, head := readState(r), int(r.Uint((store.MaxEntries+1)<<5-1))
+	theirs, head := readState(r), int(r.Uint((store.MaxEntries+1)<<6-1))
 	if head&2 != 0 {
 		theirs.displaced = uint32(r.Fixed(4))
 	}
@@ -122,6 +133,9 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 	if t := &n.lateness; owed == 0 && raised.owners == 0 && t.via == 0 && t.warnedAt <= sentAt {
 		t.owners = 0
 	}
+	if settled, late := head&1 != 0, head&32 != 0; owed == 0 && settled && !late && n.lateness.far == f.peer {
+		n.lateness.endedAt = now
+	}
 	for lot := range raised.owners.each {
 		if heed {
 			n.alarm.take(now, lot, raised.at[lot])
@@ -139,7 +153,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 		n.hearFarQuotes(now, f, quotes, heed)
 	}
 	n.planTelling(now)
-	return FarState{Settled: head&1 != 0, Surer: head>>5 < n.ages.count}
+	return FarState{Settled: head&1 != 0, Surer: head>>6 < n.ages.count}
 }
 
 // hearFarQuotes holds quotes against this catalog, since they have come with no alarm that counts here.
@@ -198,7 +212,7 @@ func (n *News) HearAfar(now, sentAt, blur time.Duration, f *FarEnd, r *wire.Read
 		case v.Version > mine:
 			since := f.enteredAt(now, sentAt, &v)
 			if i, ok := n.merge(now, since, i, v); ok && n.order.version(i) == v.Version {
-				n.passOnAfar(now, since, i, &v)
+				n.passOnAfar(now, since, f, i, &v)
 				heard(v.key, i, Fresh)
 			}
 		case v.Version < mine:
@@ -227,9 +241,11 @@ func (f *FarEnd) enteredAt(now, sentAt time.Duration, v *notice) time.Duration {
 }
 
 // passOnAfar tells a version as if it had been saved here, but for the time that it has been on its way.
-func (n *News) passOnAfar(now, since time.Duration, i store.Index, v *notice) {
+func (n *News) passOnAfar(now, since time.Duration, f *FarEnd, i store.Index, v *notice) {
 	if v.old(now) {
-		n.arrived(now, 0, i, since, true)
+		if n.arrived(now, 0, i, since, true); n.lateness.last.at == now && n.lateness.index == i {
+			n.lateness.far = f.peer
+		}
 	}
 	if n.NoRadio {
 		return

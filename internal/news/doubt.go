@@ -50,7 +50,8 @@ type evidence struct {
 	agreed     *agreement
 
 	steady, oneWay spell
-	takenOverFrom  time.Duration // see one_way_clock.go
+	// Since when others have lacked its news, and the same once that counts here. See one_way_clock.go.
+	toldFrom, takenOverFrom time.Duration
 }
 
 // excuse notes a moment at which the link was too poor to join an island.

@@ -107,7 +107,7 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 		if n.Links.Link(from) == nil && from != n.self {
 			return false
 		}
-		g = &gap{peer: from, since: now, askAt: wire.Never, evidence: evidence{from: now, wellFrom: now, raisedAt: wire.LongAgo, takenOverFrom: wire.Never}}
+		g = &gap{peer: from, since: now, askAt: wire.Never, evidence: evidence{from: now, wellFrom: now, raisedAt: wire.LongAgo, toldFrom: wire.Never, takenOverFrom: wire.Never}}
 		gs.list, gs.byPeer[from] = append(gs.list, g), g
 	}
 	if l := n.Links.Link(from); l != nil {

@@ -36,6 +36,7 @@ type lateness struct {
 	last  arrival
 	index store.Index
 	from  item.DeviceID
+	far   item.DeviceID // the far end, if it came by a link
 	// When its sender last had nothing more, and was not late itself.
 	endedAt time.Duration
 	// News that is late enough for doubt last came at warnedAt. More may follow, of the owners that its sender has not ruled out since.
@@ -94,7 +95,7 @@ func (n *News) arrived(now time.Duration, from item.DeviceID, i store.Index, sin
 		t.copy.since = since
 	}
 	if now > a.since+behindAfter && (a.since < t.last.since+alarmStep || now > t.last.at+silentAfter) {
-		t.last, t.index, t.from = a, i, from
+		t.last, t.index, t.from, t.far = a, i, from, 0
 	}
 	if now > a.since+doubtAfter {
 		awaited := n.alarm.standing(now)
@@ -131,6 +132,9 @@ func (t *lateness) age(now time.Duration) time.Duration {
 	}
 	return t.last.at - t.last.since
 }
+
+// expectsLateNews is Behind, with what has come since the last tick.
+func (n *News) expectsLateNews(now time.Duration) bool { return n.Behind() || n.lateness.age(now) > 0 }
 
 func (t *lateness) sweep(now time.Duration) {
 	if now > t.sweptAt+followsWithin {

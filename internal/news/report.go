@@ -31,7 +31,8 @@ const (
 	hasHold
 	hasLinkWord
 	hasClock
-	headBits = iota
+	hasCaughtUp // no more is to follow its witness
+	headBits    = iota
 )
 
 // riderRoom is what the longest digest, its mass and flags, and the most echoes leave of a message.
@@ -84,12 +85,13 @@ func (n *News) SendLevel(now time.Duration) {
 	if left := n.linkWordLeft(now); rides(hasLinkWord, left > 0) {
 		riders.Age(left, time.Second)
 	}
-	if g := n.clockToTell(now); rides(hasClock, g != nil) {
-		n.writeClock(now, &riders, g)
+	if c, ok := n.clockToTell(now); rides(hasClock, ok) {
+		c.write(now, &riders)
 	}
 	late := n.witness(now)
 	if rides(hasWitness, late.waited > 0) {
 		late.write(&riders)
+		rides(hasCaughtUp, n.lateness.endedAt > n.lateness.last.at && !n.expectsLateNews(now))
 	}
 	rides(isStarting, !n.start.level)
 	if n.toldDoubted = n.doubtedNow(now); rides(hasDoubt, n.toldDoubted != 0) {
@@ -249,7 +251,8 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		n.remind(now, from, &theirs)
 		n.takeSecondLooks(looks)
 	}
-	if includes && from == n.lateness.from && head&(hasWitness|isStarting|hasDoubt|hasQuotes) == 0 {
+	mayFollow := head&(hasWitness|hasCaughtUp) == hasWitness
+	if includes && from == n.lateness.from && !mayFollow && head&(isStarting|hasDoubt|hasQuotes) == 0 {
 		n.lateness.endedAt = now
 	}
 	if head&wantsTally != 0 && theirs.fingerprint() != n.order.fingerprint() {
@@ -275,7 +278,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		n.hearOneWayWord(now, from, &theirs, oneWay)
 	}
 	switch {
-	case head&(hasAlarm|hasQuotes) == 0 || !n.Proven(from):
+	case head&(hasAlarm|hasQuotes) == 0 || !n.Proven(from) || n.echoesFarAlarm(now, quotes):
 	case head&hasAlarm != 0 && n.lacksTheSame(now, &theirs):
 		n.hearAlarm(now, from, &raised)
 		n.carryQuotes(now, from, quotes)

@@ -94,3 +94,16 @@ func (n *News) takeSecondLooks(looks []secondLook) {
 		}
 	}
 }
+
+func (n *News) drawGap(fits func(*gap) bool) (drawn *gap) {
+	found := 0
+	for _, g := range n.gaps.list {
+		if !fits(g) {
+			continue
+		}
+		if found++; found == 1 || n.Rand.IntN(found) == 0 {
+			drawn = g
+		}
+	}
+	return drawn
+}

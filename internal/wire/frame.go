@@ -14,7 +14,7 @@ import (
 const (
 	// frameFormat parts builds that cannot share the air. A fleet is not upgraded in one moment, so
 	// it stays: a release adds to frames as Kind says. Any build can tell which format it hears.
-	frameFormat = 12
+	frameFormat = 13
 	// Format is the same for links over IP, which carry the same notices and bodies.
 	Format      = frameFormat
 	headerBytes = 1 + 4 + 8 // format, then the nonce: sender and counter

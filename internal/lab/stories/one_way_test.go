@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -241,7 +240,6 @@ func TestALouderRadioThatIsHeardByTurnsTwoHopsApartLeavesNoOldCopyServed(t *test
 	t.Parallel()
 	const between = 5
 	s := begin(t, crew(6, 3000))
-	s.MayBreak("converged/still-serving", "that is the open bug", colleague, colleaguesMate, between)
 	s.Expect(s.ReadPatiently(colleague, note), record.OK)
 	s.walk(hill, colleague, colleaguesMate, between)
 	edit := s.Save(owner, note)
@@ -255,7 +253,7 @@ func TestALouderRadioThatIsHeardByTurnsTwoHopsApartLeavesNoOldCopyServed(t *test
 	s.walk(hill, backup, newcomer)
 	for s.RunFor(44 * time.Second); s.Now() < met+2*time.Minute; s.RunFor(time.Second) {
 		if s.servesOlderThan(edit, colleague) {
-			knownbug.Expect(t, 1322, "^the old version is still served$").Fatal("the old version is still served")
+			t.Fatalf("after %v the old version is served", s.Now()-met)
 		}
 	}
 }
