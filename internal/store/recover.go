@@ -178,7 +178,7 @@ func (s *Store) listingOf(body *slot, sealed *item.Sealed) (Listing, Guess) {
 	}
 	// The log cannot say through which starts its age has come, so it may be wrong by another amount than any other.
 	guess := 1 + Guess(uint16(sealed.Key()))
-	if body.SavedAt > s.epoch+clockJump {
+	if body.SavedAt > s.epoch+clockJump || s.logWasHarmed { // only the log knew whether it was a lower bound
 		guess = blindGuess + Guess(uint32(sealed.Key()))
 	}
 	return ListingOf(sealed, min(body.SavedAt, s.epoch)), guess

@@ -18,11 +18,29 @@ func TestACrashJustAfterACopyCameBendsNoOthersLowerBound(t *testing.T) { // bug 
 func TestALostLogBendsNoOthersLowerBound(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(5, 1000))
-	s.T = knownbug.Expect(t, 1453, `^its owner gives an age of 100h|^violations: \d+, whole/wrong-age \d+\n`)
 	s.jumpAfterALowerBound(func() {
 		s.RunFor(10 * time.Second)
 		s.Play(backup, scenario.Kill)
 		s.Spoil(backup, "log", true)
+		s.setClock(backup, 100*time.Hour)
+		s.Play(backup, scenario.Start)
+	})
+}
+
+// What is left of bug 1453. The log is put back as a crash leaves it between the copy's file and its entry.
+func TestACrashBeforeTheLogHasACopyBendsNoOthersLowerBound(t *testing.T) {
+	t.Parallel()
+	s := begin(t, crew(5, 1000))
+	log, err := s.Disk(backup).ReadFile("log")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.T = knownbug.Expect(t, 1453, `^its owner gives an age of 100h|^violations: \d+, whole/wrong-age \d+\n`)
+	s.jumpAfterALowerBound(func() {
+		s.Play(backup, scenario.Kill)
+		if err := s.Disk(backup).WriteFile("log", log); err != nil {
+			t.Fatal(err)
+		}
 		s.setClock(backup, 100*time.Hour)
 		s.Play(backup, scenario.Start)
 	})
