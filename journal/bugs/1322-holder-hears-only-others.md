@@ -1,6 +1,6 @@
 # 1322. An old copy was served for good beside a holder that hears only others
 
-**Fixed**, but for one case. **Found** by a model reading the journal (R2.6), and shown in the simulator.
+**Fixed.** **Found** by a model reading the journal (R2.6), and shown in the simulator.
 
 **Cause.** A neighbour that cannot be asked cast doubt only on its own items. For the rest we relied on [its recital](50-deaf-holder.md), which only a device that hears nobody makes.
 
@@ -45,4 +45,7 @@ Telling that only once the link was known to work one way left 14 of 40. `TestAL
 
 **Tests.** `TestAMateOutOfALouderRadiosEarshotServesNoOldCopy` has lost its mark. `TestALouderRadiosDoubtCrossesTheIslandAndSparesOtherOwners` has six hops, a link, restarts and a pause. Both failed before, and pass on 60 seeds.
 
-**Open.** That word goes only one hop. A tester had two devices two hops apart hear the radio in turns of 21 s, and all served the old text for the 150 s that were watched, in 3 runs of 3. It came too late for a fix; passing the word on is the one to try. `TestALouderRadioThatIsHeardByTurnsTwoHopsApartLeavesNoOldCopyServed` is marked.
+**By turns, further apart.** That word went only one hop. A tester had two devices two hops apart hear the radio in turns of 21 s, and all served the old text for as long as was watched.
+All devices now pass it on, for 24 s after a hearer last said it, unless they have had that radio's news since. A new hearer notes it at once, though it counts only with a tally: on 1 seed of 60 its own younger word had come back first, and replaced it.
+That costs 6 bytes in each beacon of the island meanwhile, and frames are of format 13.
+`TestALouderRadioThatIsHeardByTurnsTwoHopsApartLeavesNoOldCopyServed` has lost its mark, and passes on 300 seeds.

@@ -8,8 +8,10 @@
 
 **Fix.** Storing such a version has the log written at once. The seed passes with this change at 936cc0c1.
 
-**Left.** A crash during that very write, or a lost log, leaves the file alone as before.
+**Second fix.** A lost or damaged log did the same. An age that then comes from a file alone is now taken for a lower bound on a wall clock, which beats no other kind.
 
-**Cost.** One earlier sync for such versions.
+**Left.** A crash during that very write leaves the file alone as before. To distrust every file that is ahead of a sound log would end that. It was not built: after any power cut of a whole crew, sound ages of the last seconds would be marked, and only a slow sampling corrects one guess by another.
 
-**Test.** `TestACrashJustAfterACopyCameBendsNoOthersLowerBound` in `internal/lab/stories`, which failed on one of seeds 1 to 6. `TestALostLogBendsNoOthersLowerBound` is marked for what is left.
+**Cost.** One earlier sync for such versions. After a lost log, ages are marked as lower bounds until a neighbour knows better.
+
+**Test.** `TestACrashJustAfterACopyCameBendsNoOthersLowerBound` in `internal/lab/stories`, which failed on one of seeds 1 to 6. `TestALostLogBendsNoOthersLowerBound` has lost its mark. `TestACrashBeforeTheLogHasACopyBendsNoOthersLowerBound` is marked for what is left.
