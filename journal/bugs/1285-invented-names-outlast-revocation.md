@@ -16,6 +16,7 @@ So the bound of 4,000,000 entries, which guards memory, can still be reached for
 | Option | Against |
 | --- | --- |
 | Lift the bound on owners for all | Tried. The finder fills whatever room there is before the revocation |
+| After a revocation, list only names whose signed version is here | Tried. The invented name goes, but so does every true item that the device has not fetched, and `TestLinkCarriesARevocationAndShutsOutItsDevice` fails. Only signed notices would tell them apart |
 | A certificate for each new owner, and a quota | The liar fills a real owner's quota instead |
 | Room beyond the limit for names that come with their commit | An island that is not full sends its names without one, so the catalogs would never get level |
 

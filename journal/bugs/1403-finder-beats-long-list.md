@@ -11,6 +11,6 @@ A second tester found that a list which is imported while the link is up was nam
 
 **Cost.** A sound device without the list that dials meanwhile is hung up on too, until the list is whole or its sender has been silent for 35 s. Links that already work go on. A hello's count is not signed, so an altered program with an unrevoked identity could hold up new links. Links have one new message, and each part has about 7 more bytes. The radio is unchanged.
 
-**Left.** If the sender stays away for those 35 s, the base trusts callers again, as it does one that dials first ([1320](1320-wiped-device-hears-finder-first.md)). Until the list is whole, the base hears the same from a finder as from a sound device that lacks it, and the sender may never return. To wait longer would cut the base off from all sound sites in that case, and any shorter wait has the same hole. `TestAWipedBaseAdmitsNoFinderThoughTheListsSenderStaysAway` is marked. A restart of the receiver, or a further revocation, begins the list anew.
+**Left.** If the sender stays away for those 35 s, the base trusts callers again, as it does one that dials first ([1320](1320-wiped-device-hears-finder-first.md)). Until the list is whole, the base hears the same from a finder as from a sound device that lacks it, and the sender may never return. We tried waiting without limit. That kept the finder out, but a sound latecomer's link did not work either, so the base would be cut off from every site that lacks the list. Any limited wait has the same hole. The parts that have come cannot decide it, since only the whole list is signed. `TestAWipedBaseAdmitsNoFinderThoughTheListsSenderStaysAway` is marked. A restart of the receiver, or a further revocation, begins the list anew.
 
 **Tests.** `TestAWipedBaseAdmitsNoFinderWhileALongListIsOnItsWay`, `TestABaseAdmitsNoFinderWhileAListComesOverALinkThatWasUp` and `TestALongListCrossesConnectionsThatAreTooShortForIt` failed before. `TestASoundLatecomerWaitsOnlyWhileALongListIsOnItsWay` bounds the wait.
