@@ -92,7 +92,7 @@ func (c *checker) mayBeLost(s *story, v *version) bool {
 		slices.ContainsFunc(s.displaced, func(x *Exchange) bool { return x.Version == v.number }) {
 		return false
 	}
-	if c.gaveWayToLost(s, v) {
+	if c.gaveWayToLost(s, v) && !c.onAnyDisk(s, v.number) {
 		return true
 	}
 	since := v.first.Sent

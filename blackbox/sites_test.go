@@ -138,6 +138,7 @@ func TestEdgesOfAVersionThatGaveWayToALostOne(t *testing.T) {
 			checkEdges(t, []edge{
 				{"it is gone too", rule, excused, func(s *sample) { letGo(s, 151) }},
 				{"unless its backup let go before", rule, broken, func(s *sample) { letGo(s, 149) }},
+				{"or a disk still has it", rule, broken, func(s *sample) { letGo(s, 151); s.Files = append(s.Files, File{dee, hazard, 20, 1, "copy"}) }},
 				{"or a stranger had it pinned", rule, broken, func(s *sample) {
 					letGo(s, 151)
 					s.poll("", 20, bob, nil, backup(hazard, 20))

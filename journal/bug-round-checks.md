@@ -71,6 +71,19 @@ These were changed after f04b7324.
 | `TestEmergenciesOnTheMoveWaitForNoTurnAndTheirRepeatsForOne`, rewritten in a902ad07 | Stricter: each move must arrive with no turn at all, where one in any number of turns had done. Its bound on repeats grows with the time taken, so a slow machine tests less |
 | The test of 1271, whose ages now say how much is guessed | Same assertion, and its mark is gone. The input is easier, but is what a node now gives; `board_restarted.txtar` has real nodes |
 
+These were changed after 5c7bf6ee.
+
+| Change | Verdict |
+| --- | --- |
+| `not-kept`, mended (1477) | Stricter on lost notes. The lost deletion is a sound addition |
+| `gaveWayToLost` (1495) | A new excuse, and so **looser**, but right: every pin was in a crew that lost all its disks. Its first form did not ask that no disk has the version, and was narrowed |
+| Counts for `MayBreak`; the marks of 1496 and 1497 | Stricter; narrow, and on cases that had not been played |
+| Marks taken off 1322, 1437, 1464, 1453's lost log and seed 69012687; that of 1476 narrowed | Stricter. What is left of 1453 has the same mark in a new story |
+| Seed 69017769, now marked as 1394; three new seeds | As strict. The two of 1048 would have passed an outdated answer, and were narrowed to `no-room` |
+| `TestAPutThatFailsItsConditionSetsNothingAside`, **changed after it failed** under 1490's fix | Sound. It expects `rm` to take an event from both devices that it was put on, as the manual said already. The other word must still stay |
+| The test of 1271, whose guesses now share a minute | As strict. Its earlier input passes too |
+| The rigs of `places_test.go`, `gaps_test.go` and `import_test.go`; a field in `same_test.go` | As strict |
+
 ### Eased tests, played again in their strict form
 
 | Eased | Strict form | Now |
@@ -132,10 +145,7 @@ Nobody has traced these.
 - `TestWritesLeaveACrewTheRoomToRepairALostMember` once left a photo on one device, on seed 19 of an uncommitted build. That seed passes at d1b43e00, and 60 of 60 pass at f04b7324.
 - `TestAWipedOwnerGetsItsItemsBackBeforeACrowdGetsCopies` failed on seed 2 at ebfe0d92. It passes since the fix of 1475, perhaps only by being drawn anew. That owner pulls nothing for the 2 to 8 s until it is level.
 - `TestLinkThatIsBehindPutsTheSiteBeyondItInDoubt` fails on seeds 20 and 24 of 40: the doubt lingers for over 20 s.
-- A wiped device refused four queued writes as `order-unknown`, perhaps needlessly. Another refused one as `superseded` after two queued deletions.
 - Notes were once refused just after a burst of photos, and one write just after the deletion that freed its room.
 - After `rm tak/UID`, a further item of that event could still be read by its name.
-- When a stick's files do not fit together, the older file's photos once stayed, and not the newest's.
 - Folders of d3c70b5 and 41fce4a each once showed false conflicts, where a holder had missed 11 of the owner's restarts.
-- A stopped owner's export can have the older text, with no note of its unconfirmed edit.
 - `FuzzMutatedFrames` breaks `let-go-early` in 1 of about 840 cases: its twelfth, with `-first 7`, at 5c7bf6ee. A backup reports its version as dropped 60 ms before the successor is pinned. The disk has the bytes until then, so nothing is lost. Which changed message ends the report is not known.

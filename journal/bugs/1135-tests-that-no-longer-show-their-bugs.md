@@ -21,7 +21,7 @@ The rule was left as it is, since a change would ease it.
 | --- | --- |
 | A pressing third asks a device that was short of room (800), or was leaving (802) | still fail |
 | A slow card takes it (802) | passed. The new `TestASlowCardTakesWhatLowBatteriesHandOver` fails on 16 of 20 seeds without it, and on none with it |
-| A link's end does not wait on hearsay (801) | passed, as did the stories of links. Since bug 730's fix hearsay lapses in 8 s, so by the code this rule now saves no more than that. **No test shows it** |
+| A link's end does not wait on hearsay (801) | passed, as did the stories of links. Since bug 730's fix hearsay lapses in 8 s, so by the code this rule now saves no more than that. `TestOnlyAWishWaitsOnHearsayBeforeALinkIsAsked` now fails without it |
 
 Bug 408 was never traced, so it has only its seed.
 

@@ -10,4 +10,4 @@ Each member that hears this believes it and says it again, so the word never lap
 **Fix.** For a read that waits, a link's end counts only on a neighbour that has itself said that it holds the item. All five seeds pass.
 The echo on the radio is [bug 730](730-group-has-it-echo.md).
 
-**Test.** `TestWideSeedsOfFixedBugs` plays seed 352. A change to the node may redraw it.
+**Test.** `TestWideSeedsOfFixedBugs` plays seed 352. A change to the node may redraw it, so `TestOnlyAWishWaitsOnHearsayBeforeALinkIsAsked` holds the rule itself.
