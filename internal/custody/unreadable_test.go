@@ -61,6 +61,33 @@ func TestAWriteWaitsForTheVersionThatAStalledCardDoesNotGive(t *testing.T) {
 	c.expectHolders(store.Displaced, "one")
 }
 
+func TestAWriteWaitsForTheVersionOnACardThatIsAway(t *testing.T) { // bug 1498
+	for away, want := range map[time.Duration]writing.Outcome{4 * time.Second: writing.Saved, time.Minute: writing.DiskFull} {
+		c := newCrew(t, 1, 3)
+		owner := c.devices[0]
+		owner.save("note", "one")
+		c.run(15 * time.Second)
+		owner.restart()
+		c.run(5 * time.Second)
+		card := owner.failReads(syscall.EIO, false)
+		owner.disk.FailSyncs(true)
+		clear(owner.Shelf.Records)
+		owner.Shelf.Changed()
+		write := owner.begin(firstTry("two", "key"))
+		for range away / tick {
+			owner.wanted = nil // a node fetches nothing for a disk that refuses
+			c.step()
+		}
+		card.err = nil
+		owner.disk.FailSyncs(false)
+		if result := c.await(write); result.Outcome != want {
+			t.Errorf("away for %v, the write gave %+v", away, result)
+		}
+		c.run(20 * time.Second)
+		c.expectHolders(store.Displaced, "one")
+	}
+}
+
 func TestAllBackupsOnACardThatHasDiedAreRepaired(t *testing.T) {
 	const notes = 100
 	c := newCrew(t, 1, 3)

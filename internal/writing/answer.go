@@ -57,7 +57,11 @@ func (wr *Writer) expireWaiters(w *write) {
 		if wr.Now < min(waiting.deadline, w.hopedAt+callOutFor) {
 			return false
 		}
-		wr.report(w, waiting, Result{Outcome: NotSaved, Reason: wr.obstacle(w, wr.Now-waiting.since)})
+		result := Result{Outcome: NotSaved, Reason: wr.obstacle(w, wr.Now-waiting.since)}
+		if result.Reason == CatchingUp && wr.cardWithholdsTip(w) && !wr.mayExist(w) {
+			result = Result{Outcome: DiskFull}
+		}
+		wr.report(w, waiting, result)
 		return true
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
@@ -221,6 +222,8 @@ func (wr *Writer) awaitsTip(t turn) (waits bool) {
 		for _, waiting := range w.waiters {
 			w.recoverBy = max(w.recoverBy, waiting.deadline)
 		}
+	case wr.cardWithholdsTip(w):
+		w.awaitTipFrom(wr.Now)
 	case !lacks || wr.Now >= w.recoverBy || wr.Host.Alone():
 		return false
 	}
@@ -230,6 +233,17 @@ func (wr *Writer) awaitsTip(t turn) (waits bool) {
 		wr.Emit(holding.Hurry{Index: i, Deadline: w.recoverBy})
 	}
 	return true
+}
+
+// cardWithholdsTip reports whether a failing card has taken the version that an awaited write replaces. That can neither be read nor
+// fetched until the card works again, so the wait for it begins only then.
+func (wr *Writer) cardWithholdsTip(w *write) bool {
+	failure := wr.Store.Failure()
+	if failure == nil || disk.IsFull(failure) || w.sealed != nil || len(w.waiters) == 0 || !wr.LacksHighest(w.key) {
+		return false
+	}
+	i, _ := wr.Store.Find(w.key)
+	return wr.Store.Misses(i, wr.Highest(w.key))
 }
 
 // isUnsynced reports whether the disk has yet to take what this device holds of an item.
