@@ -63,3 +63,26 @@ func TestAWriteWaitsForTheCommitThatCanShowTheTipToBeItsUsers(t *testing.T) {
 	c.run(10 * time.Second)
 	owner.expect(writing.Saved, overSeen(firstTry("2 trapped", "c"), read, "a"))
 }
+
+func TestAWriteWhoseBodyWasSlowIsNotQueuedAheadOfOneThatItHasNotSeen(t *testing.T) { // bug 1501
+	for name, guard := range map[string]func(*writing.Request){
+		"seen now": func(r *writing.Request) { r.Seen = &writing.Seen{Versions: []item.Version{0}, OnlyNow: true} },
+		"taken":    func(r *writing.Request) { r.IfAbsent, r.RefuseTaken = true, true },
+	} {
+		c := newCrew(t, 1, 2)
+		owner := c.devices[0]
+		owner.island = 1
+		c.run(time.Minute)
+		slow, quick := firstTry("gas leak", "slow"), firstTry("door is open", "quick")
+		guard(&slow)
+		guard(&quick)
+		slow.Arrived = owner.clock()
+		c.run(time.Second)
+		if _, result := owner.writer().Accept(quick); result.Outcome != 0 {
+			t.Fatalf("%s: the quick one gave %+v", name, result)
+		}
+		if _, result := owner.writer().Accept(slow); result.Outcome != writing.ConditionFailed {
+			t.Errorf("%s: the slow one gave %+v", name, result)
+		}
+	}
+}

@@ -45,6 +45,13 @@ func (wr *Writer) isBoundToFail(w *write) bool {
 	if len(ahead) > 0 && w.ticket.IsNewIn(wr.run) && wr.missesQueued(w, ahead[len(ahead)-1]) {
 		return true
 	}
+	// It may have begun to arrive before writes that the outbox has taken since, and whose conditions were judged without it.
+	missed := func(other *write) bool {
+		return wr.missesQueued(w, other) || w.IfAbsent && other.queued && !other.Delete
+	}
+	if w.ticket.IsNewIn(wr.run) && !w.escaped && slices.ContainsFunc(wr.queues[w.key][len(ahead)+1:], missed) {
+		return true
+	}
 	for _, before := range ahead {
 		if wr.judge(before, over).goes() {
 			over = before.asTip()
