@@ -13,5 +13,5 @@ A model went through these by reading the code, unless a row says otherwise.
 | A refused key is taken with another body | Only if nothing was signed or waits under it. The new body gets a ticket of its own. |
 | A queued first try from a long pause gets `order-unknown` | It can if another write from that pause is signed first, and neither is proven later. It stays in the outbox as refused. Not reproduced. |
 | A wiped device refuses its queued writes as `order-unknown` | Reproduced on three real nodes, only when it has restarted since it queued them, and its clock was slow or had changed. It then sees what an old card would that is put back, whose queued writes must stay below later edits. They stay in the outbox. With a right clock they are saved as a conflict, and with no restart plainly. |
-| A queued write gets `superseded` after two queued deletions | Not reproduced on three real nodes, with and without keys, bases, a lost disk, restarts and wrong clocks. The repeat of a write that a deletion has dropped gets that answer by design. |
+| A queued write gets `superseded` after two queued deletions | Not reproduced on three real nodes, with and without keys, bases, a lost disk, restarts and wrong clocks. That air lost no frames, so it may have been [bug 1502](bugs/1502-dropped-edit-stays-as-refused.md). |
 | `forget` drops `rs.forgot`; the outbox keeps no base; a slow card blocks the outbox | Fixed with bugs 1021, 1028 and 1224. |

@@ -155,3 +155,19 @@ func TestARefusedEditsRepeatStaysBehindItsCorrectionOnTheSameConnection(t *testi
 	owner.expectUnconfirmed(writing.Superseded, c.repeatOf(edit, sent))
 	c.expectOnTop("gas leak")
 }
+
+func TestADeletionWhoseNewsComesBeforeItsAnswerDropsTheEditAheadOfIt(t *testing.T) { // bug 1502
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.save("note", "not searched")
+	edit, deletion := firstTry("empty", "a"), firstTry("", "b")
+	deletion.Delete, deletion.After = true, "a"
+	c.lose = losing(holding.OpStored)
+	for n, r := range []writing.Request{edit, deletion} {
+		r.Ticket, _ = owner.writer().Accept(r)
+		owner.writer().Queue(uint64(1000+n), r)
+	}
+	if c.run(time.Minute); c.results[1000].Outcome != writing.Dropped || c.results[1001].Outcome != writing.Saved {
+		t.Errorf("the edit gets %+v, and the deletion %+v", c.results[1000], c.results[1001])
+	}
+}

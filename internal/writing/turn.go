@@ -71,6 +71,10 @@ func (w *write) forOrder() order.Write {
 // turnOf returns the first write of an item's queue, or one that would go ahead once those before it had, and need not wait for that.
 func (wr *Writer) turnOf(key item.Key) turn {
 	queue := wr.queues[key]
+	// A deletion that has passed them may be known from the news first. They end with it, and are not judged against it.
+	if w := holding.First(queue, func(w *write) bool { return w.Delete && w.sealed != nil && w.sealed.Version == wr.Highest(key) }); w != nil {
+		return wr.judge(w, wr.tip(key))
+	}
 	first := wr.judge(queue[0], wr.tip(key))
 	if !first.goes() || !first.roomless && !slices.ContainsFunc(queue[1:], func(w *write) bool { return w.Delete }) {
 		return first
