@@ -21,8 +21,8 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		{chain, 54405092, 1133, "converged/not-erased"},
 		{Search{Order: true}, 69017769, 1394, "survives/latest-not-on-top"},
 		{Search{Order: true}, 70010705, 1394, "survives/latest-not-on-top"},
-		{Search{Order: true}, 70004809, 1048, "converged/unreadable-at-end"},
-		{Search{Order: true}, 70013470, 1048, "converged/unreadable-at-end"},
+		{Search{Order: true}, 70004809, 1048, "converged/unreadable-at-end .*: answered no-room"},
+		{Search{Order: true}, 70013470, 1048, "converged/unreadable-at-end .*: answered no-room"},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			judge := knownbug.Expect(t, c.bug, "^"+c.rule+" ")
