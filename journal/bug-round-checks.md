@@ -137,6 +137,9 @@ Neither the story nor the node was changed for it. A spare piece for a transfer 
 The black box failed at 3095745c, on all four plans at once: writes were `overdue` between their seconds 52 and 66. One read in that time broke `needless-doubt`, and the drill never tested `repeat-forgotten`.
 We had begun a build and the fault scripts on the same disk at about that moment, so we take it for a stalled machine.
 
+`FuzzMutatedFrames` broke `let-go-early` in 1 of about 840 cases: its twelfth, with `-first 7`, at 5c7bf6ee. Changed news had made up a higher version. The backup then took its own version in once more, and so set it aside as displaced.
+A displaced body is reported as dropped, but its bytes stayed on the disk until the owner's successor was pinned there, 60 ms later. Nothing was lost. Neither the rule nor the fuzzer was changed, so a change that draws the seeds anew can bring such a case into CI.
+
 ## Leads
 
 Nobody has traced these.
@@ -144,8 +147,6 @@ Nobody has traced these.
 - The device that stopped answering status under load did not do so again in 16 runs.
 - `TestWritesLeaveACrewTheRoomToRepairALostMember` once left a photo on one device, on seed 19 of an uncommitted build. That seed passes at d1b43e00, and 60 of 60 pass at f04b7324.
 - `TestAWipedOwnerGetsItsItemsBackBeforeACrowdGetsCopies` failed on seed 2 at ebfe0d92. It passes since the fix of 1475, perhaps only by being drawn anew. That owner pulls nothing for the 2 to 8 s until it is level.
-- `TestLinkThatIsBehindPutsTheSiteBeyondItInDoubt` fails on seeds 20 and 24 of 40: the doubt lingers for over 20 s.
 - Notes were once refused just after a burst of photos, and one write just after the deletion that freed its room.
 - After `rm tak/UID`, a further item of that event could still be read by its name.
 - Folders of d3c70b5 and 41fce4a each once showed false conflicts, where a holder had missed 11 of the owner's restarts.
-- `FuzzMutatedFrames` breaks `let-go-early` in 1 of about 840 cases: its twelfth, with `-first 7`, at 5c7bf6ee. A backup reports its version as dropped 60 ms before the successor is pinned. The disk has the bytes until then, so nothing is lost. Which changed message ends the report is not known.

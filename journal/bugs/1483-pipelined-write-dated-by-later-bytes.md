@@ -16,4 +16,4 @@
 
 **Cost.** Each write makes one system call for every busy connection of HTTP/1.
 
-**Test.** `TestAPipelinedWriteIsNotDatedByLaterBytesOnItsConnection` in `internal/api`.
+**Test.** `TestAPipelinedWriteIsNotDatedByLaterBytesOnItsConnection` in `internal/api`. `TestAPipelinedBurstOfLargeEditsIsNoConflict` is marked for what is left.
