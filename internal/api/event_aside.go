@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"io"
 	"slices"
 	"time"
@@ -71,7 +70,7 @@ func (s *Server) wordToSetAside(r request, write *core.WriteRequest) (aside core
 	} else if len(body) > 0 {
 		return aside, false
 	}
-	if !words[own].Outlasts(e, words) {
+	if !words[own].Outlasts(cot.WordOf(e, self, ""), words) {
 		return core.WriteRequest{}, false
 	}
 	if aside.Name, aside.Type, isThere = words[own].Aside(words); words[own].Kind == cot.Emergency && len(aside.Body) <= item.MaxUrgentBytes {
@@ -85,32 +84,6 @@ func (s *Server) wordToSetAside(r request, write *core.WriteRequest) (aside core
 
 func (s *Server) makeKey(write *core.WriteRequest) {
 	write.IdempotencyKey, write.First, write.Keyless = schema.NodeKeys.NewOver(s.device.Wall(), uint64(s.device.Tip(write.Name))), true, true
-}
-
-// furtherOf is for an event that replaces more words than its type can name. It returns what queues its further items,
-// which does nothing unless the event has been saved or queued by then.
-func (s *Server) furtherOf(r request, write core.WriteRequest) (queue func()) {
-	self, given := s.device.Identity().Device, item.MediaType(write.Type)
-	var writes []core.WriteRequest
-	if e, isNew := newEventOf(r, &write); isNew && !cot.Listed(self, write.Name, given, 0, 0).IsDescribed() {
-		queued := s.outbox.List()
-		for _, word := range cot.FurtherOfStamped(e, self, write.Name, given, s.wordsAbout(e, write.Name), write.RepeatAfter > promptRepeat) {
-			over := &writing.Seen{Versions: []item.Version{s.device.Entry(self, word.Name).Version}, OnlyNow: true}
-			for _, entry := range queued {
-				if entry.Write.Name == word.Name && entry.Write.Subject == write.Name { // not a word that was set aside
-					over.Keys = append(over.Keys, entry.Write.IdempotencyKey)
-				}
-			}
-			writes = append(writes, core.WriteRequest{Name: word.Name, Type: word.Type(), Body: write.Body, Place: write.Place, Subject: write.Name, Seen: over})
-		}
-	}
-	return func() {
-		for _, further := range writes {
-			if s.makeKey(&further); item.MediaType(s.lastType(write.Name)) == given {
-				_, _, _ = s.outbox.Write(context.Background(), further) // without it, the words that are left show as a dispute
-			}
-		}
-	}
 }
 
 // lastEvent returns what a write goes over.

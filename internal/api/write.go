@@ -88,10 +88,12 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 		return s.answerWrite(w, r, write, core.WriteResult{Outcome: writing.Unconfirmed})
 	}
 	write.Subject = s.unnamedSubject(write)
+	further := s.furtherOf(r, write)
 	if failure := s.setAside(r, &write, mayQueue); failure.Outcome != 0 {
 		return s.answerWrite(w, r, write, failure)
 	}
-	defer s.furtherOf(r, write)()
+	defer further(write.Subject)
+	defer s.removalOfFurther(write)()
 	if mayQueue {
 		return s.queue(w, r, write)
 	}

@@ -30,9 +30,8 @@ func (w Word) Further(first Word, words []Word, knew func(Word) bool, taken []st
 	return copies
 }
 
-// Outlasts reports whether a word has to stay though a program writes an event over it, since that only repeats the other side of its dispute.
-func (w Word) Outlasts(e Event, all []Word) bool {
-	next := WordOf(e, w.Owner, "")
+// Outlasts reports whether a word has to stay though a program writes the next over it, since that only repeats the other side of its dispute.
+func (w Word) Outlasts(next Word, all []Word) bool {
 	if w.AddsNothingTo(next) || IsReplaced(w, all) {
 		return false
 	}
@@ -69,6 +68,18 @@ func (w Word) Aside(all []Word) (name, contentType string, isThere bool) {
 func (w Word) wasCopyOf(old Word) bool {
 	isFurther := w.Owner == old.Owner && schema.FirstEventName(w.Name) == schema.FirstEventName(old.Name)
 	return w.id == old.id || isFurther && w.said != "" && w.said == old.Says && w.At.Equal(old.At)
+}
+
+// RestsOfCopies returns what a removed word leaves in the further items of its device that have it too.
+// Each keeps only its names, or it would replace the same event if that is put again.
+func (w Word) RestsOfCopies(all []Word) (rests []Word) {
+	for _, old := range all {
+		if old.Owner == w.Owner && old.Name != w.Name && schema.FirstEventName(old.Name) == w.Name && !old.IsRemoved() && w.aware && w.wasCopyOf(old) {
+			old.keepsID = false
+			rests = append(rests, old.Removed())
+		}
+	}
+	return rests
 }
 
 // TypeOfRemoved returns the type for the deletion of an item with this type and event. It names no content that a put has since replaced.

@@ -36,6 +36,10 @@ func Stamp(e Event, owner, name, contentType string, all []Word, isLate bool) st
 // knewOfPut returns a test of which words a program's new one replaces.
 func (w Word) knewOfPut(all []Word, isLate bool) func(Word) bool {
 	isRepeat, isLast := slices.ContainsFunc(all, func(old Word) bool { return w.mayRepeat(old, all) }), w.sharesItemWith
+	// The copies of its item's last word go with that, unless they are what keeps it.
+	if last := slices.IndexFunc(all, isLast); last >= 0 && !all[last].Outlasts(w, all) {
+		isLast = func(old Word) bool { return old.Owner == w.Owner && old.id == all[last].id }
+	}
 	had := slices.DeleteFunc(slices.Clone(all), func(old Word) bool {
 		isEarlier := !old.At.IsZero() && compareTimes(w, old) > 0
 		return !isLast(old) && !(isEarlier && (old.isRead && !isLate && !isRepeat || old.Says == w.Says))
@@ -44,10 +48,10 @@ func (w Word) knewOfPut(all []Word, isLate bool) func(Word) bool {
 }
 
 // FurtherOfStamped is Further for an event with the type that Stamp has given it.
-func FurtherOfStamped(e Event, owner, name, stamped string, all []Word, isLate bool) []Word {
+func FurtherOfStamped(e Event, owner, name, stamped string, all []Word, isLate bool, taken []string) []Word {
 	w, first := WordOf(e, owner, "").Named(name), Listed(owner, name, stamped, 0, 0).With(e)
 	w.id, w.keepsID = first.id, true
-	return w.Further(first, all, w.knewOfPut(all, isLate), nil)
+	return w.Further(first, all, w.knewOfPut(all, isLate), taken)
 }
 
 func stampID(name string, w Word, seen []string) string {

@@ -308,7 +308,7 @@ func (w Word) With(e Event) Word {
 
 // Is reports whether both are the same word of the same item. A queued one has no version yet.
 func (w Word) Is(other Word) bool {
-	return w.id == other.id && w.Owner == other.Owner && w.Says == other.Says && (w.version == other.version || w.version == 0 || other.version == 0)
+	return w.id == other.id && w.sharesItemWith(other) && w.Says == other.Says && (w.version == other.version || w.version == 0 || other.version == 0)
 }
 
 // Removed returns what is left of a word whose item is deleted. The deletion keeps its type, so what it has replaced stays replaced.

@@ -1,6 +1,7 @@
 package tak
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/cot"
-	"example.com/cairn/internal/knownbug"
 )
 
 // sayApart stores a marker in so many words that know nothing of each other, as from phones at as many devices that were apart.
@@ -80,12 +80,74 @@ func TestAProgramsQueuedWritesReplaceMoreWordsThanOneTypeCanName(t *testing.T) {
 	}
 	s[0].put("shed", marker("shed", "AIRED", at), at)
 	must(s[0].api.Delete(t.Context(), "tak/shed", client.WriteOptions{Queue: true, Wait: client.NoWait}))
+	merge(0, s...)
+	for _, station := range s {
+		station.draws("house", "LAST")
+		station.draws("shed")
+	}
+}
+
+// Bug 1437.
+func TestRemovingAnEventLeavesItInNoFurtherItem(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	for _, uid := range []string{"house", "shed"} {
+		s[1].sayApart(20, uid, "GAS")
+	}
+	merge(0, s...)
+	crew := s[0].connectAs("Crew")
+	crew.see("house", "GAS")
+	crew.settle()
+	at := time.Now().Add(time.Millisecond).Truncate(time.Millisecond)
+	s[0].put("shed", marker("shed", "AIRED", at), at)
+	crew.say(s, marker("house", "AIRED", at))
+	for _, uid := range []string{"house", "shed"} {
+		further := schema.SpareEventName("tak/"+uid, 2)
+		must(s[1].api.Get(t.Context(), "ada", further, client.ReadOptions{Wait: time.Minute}))
+		must(s[0].api.Delete(t.Context(), "tak/"+uid, client.WriteOptions{Wait: time.Minute}))
+		merge(0, s...)
+		s[1].draws(uid)
+		if got, err := s[1].api.Get(t.Context(), "ada", further, client.ReadOptions{}); !errors.Is(err, client.ErrDeleted) {
+			t.Errorf("%q is read as %q, %v", further, got.Body, err)
+		}
+
+		s[0].put(uid, marker(uid, "AIRED", at), at)
+		merge(0, s...)
+		s[1].draws(uid, "AIRED")
+	}
+}
+
+// Bug 1437. The house's removal is discarded, and the shed's only takes back a first write.
+func TestAQueuedEditThatIsTakenBackWholeHidesNoWord(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	at := time.Now().Add(-time.Minute).Truncate(time.Millisecond)
+	s[0].put("house", marker("house", "NEW", at), at)
+	for _, uid := range []string{"house", "shed"} {
+		s[1].sayApart(20, uid, "GAS")
+	}
+	merge(0, s...)
+	s[0].MoveTo(1)
+	at = time.Now().Add(time.Second).Truncate(time.Millisecond)
+	for _, uid := range []string{"house", "shed"} {
+		s[0].put(uid, marker(uid, "AIRED", at), at)
+		must(s[0].api.Delete(t.Context(), "tak/"+uid, client.WriteOptions{Queue: true, Wait: client.NoWait}))
+	}
+	discard := func(chosen func(client.QueuedWrite) bool) (isEmpty bool) {
+		queued := must(s[0].api.Outbox(t.Context()))
+		if i := slices.IndexFunc(queued, chosen); i >= 0 {
+			must(0, s[0].api.Discard(t.Context(), queued[i].ID))
+		}
+		return len(queued) == 0
+	}
+	discard(func(w client.QueuedWrite) bool { return w.Name == "tak/house" })
 	s[0].MoveTo(0)
 	eventually(t, "nothing waits", func() bool {
-		return !slices.ContainsFunc(must(s[0].api.Outbox(t.Context())), func(w client.QueuedWrite) bool { return w.State == schema.StateWaiting })
+		return discard(func(w client.QueuedWrite) bool {
+			return w.State == schema.StateRefused && strings.HasPrefix(w.Name, "tak/house")
+		})
 	})
-	s[0].draws("house", "LAST")
-	if judge := knownbug.Always(t, 1437, "^the old word outlasts rm$"); strings.Contains(s[0].features("shed"), "GAS") {
-		judge.Error("the old word outlasts rm")
+	for _, uid := range []string{"house", "shed"} {
+		if further := must(s[0].api.Entry(t.Context(), "ada", schema.SpareEventName("tak/"+uid, 2))); further.Version != 0 {
+			t.Errorf("%s has a further item of type %s", uid, further.Type)
+		}
 	}
 }

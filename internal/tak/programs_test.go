@@ -242,3 +242,25 @@ func TestAPutThatFailsItsConditionSetsNothingAside(t *testing.T) {
 	merge(0, s...)
 	s[0].draws("house", "CLEAR", "GAS")
 }
+
+// Bug 1478. The first put leaves the other word waiting in a further item, beside the item that it was copied from.
+func TestAnUnchangedPutReplacesNoCopyOfTheOtherWordThatStillWaits(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[1].MoveTo(1)
+	at := time.Now().Truncate(time.Millisecond)
+	later := at.Add(time.Second)
+	s[1].put("house", marker("house", "GAS", at), at)
+	s[0].put("house", marker("house", "CLEAR", later), later)
+	merge(0, s...)
+	s[1].draws("house", "CLEAR", "GAS")
+	s[1].MoveTo(1)
+	s[1].put("house", marker("house", "CLEAR", later), later)
+	queued := must(s[1].api.Outbox(t.Context()))
+	if len(queued) != 2 {
+		t.Errorf("more waits than the word and the put: %+v", queued)
+	}
+	must(0, s[1].api.Discard(t.Context(), queued[1].ID))
+	s[1].put("house", marker("house", "CLEAR", later), later)
+	merge(0, s...)
+	s[0].draws("house", "CLEAR", "GAS")
+}

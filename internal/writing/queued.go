@@ -198,8 +198,9 @@ func (wr *Writer) lastQueued(key item.Key) *write {
 }
 
 // subjectOf returns the queued write that a follow-up is about, or nil. Ahead of that, it would pass for one about the version before.
+// Only a deletion follows a deletion.
 func (wr *Writer) subjectOf(r Request) *write {
-	if last := wr.lastQueued(wr.keyOfName(r.Subject)); last != nil && !last.Delete {
+	if last := wr.lastQueued(wr.keyOfName(r.Subject)); last != nil && (!last.Delete || r.Delete) {
 		return last
 	}
 	return nil

@@ -8,4 +8,4 @@
 
 **Fix.** A repeat goes behind the other emergencies, and ahead of the tracks.
 
-**Test.** `TestEmergenciesOnTheMoveTakeTurns` in `internal/tak`.
+**Test.** `TestEmergenciesOnTheMoveWaitForNoTurnAndTheirRepeatsForOne` in `internal/tak`. It replaced the first test in a902ad07.
