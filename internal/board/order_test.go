@@ -264,7 +264,7 @@ func TestASlowClockHidesNoLaterFindOnceAllAgesAreGuessed(t *testing.T) {
 	k.say("bo", "found", false).version -= 3600 << item.VersionRandomBits
 	k.meet("ada", "bo")
 	k.age = func(s *spoken, it *schema.Item) {
-		it.AgeGuess = ms(s.by == "bo", 3600_000) // which its device took for time off
+		it.AgeGuess = 60_000 + ms(s.by == "bo", 3600_000) // all were off for a minute, and bo took the hour for more of that
 		it.AgeGuessed, it.AgeMs = true, it.AgeMs+it.AgeGuess
 	}
 	if k.shown("ada") != "found evacuated" {
