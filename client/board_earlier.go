@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"example.com/cairn/internal/api/schema"
@@ -10,21 +11,49 @@ import (
 // notedFromStart names the note that an incident's floors have never lacked the notes of statusNote.
 func notedFromStart(incident string) ItemID { return ItemID{Incident: incident, Name: "\nnoted"} }
 
-// noteEarlierStatuses makes those notes for an earlier release's floors, whose names are hashed.
-// It tries each name that would open one of the board's records again, with each device that is known.
+// noteEarlierStatuses makes those notes for an earlier release's floors, which cannot be listed by name.
+// It tries each name that would open one of the board's records again, with each device that may have written it.
 func (c *Client) noteEarlierStatuses(ctx context.Context, incident string, b Board) error {
 	closed := append(slices.DeleteFunc(slices.Clone(b.Records), func(r Record) bool { return r.Open }), b.Ended...)
-	if _, isQuick := c.config.Floors.(manyFloors); !isQuick || len(closed) == 0 {
+	if len(closed) == 0 {
 		return nil
 	}
 	if noted, err := c.config.Floors.Raise(notedFromStart(incident), 0); noted != 0 || err != nil {
 		return err
 	}
-	status, err := c.Status(ctx)
+	known, err := c.writersToTry(ctx, b)
 	if err != nil {
 		return err
 	}
-	writers, floorOf := map[string]bool{status.Device: true}, c.floorsOf(incident)
+	floorOf := c.floorsOf(incident)
+	for _, r := range closed {
+		writers := maps.Clone(known)
+		writers[r.Owner] = true
+		for _, heard := range heardOf(r) {
+			writers[heard.Owner] = true
+		}
+		for writer := range writers {
+			for _, name := range seenOpenings(r, writer, floorOf) {
+				if err := c.noteStatus(ItemID{incident, writer, name}); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// writersToTry returns all devices that are known. With a program's own Floors it returns none, since each try may cost a query.
+func (c *Client) writersToTry(ctx context.Context, b Board) (map[string]bool, error) {
+	writers := map[string]bool{}
+	if _, isQuick := c.config.Floors.(manyFloors); !isQuick {
+		return writers, nil
+	}
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	writers[status.Device] = true
 	for _, device := range status.Devices {
 		writers[device.Name] = true
 	}
@@ -34,19 +63,19 @@ func (c *Client) noteEarlierStatuses(ctx context.Context, incident string, b Boa
 	for _, r := range b.Records {
 		writers[r.Owner], writers[r.Present.By] = true, true
 	}
-	for _, r := range closed {
-		kind, _, _ := schema.KindUnder(r.Name)
-		for _, label := range kind.Statuses[:kind.Open] {
-			name := r.Name + "/@" + r.Owner + "/" + label
-			for writer := range writers {
-				if floorOf(writer, name) == 0 {
-					continue
-				}
-				if err := c.noteStatus(ItemID{incident, writer, name}); err != nil {
-					return err
-				}
+	return writers, nil
+}
+
+// seenOpenings returns the names of a writer's follow-ups that would open a record, and have a floor.
+// Labels are numbered in turn, so it looks until two in a row have none.
+func seenOpenings(r Record, writer string, floorOf func(owner, name string) uint64) (names []string) {
+	kind, _, _ := schema.KindUnder(r.Name)
+	for _, status := range kind.Statuses[:kind.Open] {
+		for n, last := 1, 0; n <= last+2; n++ {
+			if name := r.Name + "/@" + r.Owner + "/" + schema.NthLabel(status, n); floorOf(writer, name) != 0 {
+				names, last = append(names, name), n
 			}
 		}
 	}
-	return nil
+	return names
 }

@@ -53,3 +53,14 @@ func TestADeviceThatListsNothingAsHeardIsJudgedByItsThreads(t *testing.T) {
 		t.Errorf("it is %s with the follow-up, and %s with an older version", same, older)
 	}
 }
+
+// Bug 1257.
+func TestAnEarlierFloorInAProgramsOwnFloorsGuardsTheBoardUnderANumberedLabelToo(t *testing.T) {
+	for label, want := range map[string]string{"found": "unknown", "found (2)": "unknown", "photo": "evacuated"} {
+		floors := new(client.MemoryFloors)
+		must(floors.Raise(client.ItemID{Incident: "flood", Owner: "bo", Name: "records/victim/7/@ada/" + label}, 6))
+		if got := boardOf(t, floors)(5, true); got != want {
+			t.Errorf("without %q it is %s", label, got)
+		}
+	}
+}

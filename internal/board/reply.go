@@ -2,7 +2,6 @@ package board
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -81,12 +80,7 @@ func (r Reply) hasRead(w word) bool {
 }
 
 // NthLabel returns one of the labels that give its status, counting from 1.
-func (r Reply) NthLabel(n int) string {
-	if n == 1 {
-		return r.Status
-	}
-	return fmt.Sprintf("%s (%d)", r.Status, n)
-}
+func (r Reply) NthLabel(n int) string { return schema.NthLabel(r.Status, n) }
 
 // HasNote reports whether a follow-up has a body.
 func HasNote(f schema.FollowUp) bool {

@@ -109,3 +109,11 @@ func BoardOf(records []Record) Board {
 	})
 	return board
 }
+
+// NthLabel returns one of the labels that give a status, counting from 1.
+func NthLabel(status string, n int) string {
+	if n == 1 {
+		return status
+	}
+	return fmt.Sprintf("%s (%d)", status, n)
+}
