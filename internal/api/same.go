@@ -7,6 +7,7 @@ import (
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 )
 
 // parseSameAs marks a write that says which version it repeats.
@@ -31,6 +32,11 @@ func sameAsJSON(storedType string) *schema.SameAs {
 		return nil
 	}
 	return &schema.SameAs{Version: uint64(same.Version), EarlierMs: same.Earlier.Milliseconds()}
+}
+
+func earlierGuess(storedType string) schema.Guess {
+	guess := store.Guess(item.SameAsOf(storedType).Guess)
+	return schema.Guess{Amount: int64(guess), Guessed: guess.OnWallClock(), AtLeast: guess.AtLeast()}
 }
 
 func describeSameAs(header http.Header, storedType string) {

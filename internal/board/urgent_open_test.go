@@ -7,6 +7,8 @@ import (
 	"example.com/cairn/internal/knownbug"
 )
 
+// The version does not say that its first age was a guess, as when an earlier release has signed it.
+// One that names a guess fares the same once the other word's age has been mended.
 func TestMakingAnOldWordUrgentAfterARestartReopensNothing(t *testing.T) {
 	k := newTalk("ada", "bo")
 	k.say("bo", "found", false)

@@ -21,7 +21,7 @@ type word struct {
 	over   int           // the rank of the furthest status that its writer meant to take back, or -1
 	first  uint64        // the version that it was first saved as, or 0 in the outbox
 	mended time.Duration // how long after it was first said its note was last edited
-	guess  int64         // its item's AgeGuess
+	guess  int64         // the AgeGuess of its whole age
 	// saw has the names of the words that its writer had seen. It is nil if the follow-up does not say.
 	saw []string
 	// savedName is how other words name it. Without a version it has only its waitingName, which its own device alone can use.
@@ -59,6 +59,7 @@ func wordOf(kind schema.Kind, f schema.FollowUp) (w word, stands bool) {
 		w.Revoked, w.first, w.guess = it.Revoked, it.Version, it.AgeGuess
 		if it.SameAs != nil {
 			w.AgeMs, w.first = w.AgeMs+it.SameAs.EarlierMs, it.SameAs.Version
+			w.guess, w.AgeGuessed, w.AgeAtLeast = w.guess+it.EarlierGuess.Amount, w.AgeGuessed || it.EarlierGuess.Guessed, w.AgeAtLeast || it.EarlierGuess.AtLeast
 		}
 	} else {
 		q := f.Queued

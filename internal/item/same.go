@@ -19,11 +19,13 @@ type SameAs struct {
 	// Restored says that this one has the age of the version that it brings back. That does not tell when it was
 	// written, which only its commit's Restore does.
 	Restored bool
+	Guess    int64 // the store.Guess of Earlier
 }
 
 const (
 	sameMarkStart = "(="
 	restoredSign  = "<" // between the two numbers, in place of a comma
+	guessSign     = "~" // before a third number
 	sameMarkBytes = 24  // with a version of 11 digits and milliseconds of 9, in base 36
 
 	// MaxGivenTypeBytes bounds the type that a writer gives, with its urgent mark. Up to aboutBytes for a follow-up's version do not count.
@@ -50,14 +52,18 @@ func SameAsOf(storedType string) SameAs {
 	return same
 }
 
-// MarkSame returns a stored type with this mark in place of any that it had.
+// MarkSame returns a stored type with this mark in place of any that it had. It leaves out a Guess that has no room.
 func MarkSame(storedType string, same SameAs) string {
 	_, marked := cutSameMark(strings.TrimPrefix(storedType, urgentMark))
 	if same.Version != 0 {
 		marked = same.mark() + marked
 	}
 	if IsUrgent(storedType) {
-		return MarkUrgent(marked)
+		marked = MarkUrgent(marked)
+	}
+	if len(marked) > MaxTypeBytes && same.Guess != 0 {
+		same.Guess = 0
+		return MarkSame(storedType, same)
 	}
 	return marked
 }
@@ -65,15 +71,18 @@ func MarkSame(storedType string, same SameAs) string {
 // SameAs returns the mark for a version that repeats c, and is written so much later.
 func (c *Commit) SameAs(later time.Duration) SameAs {
 	same := SameAsOf(c.Type)
-	return SameAs{Version: cmp.Or(same.Version, c.Version), Earlier: same.Earlier + max(later, 0)}
+	return SameAs{Version: cmp.Or(same.Version, c.Version), Earlier: same.Earlier + max(later, 0), Guess: same.Guess}
 }
 
 func (s SameAs) mark() string {
-	between := ","
+	between, guess := ",", ""
 	if s.Restored {
 		between = restoredSign
 	}
-	return fmt.Sprintf("%s%s%s%s)", sameMarkStart, strconv.FormatUint(uint64(s.Version), 36), between, strconv.FormatInt(max(s.Earlier.Milliseconds(), 0), 36))
+	if s.Guess > 0 {
+		guess = guessSign + strconv.FormatInt(s.Guess, 36)
+	}
+	return fmt.Sprintf("%s%s%s%s%s)", sameMarkStart, strconv.FormatUint(uint64(s.Version), 36), between, strconv.FormatInt(max(s.Earlier.Milliseconds(), 0), 36), guess)
 }
 
 func cutSameMark(t string) (_ SameAs, rest string) {
@@ -82,14 +91,16 @@ func cutSameMark(t string) (_ SameAs, rest string) {
 		return SameAs{}, t
 	}
 	inside, rest, closed := strings.Cut(inside, ")")
+	inside, guessText, _ := strings.Cut(inside, guessSign)
+	guess, guessErr := strconv.ParseUint(cmp.Or(guessText, "0"), 36, 63)
 	versionText, msText, restored := strings.Cut(inside, restoredSign)
 	if !restored {
 		versionText, msText, _ = strings.Cut(inside, ",")
 	}
 	version, versionErr := strconv.ParseUint(versionText, 36, 53)
 	ms, msErr := strconv.ParseUint(msText, 36, 43)
-	if !closed || versionErr != nil || msErr != nil {
+	if !closed || versionErr != nil || msErr != nil || guessErr != nil {
 		return SameAs{}, t
 	}
-	return SameAs{Version(version), time.Duration(ms) * time.Millisecond, restored}, rest
+	return SameAs{Version(version), time.Duration(ms) * time.Millisecond, restored, int64(guess)}, rest
 }

@@ -148,7 +148,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 	c.Name, c.Type, c.Place, c.Deleted, c.Size = w.Name, wr.typeToSign(w), w.Place, w.Delete, w.LargeBytes
 	if w.again == nil && !w.Delete {
 		wr.markRecord(&c, i, w.Restores, t.tip.Commit)
-		c.Type = item.WithByHand(c.Type, w.ByHand)
+		c.Type = wr.withGuess(item.WithByHand(c.Type, w.ByHand), w)
 	}
 	for _, p := range slices.Backward(t.passedToName()) {
 		c.Pass(p.mark())

@@ -15,6 +15,7 @@ type Item struct {
 	AgeAtLeast       bool    `json:"age_at_least,omitempty"` // AgeMs is only a lower bound
 	AgeGuessed       bool    `json:"age_guessed,omitempty"`  // it rests on a wall clock that may have changed
 	AgeGuess         int64   `json:"-"`                      // only on the device: ages with the same one are wrong by the same amount
+	EarlierGuess     Guess   `json:"-"`                      // likewise, of the time in SameAs
 	CheckedMs        int64   `json:"checked_ms"`
 	CheckedAtLeast   bool    `json:"checked_at_least,omitempty"`
 	Held             bool    `json:"held"`                   // this version's bytes are here
@@ -82,4 +83,10 @@ type Copy struct {
 type Copies struct {
 	UsedBytes int64  `json:"used_bytes"`
 	Copies    []Copy `json:"copies"`
+}
+
+// Guess is the part of a time that no running clock has counted.
+type Guess struct {
+	Amount           int64
+	Guessed, AtLeast bool // as of an age
 }
