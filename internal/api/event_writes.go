@@ -34,12 +34,15 @@ func (s *Server) keepEventType(deletion *core.WriteRequest) {
 
 func (s *Server) stampEvent(r request, write *core.WriteRequest) {
 	self := s.device.Identity().Device
-	if cot.Listed(self, write.Name, write.Type, 0, 0).IsDescribed() {
+	e, isNew := newEventOf(r, write)
+	listed := cot.Listed(self, write.Name, write.Type, 0, 0)
+	if !isNew || listed.Describes(e) {
 		return
 	}
-	if e, isNew := newEventOf(r, write); isNew {
-		write.Type = cot.Stamp(e, self, write.Name, item.WithoutSeen(item.ServedType(write.Type)), s.wordsAbout(e, write.Name), write.RepeatAfter > promptRepeat)
+	if listed.IsDescribed() { // it is the type of the event that was edited, which "cairn put" keeps
+		write.Type = schema.EventTypeAt(e.Moment("time"))
 	}
+	write.Type = cot.Stamp(e, self, write.Name, item.WithoutSeen(item.ServedType(write.Type)), s.wordsAbout(e, write.Name), write.RepeatAfter > promptRepeat)
 }
 
 // newEventOf passes over a write that repeats an earlier version, since that is the same word.

@@ -264,3 +264,17 @@ func TestAnUnchangedPutReplacesNoCopyOfTheOtherWordThatStillWaits(t *testing.T) 
 	merge(0, s...)
 	s[0].draws("house", "CLEAR", "GAS")
 }
+
+// Bug 1490.
+func TestAPutThatKeepsAClientsTypeReplacesWhatItsDeviceHad(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	crew, chief := s[0].connectAs("Crew"), s[1].connectAs("Chief")
+	crew.say(s, emergency("sos", "TRAPPED", time.Now()))
+	chief.see("sos", "TRAPPED")
+	chief.settle()
+	chief.say(s, emergency("sos", "HURT", time.Now()))
+	kept := must(s[0].api.Entry(t.Context(), "ada", "tak/sos")).Type
+	must(s[0].api.Put(t.Context(), "tak/sos", []byte(cancellation("sos", time.Now().Add(time.Second))), client.WriteOptions{Type: kept, Wait: time.Minute}))
+	merge(0, s...)
+	s[1].draws("sos")
+}
