@@ -50,10 +50,12 @@ func (o *boardOptions) run(s *session, args []string) error {
 	if len(args) > 0 {
 		o.Prefix = schema.RecordPrefix + args[0] + "/"
 	}
+	s.floors.risen = map[client.ItemID]uint64{}
 	b, err := s.Board(s.ctx, o.Selection, o.wait.option())
 	answered := time.Now()
 	switch {
 	case err != nil:
+		s.noteRisenUndelivered()
 		return err
 	case o.asCSV && isTerminal(s.rawOut):
 		err = board.WriteCSV(s.out, b)
@@ -67,6 +69,9 @@ func (o *boardOptions) run(s *session, args []string) error {
 	if err == nil {
 		s.noteQueuedOn(b, answered)
 		s.noteDeliveredOn(b)
+		s.noteEarlierOn(b)
+	} else {
+		s.noteRisenUndelivered()
 	}
 	if b.Behind {
 		fmt.Fprintln(s.log, behindWarning)

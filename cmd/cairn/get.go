@@ -59,12 +59,15 @@ func (o *getOptions) run(s *session, args []string) error {
 	if err != nil && !errors.Is(err, client.ErrDeleted) {
 		return s.advise(args[0], s.failedOn(owner, name, err))
 	}
+	if err == nil {
+		s.awaitDelivery(got, before)
+	}
 	followUps := s.followUpsOf(got)
 	if s.asJSON {
 		fields := versionJSON(got, err != nil)
 		fields["follow_ups"] = followUps
 		if err := printJSON(s.out, fields); err != nil {
-			return s.noteUndelivered(got, before, err)
+			return err
 		}
 	}
 	if err != nil {
@@ -73,7 +76,7 @@ func (o *getOptions) run(s *session, args []string) error {
 	fmt.Fprintf(s.log, "%s/%s: owner %[1]s, %[3]s\n", got.Owner, name, describeVersion(got))
 	s.tellFollowUps(followUps)
 	if err := o.deliver(s, got); err != nil || o.Preview && !s.isWhole(got) { // no later write may count on a preview
-		return s.noteUndelivered(got, before, err)
+		return err
 	}
 	return s.noteShown(got)
 }

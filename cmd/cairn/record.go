@@ -137,6 +137,8 @@ func (o *recordOptions) mark(s *session, args []string) error {
 		floor, id := floorOf(it.Owner, it.Name), client.ItemID{Incident: self.IncidentID, Owner: it.Owner, Name: it.Name}
 		if floor < it.Version && (wasShownQueued(id, it, asked) || len(ownKeys{id}.files()) > 0 && s.wasQueued(id, it.Version, floor)) {
 			return it.Version
+		} else if floor != 0 && isUndelivered(id, floor) {
+			return floor - 1
 		}
 		return floor
 	}

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"strings"
+
 	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/board"
 )
 
@@ -22,21 +25,63 @@ func (s *session) floorOfRecord(owner, name string) (floor uint64) {
 	return floor
 }
 
-// noteUndelivered returns the failure that it is given, which may be nil.
-func (s *session) noteUndelivered(v client.Version, floorBefore uint64, failure error) error {
-	if id, err := s.itemID(s.ctx, v.Owner, v.Name); err == nil && failure != nil && floorBefore < v.Version {
-		failed, _ := deliveryNotes(id)
-		_, _ = userFloors{}.Raise(failed, v.Version) // the command fails anyway
-	}
-	return failure
+func noteUndelivered(id client.ItemID, version uint64) {
+	failed, _ := deliveryNotes(id)
+	_, _ = userFloors{}.Raise(failed, version) // where no note can be kept, no floor can
 }
 
-// noteDeliveredOn is for a board that has been shown. Without its note, a record only passes for unread.
+// awaitDelivery has a record count as undelivered until it is noted as shown, since a closed pipe ends the process at once.
+func (s *session) awaitDelivery(v client.Version, floorBefore uint64) {
+	if _, _, isRecord := board.KindOf(v.Name); isRecord && floorBefore < v.Version {
+		if id, err := s.itemID(s.ctx, v.Owner, v.Name); err == nil {
+			noteUndelivered(id, v.Version)
+		}
+	}
+}
+
+// noteRisenUndelivered is for a board that could not be shown.
+func (s *session) noteRisenUndelivered() {
+	for id, version := range s.floors.risen {
+		if isNote := strings.Contains(id.Name, "\n"); !isNote {
+			noteUndelivered(id, version)
+		}
+	}
+}
+
+// noteDeliveredOn is for a board that has been shown. Without its note, a record or a follow-up only passes for unread.
 func (s *session) noteDeliveredOn(b client.Board) {
-	for _, r := range b.Records {
-		if id, err := s.itemID(s.ctx, r.Owner, r.Name); err == nil && r.Item != nil && r.Fields != nil && isUndelivered(id, r.Item.Version) {
+	note := func(it *client.Item) {
+		if it == nil {
+			return
+		}
+		if id, err := s.itemID(s.ctx, it.Owner, it.Name); err == nil && isUndelivered(id, it.Version) {
 			_, onBoard := deliveryNotes(id)
-			_, _ = userFloors{}.Raise(onBoard, r.Item.Version)
+			_, _ = userFloors{}.Raise(onBoard, it.Version)
+		}
+	}
+	for _, r := range b.Records {
+		if r.Fields != nil || r.Item != nil && r.Item.Deleted {
+			note(r.Item)
+		}
+		for _, f := range r.FollowUps() {
+			note(f.Item)
+		}
+	}
+}
+
+// noteEarlierOn is for a board that has shown a deleted record without the new one of its ID, which may lie elsewhere.
+// The catalog has no version of the deleted one, so its floor is the one that its follow-ups name.
+func (s *session) noteEarlierOn(b client.Board) {
+	isDeleted := func(r client.Record) bool { return r.Problem != nil && r.Problem.Reason == schema.ReasonDeleted }
+	hasNew := map[[2]string]bool{}
+	for _, r := range b.Records {
+		if !isDeleted(r) {
+			hasNew[[2]string{r.Owner, r.Name}] = true
+		}
+	}
+	for _, r := range b.Records {
+		if id, err := s.itemID(s.ctx, r.Owner, r.Name); err == nil && r.Item != nil && !hasNew[[2]string{r.Owner, r.Name}] {
+			_, _ = userFloors{}.Raise(id, min(max(r.About, 1), r.Item.Version))
 		}
 	}
 }
