@@ -66,8 +66,8 @@ func (w Word) Aside(all []Word) (name, contentType string, isThere bool) {
 
 // wasCopyOf reports whether a removed word is also in another item: a further one of its device, or one that a program has put on another.
 func (w Word) wasCopyOf(old Word) bool {
-	isFurther := w.Owner == old.Owner && schema.FirstEventName(w.Name) == schema.FirstEventName(old.Name)
-	return w.id == old.id || isFurther && w.said != "" && w.said == old.Says && w.At.Equal(old.At)
+	mayHaveIt := (w.Owner == old.Owner || w.keepsID) && schema.FirstEventName(w.Name) == schema.FirstEventName(old.Name)
+	return w.id == old.id || mayHaveIt && w.said != "" && w.said == old.Says && w.At.Equal(old.At)
 }
 
 // RestsOfCopies returns what a removed word leaves in the further items of its device that have it too.
@@ -84,9 +84,15 @@ func (w Word) RestsOfCopies(all []Word) (rests []Word) {
 
 // TypeOfRemoved returns the type for the deletion of an item with this type and event. It names no content that a put has since replaced.
 func TypeOfRemoved(contentType string, e Event) string {
-	if w := Listed("", "", contentType, 0, 0); w.whole && !w.Describes(e) {
+	switch w := Listed("", "", contentType, 0, 0); {
+	case w.whole && !w.Describes(e):
 		w.Says = ""
 		return w.Type()
+	case w.aware && !w.whole: // a stamp lacks the content, by which a copy with other names is known
+		w.keepsID = true
+		if described := w.With(e).Type(); len(described) <= maxTypeBytes {
+			return described
+		}
 	}
 	return contentType
 }

@@ -240,7 +240,7 @@ func TestAPutThatFailsItsConditionSetsNothingAside(t *testing.T) {
 	must(s[1].api.Put(t.Context(), "tak/house", []byte(clear), client.WriteOptions{Type: listed.Type, Wait: time.Minute}))
 	must(s[1].api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
 	merge(0, s...)
-	s[0].draws("house", "CLEAR", "GAS")
+	s[0].draws("house", "GAS") // the event that was put on both devices goes from both
 }
 
 // Bug 1478. The first put leaves the other word waiting in a further item, beside the item that it was copied from.
@@ -277,4 +277,21 @@ func TestAPutThatKeepsAClientsTypeReplacesWhatItsDeviceHad(t *testing.T) {
 	must(s[0].api.Put(t.Context(), "tak/sos", []byte(cancellation("sos", time.Now().Add(time.Second))), client.WriteOptions{Type: kept, Wait: time.Minute}))
 	merge(0, s...)
 	s[1].draws("sos")
+}
+
+// Bug 1494.
+func TestRemovingAnEditThatWasPutOnTwoDevicesApartTakesItAway(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	at := time.Now().Truncate(time.Millisecond)
+	later := at.Add(time.Second)
+	s[0].put("house", marker("house", "NEW", at), at)
+	merge(0, s...)
+	s[1].MoveTo(1)
+	for _, gateway := range s {
+		gateway.put("house", marker("house", "GAS", later), later)
+	}
+	merge(0, s...)
+	must(s[0].api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
+	merge(0, s...)
+	s[1].draws("house")
 }
