@@ -134,6 +134,8 @@ func (s *session) lastSeen(owner, name string, log io.Writer) (version uint64, r
 			return 0, false, s.changedUnread(owner, name)
 		}
 		floor = listed.Version
+	} else if floor == 0 && first != 0 && lastSawQueued(id, 0) && !wasShownQueued(id, listed, asked) && !s.wasQueued(id, listed.Version, 0) {
+		floor = first - 1 // the user's own write has been saved under some lower number
 	}
 	if floor == 0 || floor == listed.Version {
 		return first, floor != 0, nil

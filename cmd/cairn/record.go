@@ -135,7 +135,7 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	floorOf := userFloors{}.ofMany(self.IncidentID)
 	reply.Read = func(it client.Item) uint64 {
 		floor, id := floorOf(it.Owner, it.Name), client.ItemID{Incident: self.IncidentID, Owner: it.Owner, Name: it.Name}
-		if floor < it.Version && (wasShownQueued(id, it, asked) || len(ownKeys{id}.files()) > 0 && s.wasQueued(id, it.Version, floor)) {
+		if floor < it.Version && (wasShownQueued(id, it, asked) || s.wasQueuedStatus(id, it, floor)) {
 			return it.Version
 		} else if floor != 0 && isUndelivered(id, floor) {
 			return floor - 1

@@ -23,7 +23,7 @@ func firstOfVersion(id client.ItemID, version uint64) client.ItemID {
 	return id
 }
 
-// sentOver names the note of the floor at which the user sent a write that got no version then.
+// sentOver names the note of the floor at which the user sent a write that got no version then. 1 stands for no floor.
 func sentOver(id client.ItemID, c content) client.ItemID {
 	if c.deleted {
 		id.Name += "\nqueued deletion"
@@ -35,6 +35,14 @@ func sentOver(id client.ItemID, c content) client.ItemID {
 func sentWithDigest(id client.ItemID, digest string) client.ItemID {
 	id.Name += "\nqueued " + digest
 	return id
+}
+
+// sentSaying names the note that such a write has said what it saw and took back. Two statuses can differ in only that.
+func sentSaying(id client.ItemID, contentType string) (_ client.ItemID, says bool) {
+	over, _ := item.Parameter(contentType, "over")
+	saw, says := item.Parameter(contentType, "saw")
+	id.Name += "\nqueued saying " + over + " " + board.NamesIn(saw)
+	return id, says
 }
 
 // content is what a write or a version says.
@@ -143,8 +151,11 @@ func (s *session) write(ctx context.Context, name string, c content, options cli
 		s.floors.note(unkept)
 	case written.Queued != nil || errors.Is(err, client.ErrUnconfirmed):
 		floor, _ := userFloors{}.Raise(id, 0)
-		_, _ = userFloors{}.Raise(sentOver(id, c), floor)
-		if _, _, isRecord := board.KindOf(name); isRecord && written.Queued != nil && !c.deleted {
+		_, _ = userFloors{}.Raise(sentOver(id, c), max(floor, 1))
+		if note, says := sentSaying(id, options.Type); says {
+			_, _ = userFloors{}.Raise(note, 1)
+		}
+		if _, _, isRecord := board.KindOf(name); (isRecord || floor == 0) && written.Queued != nil && !c.deleted {
 			noteQueuedBy(id, time.Now())
 		}
 	case fresh != "":
@@ -163,5 +174,12 @@ func (s *session) savedContent(id client.ItemID, version uint64) (_ content, kno
 func (s *session) wasQueued(id client.ItemID, version, floor uint64) bool {
 	saved, known := s.savedContent(id, version)
 	over, _ := userFloors{}.Raise(sentOver(id, saved), 0)
-	return known && over == floor
+	return known && over == max(floor, 1)
+}
+
+// wasQueuedStatus is wasQueued for a follow-up.
+func (s *session) wasQueuedStatus(id client.ItemID, it client.Item, floor uint64) bool {
+	note, says := sentSaying(id, it.Type)
+	sent, _ := userFloors{}.Raise(note, 0)
+	return (sent != 0 || !says) && len(ownKeys{id}.files()) > 0 && s.wasQueued(id, it.Version, floor)
 }

@@ -14,7 +14,8 @@ import (
 // keepWordOfStatus is for a write over a standing status that does not say anew what its writer has seen, and so only mends its note.
 func (s *Server) keepWordOfStatus(write *core.WriteRequest) error {
 	owner, name, _ := item.Followed(write.Name)
-	if kind, _, isRecord := board.KindOf(name); !isRecord || !kind.HasStatus(path.Base(write.Name)) || item.SameAsOf(write.Type).Version != 0 {
+	kind, _, isRecord := board.KindOf(name)
+	if !isRecord || !kind.HasStatus(path.Base(write.Name)) || item.SameAsOf(write.Type).Version != 0 {
 		return nil
 	}
 	last, given := s.lastType(write.Name), item.MediaType(write.Type)
@@ -24,17 +25,27 @@ func (s *Server) keepWordOfStatus(write *core.WriteRequest) error {
 	if others := s.threads().standing(owner, name).OthersUpTo(); wasNamed && was <= others && movesOn && (!named || about > others) {
 		return nil // it is the first word on the next record of that ID
 	}
-	if earlier, body := s.earlier(write); item.IsUrgent(last) != item.IsUrgent(write.Type) && item.MediaType(last) == given && earlier.Place == write.Place {
-		if before, _ := io.ReadAll(io.LimitReader(body, item.MaxUrgentBytes+1)); bytes.Equal(before, write.Body) {
-			return nil // it will be signed as the same version
+	earlier, body := s.earlier(write)
+	before, _ := io.ReadAll(io.LimitReader(body, int64(len(write.Body))+1))
+	isSame := earlier.Place == write.Place && bytes.Equal(before, write.Body)
+	if isSame && item.IsUrgent(last) != item.IsUrgent(write.Type) && item.MediaType(last) == given {
+		return nil // it will be signed as the same version
+	}
+	served, last := item.ServedType(write.Type), item.MediaType(last)
+	if !board.SaysWhatItSaw(last) && !board.SaysWhatItSaw(given) {
+		t := s.threads()
+		saw, stands := board.SawByAge(kind, t.followUps(t.standing(owner, name)), s.device.Identity().Device, path.Base(write.Name))
+		if _, wasMended := item.Parameter(given, "saw"); !stands || isSame && !wasMended {
+			return nil // the same words again are news that they still hold
 		}
+		served, last = item.WithoutSaw(served), item.WithoutSeen(item.ServedType(last))+"; saw="+saw
 	}
 	age, trust := s.ageOfLast(write.Name)
 	room := item.MaxGivenTypeBytes
 	if item.IsUrgent(write.Type) {
 		room -= len(item.MarkUrgent(""))
 	}
-	mended, fits := board.Mended(item.ServedType(write.Type), item.MediaType(last), age, trust == history.Measured, room)
+	mended, fits := board.Mended(served, last, age, trust == history.Measured, room)
 	if !fits {
 		return badRequest("Nothing changed: the content type or caption is too long to go with this status. Shorten it, or write another follow-up.")
 	}

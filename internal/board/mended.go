@@ -3,10 +3,12 @@ package board
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
 )
 
@@ -23,6 +25,40 @@ func cutMended(saw string) (earlier time.Duration, names string) {
 		return time.Duration(seconds) * time.Second, saw[len(found[0]):]
 	}
 	return 0, saw
+}
+
+// NamesIn returns what an edit of its note leaves unchanged of a saw=.
+func NamesIn(saw string) string {
+	_, names := cutMended(saw)
+	return names
+}
+
+// SawByAge returns, as a saw=, what a device's status that has none counts as having seen.
+// The device's other such words are among them, since a program that gives two statuses in turn knows its own.
+func SawByAge(kind schema.Kind, thread []schema.FollowUp, device, label string) (saw string, stands bool) {
+	o := newOrder(wordsOf(kind, thread))
+	i := slices.IndexFunc(o.words, func(w word) bool { return w.By == device && w.follow.Label == label })
+	if i < 0 {
+		return "", false
+	}
+	var names []string
+	for j, w := range o.words {
+		if j != i && (o.answers(i, j) || w.By == device && w.namesNothing()) {
+			names = append(names, w.name())
+		}
+	}
+	return strings.Join(append([]string{sawByAge}, names...), sawSeparator), true
+}
+
+// sawByAge among the names says that the device has found them, and not the word's writer.
+const sawByAge = "a"
+
+func (w word) namesNothing() bool { return w.saw == nil || slices.Contains(w.saw, sawByAge) }
+
+// SaysWhatItSaw reports whether the writer of a status of this type has said that.
+func SaysWhatItSaw(contentType string) bool {
+	saw, says := item.Parameter(contentType, "saw")
+	return says && !word{saw: strings.Split(saw, sawSeparator)}.namesNothing()
 }
 
 // Mended returns the type for a write over a status of this type and age. Unless it says anew what its writer has seen or takes back,

@@ -47,5 +47,8 @@ func WithoutAbout(contentType string) string { return aboutInType.ReplaceAllStri
 
 // WithoutSeen also leaves out the other follow-ups that it says its writer had seen.
 func WithoutSeen(contentType string) string {
-	return sawInType.ReplaceAllString(WithoutAbout(contentType), "")
+	return WithoutSaw(WithoutAbout(contentType))
 }
+
+// WithoutSaw leaves out only those.
+func WithoutSaw(contentType string) string { return sawInType.ReplaceAllString(contentType, "") }
