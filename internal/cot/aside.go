@@ -86,7 +86,7 @@ func (w Word) RestsOfCopies(all []Word) (rests []Word) {
 func TypeOfRemoved(contentType string, e Event) string {
 	switch w := Listed("", "", contentType, 0, 0); {
 	case w.whole && !w.Describes(e):
-		w.Says = ""
+		w.Says, w.keepsID = "", false
 		return w.Type()
 	case w.aware && !w.whole: // a stamp lacks the content, by which a copy with other names is known
 		w.keepsID = true

@@ -48,7 +48,7 @@ const (
 //
 // Numbers are milliseconds in base 36. SAYS, HOME and CLIENT are codes, and SEEN is a run of them. A "!" after CLIENT marks that client's latest,
 // and a "~" before it one that is known only by its certificate. DATED, MADE and CAME count from TIME, and only a client that has reported itself has them.
-// Only a word that has been set aside has ID.
+// Only a word that has been set aside, or a program's in a further item or a deletion, has ID.
 // An item of an earlier release has only its time there. One that another program has written has what Stamp adds.
 type Word struct {
 	Owner, Name string
@@ -271,7 +271,7 @@ func Listed(owner, name, contentType string, bytes int, version uint64) Word {
 	if parts := strings.Split(params["w"], "."); len(parts) == 5 && len(parts[0]) == 1 {
 		w.Kind, w.Says, w.home, w.seen, w.aware, w.whole = Kind(parts[0][0]), parts[1], parts[2], splitIDs(parts[4]), true, true
 		w.client, w.latest = strings.CutSuffix(parts[3], latestMark)
-		w.id = cmp.Or(params["i"], w.id)
+		w.id, w.keepsID = cmp.Or(params["i"], w.id), params["i"] != ""
 		if offsets := strings.Split(params["o"], "."); len(offsets) == 3 {
 			moment := func(i int) time.Time { return time.UnixMilli(w.At.UnixMilli() + number(offsets[i])) }
 			w.dated, w.made, w.came = moment(0), moment(1), moment(2)
