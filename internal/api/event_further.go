@@ -21,10 +21,10 @@ func (s *Server) furtherOf(r request, write core.WriteRequest) (queue func(aside
 		return func(string) {}
 	}
 	// Whatever comes while the write waits is nothing that it has seen.
-	words := s.wordsAbout(e, write.Name)
+	words, isLate := s.wordsAbout(e, write.Name), s.isLate(&write)
 	over := s.conditionsOn(words)
 	return func(aside string) {
-		for _, word := range cot.FurtherOfStamped(e, self, write.Name, given, words, write.RepeatAfter > promptRepeat, []string{aside}) {
+		for _, word := range cot.FurtherOfStamped(e, self, write.Name, given, words, isLate, []string{aside}) {
 			further := core.WriteRequest{Name: word.Name, Type: word.Type(), Body: write.Body, Place: write.Place, Subject: write.Name, Seen: over[word.Name]}
 			further.IfAbsent = further.Seen == nil
 			if s.makeKey(&further); item.MediaType(s.lastType(write.Name)) == given {

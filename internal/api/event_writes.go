@@ -42,7 +42,13 @@ func (s *Server) stampEvent(r request, write *core.WriteRequest) {
 	if listed.IsDescribed() { // it is the type of the event that was edited, which "cairn put" keeps
 		write.Type = schema.EventTypeAt(e.Moment("time"))
 	}
-	write.Type = cot.Stamp(e, self, write.Name, item.WithoutSeen(item.ServedType(write.Type)), s.wordsAbout(e, write.Name), write.RepeatAfter > promptRepeat)
+	write.Type = cot.Stamp(e, self, write.Name, item.WithoutSeen(item.ServedType(write.Type)), s.wordsAbout(e, write.Name), s.isLate(write))
+}
+
+// isLate reports whether words may have come since a write's first try. A repeat need not be dated, if the device has met that.
+func (s *Server) isLate(write *core.WriteRequest) bool {
+	met := s.device.Waiting(write.IdempotencyKey).MetAt
+	return write.RepeatAfter > promptRepeat || met != 0 && write.Arrived-met > promptRepeat
 }
 
 // newEventOf passes over a write that repeats an earlier version, since that is the same word.

@@ -57,7 +57,7 @@ func (w Word) replaces(old Word) bool {
 	switch {
 	case w.fate == withdrawn || w.sharesItemWith(old):
 		return false
-	case slices.Contains(w.seen, old.id):
+	case slices.Contains(w.seen, old.id) || w.replacesByTrace(old):
 		return true
 	case w.fate == removed && w.aware && old.fate == stored && w.wasCopyOf(old):
 		return true

@@ -44,7 +44,7 @@ const (
 
 // Word is what one item says of its subject. The item's type has all of it, so the catalog shows what stands even while bodies are out of reach:
 //
-//	application/cot+xml;t=TIME;w=KIND.SAYS.HOME.CLIENT.SEEN;o=DATED.MADE.CAME;i=ID;l=HOLDS.WAITED
+//	application/cot+xml;t=TIME;w=KIND.SAYS.HOME.CLIENT.SEEN;o=DATED.MADE.CAME;p=TRACES;i=ID;l=HOLDS.WAITED
 //
 // Numbers are milliseconds in base 36. SAYS, HOME and CLIENT are codes, and SEEN is a run of them. A "!" after CLIENT marks that client's latest,
 // and a "~" before it one that is known only by its certificate. DATED, MADE and CAME count from TIME, and only a client that has reported itself has them.
@@ -69,11 +69,12 @@ type Word struct {
 	came    time.Time // to its device, likewise
 	born    time.Time // when it came there by its age, on the clock of the device that judges it
 	seen    []string  // the ids of the words that it replaces
-	aware   bool      // it has such a list
-	whole   bool      // its type says all of this
-	keepsID bool      // from the item that it was in before
-	isRead  bool      // its body is at hand
-	isRough bool      // its event has only whole seconds
+	traces  []trace
+	aware   bool // it has such a list
+	whole   bool // its type says all of this
+	keepsID bool // from the item that it was in before
+	isRead  bool // its body is at hand
+	isRough bool // its event has only whole seconds
 	fate    fate
 }
 
@@ -200,7 +201,9 @@ func (w *Word) describe(e Event) {
 // If the type has no room for them all, it leaves out those that most others have replaced.
 func (w Word) Replacing(all []Word, knew func(Word) bool) Word {
 	longest := w
-	longest.seen, longest.Waited = nil, w.Holds
+	longest.seen, longest.traces, longest.Waited = nil, nil, w.Holds
+	w = w.tracing(all, maxTypeBytes-len(longest.Type()+";p="))
+	longest.traces = w.traces
 	w.seen = w.idsOf(all, knew, maxTypeBytes-len(longest.Type()))
 	return w
 }
@@ -243,6 +246,9 @@ func (w Word) Type() string {
 		offset := func(t time.Time) string { return strconv.FormatInt(t.UnixMilli()-w.At.UnixMilli(), 36) }
 		text += ";o=" + offset(w.dated) + "." + offset(w.made) + "." + offset(w.came)
 	}
+	if w.traces != nil {
+		text += ";p=" + tracesText(w.traces)
+	}
 	if w.keepsID {
 		text += ";i=" + w.id
 	}
@@ -257,11 +263,15 @@ func (w Word) Type() string {
 	return text
 }
 
+func number(text string) int64 {
+	n, _ := strconv.ParseInt(text, 36, 64)
+	return n
+}
+
 // Listed returns what the catalog or the outbox says of an item. A queued write has the version 0.
 func Listed(owner, name, contentType string, bytes int, version uint64) Word {
 	// A version that is signed again or restored, even as another device's, keeps its id.
 	w := Word{Owner: owner, Name: name, Kind: Marker, id: code(name, contentType, bytes), version: version}
-	number := func(text string) int64 { n, _ := strconv.ParseInt(text, 36, 64); return n }
 	media, params, _ := mime.ParseMediaType(contentType)
 	if media != schema.EventType || params["t"] == "" {
 		w.id = code(w.id, owner, version)
@@ -276,6 +286,7 @@ func Listed(owner, name, contentType string, bytes int, version uint64) Word {
 			moment := func(i int) time.Time { return time.UnixMilli(w.At.UnixMilli() + number(offsets[i])) }
 			w.dated, w.made, w.came = moment(0), moment(1), moment(2)
 		}
+		w.traces = parseTraces(params["p"])
 		holds, waited, _ := strings.Cut(params["l"], ".")
 		w.Holds, w.Waited = time.Duration(number(holds))*time.Millisecond, time.Duration(number(waited))*time.Millisecond
 		return w

@@ -21,7 +21,7 @@ func firstAge(age time.Duration, same *client.SameAs) time.Duration {
 func restsOnAges(all map[itemID]record) bool {
 	for _, r := range all {
 		for _, old := range all {
-			if r.word.IsLatest() && r.word.Says != old.word.Says && r.word.FollowsByClocks(old.word) {
+			if r.word.RestsOnAges(old.word) {
 				return true
 			}
 		}

@@ -121,6 +121,7 @@ type Waiting struct {
 	MayBeRefused  bool           // it has a condition, or may be older than its item's version
 	UndoesSent    bool           // it is a deletion, and a write that it drops may have left the device
 	FollowsQueued bool           // it is about a write that was queued when it came, and falls with that
+	MetAt         time.Duration  // when its first try came, or 0
 	Followed      item.Version   // of the item that it follows up, as listed at its first try; 0 if that is unknown
 	Saved         item.Version   // that it has ended as, or 0
 }

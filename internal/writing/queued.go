@@ -148,7 +148,7 @@ func (wr *Writer) Waiting(idempotencyKey string) (state Waiting) {
 		return state
 	}
 	repeats := r.ticket.Kind == order.Dated || r.ticket.Kind == order.Guessed
-	state = Waiting{MayBeSaved: repeats || r.version != 0 || wr.mayBeForgotten(r), UndoesSent: r.undoesSent, FollowsQueued: r.about != keyHash{}, Followed: r.followed}
+	state = Waiting{MayBeSaved: repeats || r.version != 0 || wr.mayBeForgotten(r), UndoesSent: r.undoesSent, FollowsQueued: r.about != keyHash{}, Followed: r.followed, MetAt: r.at}
 	if r.ending == saved {
 		state.Saved = r.version
 	}
