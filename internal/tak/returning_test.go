@@ -82,7 +82,7 @@ func TestAnUndatedRepeatOfAProgramsWriteReplacesNothingThatMayHaveComeSince(t *t
 			t.Fatal(answer.Status)
 		}
 	}
-	try("0", http.StatusServiceUnavailable)
+	try("0", http.StatusGatewayTimeout)
 	time.Sleep(ageError + time.Second)
 	merge(0, s...)
 	try("1m", http.StatusCreated)

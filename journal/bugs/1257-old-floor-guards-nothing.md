@@ -6,6 +6,8 @@ The note of a follow-up's name was made only as it got its first floor. It is no
 
 One that had not been seen since the upgrade still guarded nothing, since a floor's folder is named by a hash. The client now tries the names that would open a closed record again, for each device that it can learn of (`client/board_earlier.go`). `TestAnEarlierReleasesFloorOfAKnownDevicesFollowUpGuardsTheBoard` shows that.
 
-**Cost.** A record's notes are read for each of its follow-ups. With floors from before the upgrade, a board also takes a status request, and up to three hashes for each closed record and known device.
+It also tries labels such as `found (2)`, until two numbers in a row have no floor. In a program's own `Floors`, where a look-up may be a query, it tries only the record's owner and the writers of its statuses. `TestAnEarlierFloorInAProgramsOwnFloorsGuardsTheBoardUnderANumberedLabelToo` shows both.
 
-**Open** for a writer whose name the device has never heard, a label such as `found (2)`, and a program's own `Floors`. For the first no fix is possible: the hash may as well be that of any item out of reach, and taking every such floor for a find would leave no record closed. The others were not tried. `TestAFollowUpThatWasLastSeenBeforeTheUpgradeIsMissed` in `client` is marked.
+**Cost.** A record's notes are read for each of its follow-ups. With floors from before the upgrade, a board also takes a status request, and six hashes for each closed victim and known device. A program's own `Floors` get six look-ups for each writer of a closed victim.
+
+**Open** for a name that none of these tries: above all, a writer that the device has never heard of. No whole fix is possible. A hash may as well be that of any item out of reach, and taking every such floor for a find would leave no record closed. A program's `Floors` cannot be listed at all. `TestAFollowUpThatWasLastSeenBeforeTheUpgradeIsMissed` in `client` is marked.

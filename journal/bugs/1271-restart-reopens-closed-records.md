@@ -10,4 +10,4 @@ That left a wrong answer. A clock that was slow as it wrote, and was put right w
 
 **Cost.** Two crews that mark a record apart, and restart before they meet, can get a dispute. So can writers whose clocks differ by more than the time between their words. Words without `saw=` keep their earlier meaning, and still go by the clocks.
 
-**Test.** `TestASlowClockHidesNoLaterFindOnceAllAgesAreGuessed` in `internal/board`, whose ages now say what was guessed, and `board_restarted.txtar` in `cmd/cairn`.
+**Test.** `TestASlowClockHidesNoLaterFindOnceAllAgesAreGuessed` in `internal/board`, whose two ages each say what was guessed, and `board_restarted.txtar` in `cmd/cairn`.

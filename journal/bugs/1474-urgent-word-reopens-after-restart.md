@@ -1,9 +1,17 @@
-# 1474. Making an old "found" urgent after a restart reopens its victim (open)
+# 1474. Making an old "found" urgent after a restart reopened its victim
 
 **Found** by a model testing the board from outside, on real processes. f04b7324 has it too.
 
-**Shows** as a needless dispute with a later "evacuated". No word is hidden.
+**Showed** as a needless dispute with a later "evacuated".
 
-**Cause,** by the code and not traced. The urgent version's age is measured and the other word's is guessed, so their order counts as unknown. No fix was tried, for lack of time.
+**Cause.** The urgent version says how much older its word is. That time was partly guessed, but passed for measured, while the other word's age was still a guess. The same mistake could hide a word: beside a measured "evacuated", a find whose clock had jumped passed for the earlier.
 
-**Test.** `TestMakingAnOldWordUrgentAfterARestartReopensNothing` in `internal/board` is marked.
+**Fix.** A follow-up's mark also says how much of that time was guessed, as a third number (`item.SameAs`). The board adds it to the guess of the version's own age. Older marks are read as before, and older builds do not know the new one.
+
+**Not chosen.** Trusting the clocks that numbered the two versions, with no change to the mark. A later find from a slow clock looks just the same, as in [1271](1271-restart-reopens-closed-records.md).
+
+**Open.** The guess is signed, and no neighbour can mend it. Once the other word's age is mended, the two have different guesses, and the dispute shows until somebody marks the record. A version that an earlier release made urgent names no guess, and fares as before. In both cases nothing that a device holds tells the order. `TestMakingAnOldWordUrgentAfterARestartReopensNothing` in `internal/board` is marked.
+
+**Cost.** About 7 bytes of type, which are left out if they do not fit. The dispute after a mended age is new.
+
+**Test.** `board_urgent_restarted.txtar` in `cmd/cairn`.

@@ -1,0 +1,13 @@
+# 1494. `rm` left an edit that had been put on two devices while apart
+
+**Found** by a model testing the clients from outside, on real processes.
+
+**Showed** when a program put an event at one gateway, and the same edit at both across a split. After the merge, `rm` at the first left it on the map and the phones.
+
+**Cause.** A deletion knew a copy at another device only by its id. That depends on the words which a put names, and those differed.
+
+**Fix.** The deletion of a program's word also has the code of its content, and its time (`cot.TypeOfRemoved`). A copy is known by those.
+
+**Cost.** The deletion's type is not the put's. If the put names so many words that this has no room, it keeps the put's, and the copy takes an `rm` of its own.
+
+**Test.** `TestRemovingAnEditThatWasPutOnTwoDevicesApartTakesItAway` in `internal/tak`.
