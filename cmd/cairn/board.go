@@ -50,7 +50,7 @@ func (o *boardOptions) run(s *session, args []string) error {
 	if len(args) > 0 {
 		o.Prefix = schema.RecordPrefix + args[0] + "/"
 	}
-	s.floors.risen = map[client.ItemID]uint64{}
+	s.floors.risen = map[client.ItemID]rise{}
 	b, err := s.Board(s.ctx, o.Selection, o.wait.option())
 	answered := time.Now()
 	switch {

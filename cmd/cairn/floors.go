@@ -64,13 +64,15 @@ func (u userFloors) ofMany(incident string) func(owner, name string) uint64 {
 type commandFloors struct {
 	optional bool // the command only writes, and shows nothing that it reads
 	failure  atomic.Pointer[error]
-	risen    map[client.ItemID]uint64 // if it is not nil, it takes each floor that rises, from one goroutine
+	risen    map[client.ItemID]rise // if it is not nil, it takes each floor that rises, from one goroutine
 }
+
+type rise struct{ from, to uint64 }
 
 func (f *commandFloors) Raise(id client.ItemID, version uint64) (uint64, error) {
 	if f.risen != nil && version != 0 {
 		if before, _ := (userFloors{}).Raise(id, 0); before < version {
-			f.risen[id] = version
+			f.risen[id] = rise{before, version}
 		}
 	}
 	floor, err := userFloors{}.Raise(id, version)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"strings"
+	"time"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
@@ -41,9 +42,9 @@ func (s *session) awaitDelivery(v client.Version, floorBefore uint64) {
 
 // noteRisenUndelivered is for a board that could not be shown.
 func (s *session) noteRisenUndelivered() {
-	for id, version := range s.floors.risen {
+	for id, floor := range s.floors.risen {
 		if isNote := strings.Contains(id.Name, "\n"); !isNote {
-			noteUndelivered(id, version)
+			noteUndelivered(id, floor.to)
 		}
 	}
 }
@@ -81,7 +82,11 @@ func (s *session) noteEarlierOn(b client.Board) {
 	}
 	for _, r := range b.Records {
 		if id, err := s.itemID(s.ctx, r.Owner, r.Name); err == nil && r.Item != nil && !hasNew[[2]string{r.Owner, r.Name}] {
-			_, _ = userFloors{}.Raise(id, min(max(r.About, 1), r.Item.Version))
+			_, _ = s.floors.Raise(id, min(max(r.About, 1), r.Item.Version))
+			// What the user has queued may be the new one, and stays their last sight of this ID.
+			if floor, rose := s.floors.risen[id]; rose && lastSawQueued(id, floor.from) {
+				noteQueuedBy(id, time.UnixMilli(0))
+			}
 		}
 	}
 }

@@ -35,10 +35,11 @@ func (s *Server) keepWordOfStatus(write *core.WriteRequest) error {
 	if !board.SaysWhatItSaw(last) && !board.SaysWhatItSaw(given) {
 		t := s.threads()
 		saw, stands := board.SawByAge(kind, t.followUps(t.standing(owner, name)), s.device.Identity().Device, path.Base(write.Name))
-		if _, wasMended := item.Parameter(given, "saw"); !stands || isSame && !wasMended {
-			return nil // the same words again are news that they still hold
+		if last = item.WithoutSeen(item.ServedType(last)); !stands || isSame && last == item.WithoutSeen(served) {
+			write.Type = item.WithoutSaw(write.Type) // the same words again are news that they still hold
+			return nil
 		}
-		served, last = item.WithoutSaw(served), item.WithoutSeen(item.ServedType(last))+"; saw="+saw
+		served, last = item.WithoutSaw(served), last+"; saw="+saw
 	}
 	age, trust := s.ageOfLast(write.Name)
 	room := item.MaxGivenTypeBytes

@@ -8,6 +8,8 @@
 
 **Fix.** Such a row raises the floor to the version that its follow-ups name. A board that fails notes each floor that it has raised as undelivered, those of statuses too. `get` makes that note before it delivers.
 
+**Its first form** voided the note of a user who had queued the new record themselves, so their mark went to the deleted one. Another tester found it. That note now rises with the floor.
+
 **Not chosen.** Having `board` make its notes beforehand. Leaving a pager early would then get marks refused. So a board whose pipe is closed still counts as read.
 
 **Cost.** One more empty file for each new version of a record that `get` reads, and a look-up for each follow-up on a board.
