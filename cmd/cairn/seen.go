@@ -41,8 +41,8 @@ func sentWithDigest(id client.ItemID, digest string) client.ItemID {
 func sentSaying(id client.ItemID, contentType string) (_ client.ItemID, says bool) {
 	over, _ := item.Parameter(contentType, "over")
 	saw, says := item.Parameter(contentType, "saw")
-	id.Name += "\nqueued saying " + over + " " + board.NamesIn(saw)
-	return id, says
+	id.Name += "\nqueued saying " + over + " " + saw
+	return id, says && !board.IsMended(saw) // the device gives an edit of a note its saw=
 }
 
 // content is what a write or a version says.

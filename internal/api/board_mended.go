@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"path"
+	"strings"
 
 	"example.com/cairn/internal/board"
 	"example.com/cairn/internal/core"
@@ -28,14 +29,18 @@ func (s *Server) keepWordOfStatus(write *core.WriteRequest) error {
 	earlier, body := s.earlier(write)
 	before, _ := io.ReadAll(io.LimitReader(body, int64(len(write.Body))+1))
 	isSame := earlier.Place == write.Place && bytes.Equal(before, write.Body)
-	if isSame && item.IsUrgent(last) != item.IsUrgent(write.Type) && item.MediaType(last) == given {
-		return nil // it will be signed as the same version
+	changesUrgency := item.IsUrgent(last) != item.IsUrgent(write.Type)
+	if isSame && changesUrgency && (given == item.MediaType(last) || given == item.WithoutSaw(item.MediaType(last))) {
+		if same := strings.TrimSuffix(write.Type, given) + item.MediaType(last); len(same) <= item.RoomForType(same) || same == write.Type {
+			write.Type = same
+			return nil // it will be signed as the same version
+		}
 	}
 	served, last := item.ServedType(write.Type), item.MediaType(last)
 	if !board.SaysWhatItSaw(last) && !board.SaysWhatItSaw(given) {
 		t := s.threads()
 		saw, stands := board.SawByAge(kind, t.followUps(t.standing(owner, name)), s.device.Identity().Device, path.Base(write.Name))
-		if last = item.WithoutSeen(item.ServedType(last)); !stands || isSame && last == item.WithoutSeen(served) {
+		if last = item.WithoutSeen(item.ServedType(last)); !stands || isSame && !changesUrgency && last == item.WithoutSeen(served) {
 			write.Type = item.WithoutSaw(write.Type) // the same words again are news that they still hold
 			return nil
 		}

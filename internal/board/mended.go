@@ -27,11 +27,8 @@ func cutMended(saw string) (earlier time.Duration, names string) {
 	return 0, saw
 }
 
-// NamesIn returns what an edit of its note leaves unchanged of a saw=.
-func NamesIn(saw string) string {
-	_, names := cutMended(saw)
-	return names
-}
+// IsMended reports whether a saw= is that of an edit of a note.
+func IsMended(saw string) bool { return mendedInSaw.MatchString(saw) }
 
 // SawByAge returns, as a saw=, what a device's status that has none counts as having seen.
 // The device's other such words are among them, since a program that gives two statuses in turn knows its own.

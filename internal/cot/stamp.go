@@ -24,13 +24,21 @@ func Stamp(e Event, owner, name, contentType string, all []Word, isLate bool) st
 		room -= len("." + tracesText(w.traces))
 	}
 	isLast := w.sharesItemWith
-	w.seen = w.idsOf(all, w.knewOfPut(all, isLate), room)
+	for _, rest := range all { // it is put again after a removal at another device, and so is no copy that has to go with that
+		if !isLate && !isLast(rest) && rest.fate == removed && rest.wasCopyOf(w) && (len(w.seen)+1)*codeBytes <= room {
+			w.seen = append(w.seen, rest.id)
+		}
+	}
+	w.seen = append(w.seen, w.idsOf(all, w.knewOfPut(all, isLate), room-len(w.seen)*codeBytes)...)
 	// With those names in its id, no words can name each other.
 	w.id = stampID(name, w, w.seen)
 	isOverOwn := slices.ContainsFunc(all, func(old Word) bool { return isLast(old) && !IsReplaced(old, all) })
 	for _, same := range all {
 		if (isLast(same) || !isOverOwn) && same.aware && same.Says == w.Says && same.At.Equal(w.At) && len(same.seen)*codeBytes <= room { // it is that very word
 			w.id, w.seen = same.id, same.seen
+			if isLast(same) && !same.whole && len(same.traces) == len(w.traces) { // so a change of urgency leaves its type as it was
+				w.traces = same.traces
+			}
 		}
 	}
 	return w.stamped(contentType)

@@ -60,7 +60,7 @@ func (w Word) replaces(old Word) bool {
 	case slices.Contains(w.seen, old.id) || w.replacesByTrace(old):
 		return true
 	case w.fate == removed && w.aware && old.fate == stored && w.wasCopyOf(old):
-		return true
+		return !slices.Contains(old.seen, w.id)
 	case !w.aware: // an earlier release has only the time to say so. One of unknown time may be the later
 		return !old.At.IsZero() && compareTimes(w, old) > 0
 	case w.latest && w.home != old.home && w.FollowsOwn(old): // a client knows what it has said itself

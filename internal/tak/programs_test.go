@@ -295,3 +295,17 @@ func TestRemovingAnEditThatWasPutOnTwoDevicesApartTakesItAway(t *testing.T) {
 	merge(0, s...)
 	s[1].draws("house")
 }
+
+// Bug 1494.
+func TestAnEventThatIsPutAfterItsRemovalAtAnotherDeviceStands(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	at := time.Now().Truncate(time.Millisecond)
+	for _, gateway := range []*station{s[0], s[1], s[0], s[1]} {
+		gateway.put("house", marker("house", "GAS", at), at)
+		merge(0, s...)
+		s[0].draws("house", "GAS")
+		must(gateway.api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
+		merge(0, s...)
+		s[0].draws("house")
+	}
+}

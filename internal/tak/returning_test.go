@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/knownbug"
 )
@@ -17,6 +18,10 @@ func correctApart(s []*station, uids ...string) {
 	for i, remarks := range []string{"SAFE", "FALLEN"} {
 		medic := s[i].connectAs("Medic")
 		for _, uid := range uids {
+			if s[i].server.shared.stands(uid) != nil {
+				medic.see(uid, "")
+				medic.settle()
+			}
 			medic.send(marker(uid, remarks, time.Now()))
 		}
 		medic.settle()
@@ -28,6 +33,7 @@ func correctApart(s []*station, uids ...string) {
 func TestAWordThatItsClientHasReplacedStaysSoWhateverFollows(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	uids := []string{"deleted", "edited", "resent", "put"}
+	s[0].connectAs("Fast").say(s, marker("deleted", "NEW", time.Now().Add(time.Minute)))
 	correctApart(s, uids...)
 	chief := s[1].connectAs("Chief")
 	for _, uid := range uids {
@@ -88,4 +94,18 @@ func TestAnUndatedRepeatOfAProgramsWriteReplacesNothingThatMayHaveComeSince(t *t
 	try("1m", http.StatusCreated)
 	merge(0, s...)
 	s[0].draws("house", "CLEAR", "GAS")
+}
+
+// Bug 1499.
+func TestAPutOverAClientsWordStaysTheSameVersionWhenItIsMadeUrgent(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[0].connectAs("Crew").say(s, marker("house", "NEW", time.Now()))
+	at := time.Now().Add(time.Second).Truncate(time.Millisecond)
+	s[0].put("house", marker("house", "GAS", at), at)
+	merge(0, s...)
+	time.Sleep(time.Second) // which a trace counts in
+	must(s[0].api.Put(t.Context(), "tak/house", []byte(marker("house", "GAS", at)), client.WriteOptions{Type: schema.EventTypeAt(at), Urgent: true, Wait: time.Minute}))
+	if listed := must(s[0].api.Entry(t.Context(), "ada", "tak/house")); listed.SameAs == nil {
+		t.Errorf("it is a new version, of type %s", listed.Type)
+	}
 }

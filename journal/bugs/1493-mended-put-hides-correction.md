@@ -8,7 +8,7 @@
 
 **Fix.** At such an edit the device names what the status had seen by its age (`board.SawByAge`), and the edit goes on as any other. The names include the device's other statuses without `saw=`, so that a program can give two in turn. The same note again is still a new word.
 
-**Its first form** never took the same note for a new word once it had been mended, since `put` keeps the type. Another tester found it.
+**Its first form** never took the same note for a new word once it had been mended, since `put` keeps the type. And it did take it for one if a program only made it urgent, with its own type. Another tester found both.
 
 **Cost.** A long caption leaves no room for the names, or is refused, as in 1434. A program that says a status anew with another note, after another device's correction, now gets a dispute. It has to give `saw=` or another `over=`, or repeat the note. The device cannot tell it from one that mends a slip.
 

@@ -8,6 +8,8 @@
 
 **Fix.** The deletion of a program's word also has the code of its content, and its time (`cot.TypeOfRemoved`). A copy is known by those.
 
+**Its first form** also hid the event if it was put at another device after the `rm`. Another tester found it, and that a first event had always fared so. Such a put now names the deletion, and stands.
+
 **Cost.** The deletion's type is not the put's. If the put names so many words that this has no room, it keeps the put's, and the copy takes an `rm` of its own.
 
-**Test.** `TestRemovingAnEditThatWasPutOnTwoDevicesApartTakesItAway` in `internal/tak`.
+**Test.** `TestRemovingAnEditThatWasPutOnTwoDevicesApartTakesItAway` and the one after it, in `internal/tak`.
