@@ -33,7 +33,7 @@ func correctApart(s []*station, uids ...string) {
 func TestAWordThatItsClientHasReplacedStaysSoWhateverFollows(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	uids := []string{"deleted", "edited", "resent", "put"}
-	s[0].connectAs("Fast").say(s, marker("deleted", "NEW", time.Now().Add(time.Minute)))
+	s[1].connectAs("Fast").say(s, marker("deleted", "NEW", time.Now().Add(time.Minute)))
 	correctApart(s, uids...)
 	chief := s[1].connectAs("Chief")
 	for _, uid := range uids {
