@@ -116,6 +116,7 @@ func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Dur
 		b.metAt = was.metAt
 	}
 	h.noteTold(from, b)
+	h.Placer.heedRoom(from, was.free, b.free)
 	if bs.watch(from); bytes >= bs.heaviest || h.Now > bs.heaviestAt+toldFor {
 		bs.heaviest, bs.heaviestAt = bytes, h.Now
 	}

@@ -90,7 +90,9 @@ func (pl *Placer) choose(p *Placement, peers []Peer, again ...item.DeviceID) (id
 		case pl.burdens.standing(peer.ID) == aim.Fading && (place < 0 || !p.isRepair()) && peer.Quality >= usableLink && !shunned:
 			rank = lowRank
 		case unwilling || shunned, (p.Motive == ForWrite || p.isRepair()) && place < 0 && pl.isPastShare(peer.ID, p.Size):
-			rank = unwillingRank
+			if rank = unwillingRank; p.isRepair() && !peer.Shaky { // a small budget's last room is needed for what the large one has already
+				share = -int(pl.burdens.free(peer.ID) / shareStep)
+			}
 		case (p.Motive == ForWrite || p.isRepair() && place < 0) && pl.isOutpaced(p, peer, peers):
 			rank = poorRank
 		case p.Awaited && peer.Shaky && (place < 0 || !pl.needsDelta(p, peers)):

@@ -162,7 +162,8 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 	}
 	// A crew that is past its share must be able to delete or edit its way back. An unsigned write is counted with the largest commit.
 	frees := v.motive == ForWrite && (total <= before || v.size <= item.MaxHeadBytes && version == 0)
-	if !frees && !in.hasRoom(v, version != 0, total+in.reservedBeside(v)) || !in.makeRoom(v, in.roomFor(v)) {
+	fits := (frees || in.hasRoom(v, version != 0, total+in.reservedBeside(v))) && in.makeRoom(v, in.roomFor(v))
+	if in.shelf.noteAnswer(v, fits); !fits {
 		if v.motive != forRelief {
 			in.fullUntil = in.Now + TurnedAwayFor
 		}
@@ -191,7 +192,7 @@ func (in *intake) reservedBeside(v *reservation) (bytes int64) {
 
 // makeRoom lets a version fit the budget, if evictions can. The deletion of a backup is taken even if not, since it frees room.
 func (in *intake) makeRoom(v *reservation, bytes int) bool {
-	if v.motive == forSafety || v.motive == forDisplaced || v.terms&termNeeded != 0 { // it is at more risk than a third whose partners have just left
+	if v.motive.isRepair() || v.terms&termNeeded != 0 { // it is at more risk than a third whose partners have just left
 		in.shelf.dropThirds(int64(bytes)-in.Host.SpareRoom(), confirmedInNeedFor)
 	}
 	return in.shelf.makeRoom(bytes) || v.motive == ForWrite && bytes <= item.MaxHeadBytes && in.HeldOf(v.key).Role == store.Pinned
@@ -201,6 +202,9 @@ func (in *intake) makeRoom(v *reservation, bytes int) bool {
 func (in *intake) hasRoom(v *reservation, signed bool, backups int64) bool {
 	allowance := in.shelf.backupAllowance()
 	if signed {
+		if v.motive == forRelief && in.shelf.takesSwaps() {
+			allowance = in.budget
+		}
 		noOther := v.motive != ForWrite && v.terms&termLastRoom != 0
 		return backups <= min(allowance, in.shelf.uncrowdedBytes()) || v.motive != forRelief && backups <= in.budget && (noOther || in.lastResort(v.from))
 	}

@@ -159,7 +159,9 @@ func (pl *Placer) Stage(p *Placement, b store.Body, s, previous *item.Sealed) {
 	pl.startClock(p)
 }
 
-func (p *Placement) isRepair() bool { return p.Motive == forSafety || p.Motive == forDisplaced }
+func (m motive) isRepair() bool { return m == forSafety || m == forDisplaced }
+
+func (p *Placement) isRepair() bool { return p.Motive.isRepair() }
 
 // needsStaging is false for the catalog's version, which anybody may pull. So it can be repaired beside a write of the same item.
 func (p *Placement) needsStaging() bool { return p.Motive == ForWrite || p.Motive == forDisplaced }
@@ -446,6 +448,9 @@ func (pl *Placer) hearRefusal(p *Placement, why refusal) {
 			pl.noteShort(p.peer)
 		} else {
 			pl.shun(p.peer, shun{p.Size, pl.Now + ShunFull, p.Motive == ForWrite || p.isRepair() && why == refuseNoRoom && !p.lastRoom})
+		}
+		if why == refuseNoRoom && p.lastRoom && p.isRepair() {
+			pl.shelf.swap.offeredUntil = pl.Now + swapFor
 		}
 		if why == refuseNoRoom && !p.lastRoom && pl.needsLastRoom(p) { // only this has shown that it is past its share
 			p.tried = Without(p.tried, p.peer)

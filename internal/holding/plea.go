@@ -19,7 +19,7 @@ const (
 	maxPleas             = claimsPerMessage
 )
 
-// pleas ask owners to put backups elsewhere, where those leave a device no room to receive an item for a read,
+// pleas ask owners to put backups elsewhere, where those leave a device no room to receive an item for a read or a repair,
 // or take half of its budget while a member has far more.
 // A backup stays until its owner releases it as surplus, so it is never on one device alone.
 type pleas struct {
@@ -55,26 +55,40 @@ func (ps *pleas) review(peers []Peer) {
 	if slices.ContainsFunc(peers, func(p Peer) bool { return p.Member && p.Quality >= GoodLink && ps.placer.burdens.isLarge(p.ID) }) {
 		excess = max(excess, ps.shelf.backupBytes()-int64(copyShare*float64(ps.budget)))
 	}
-	if excess <= 0 {
+	lacking := ps.shelf.lacksForRepair()
+	if excess <= 0 && lacking <= 0 {
 		ps.moving = nil
 	}
-	for _, m := range ps.moving {
-		excess -= int64(m.Bytes)
-	}
+	ps.offerSwaps(peers, lacking)
+	excess -= ps.movingBytes()
 	for excess > 0 && len(ps.moving) < maxPleas && (full || ps.Now >= ps.askAt) {
-		b, found := ps.draw(func(owner item.DeviceID) bool { return findPeer(peers, owner).ID != 0 })
+		b, found := ps.draw(func(b store.Body) bool { return findPeer(peers, ps.ownerOf(b)).ID != 0 })
 		if !found {
-			if b, found = ps.draw(ps.partners.HeardOfLately); !found {
+			if b, found = ps.draw(func(b store.Body) bool { return ps.partners.HeardOfLately(ps.ownerOf(b)) }); !found {
 				break
 			}
 		}
-		ps.moving, excess, ps.repeatAt = append(ps.moving, move{Body: b, askedAt: ps.Now}), excess-int64(b.Bytes), ps.Now
-		ps.awaitTurn(b.Index)
+		ps.ask(b)
+		excess -= int64(b.Bytes)
 	}
 	if len(ps.moving) > 0 && ps.Now >= ps.repeatAt {
 		ps.repeatAt = ps.After(pleadEvery)
-		ps.plead(peers, full)
+		ps.plead(peers, full || lacking > 0)
 	}
+}
+
+func (ps *pleas) ownerOf(b store.Body) item.DeviceID { return ps.Store.Entry(b.Index).OwnerID }
+
+func (ps *pleas) ask(b store.Body) {
+	ps.moving, ps.repeatAt = append(ps.moving, move{Body: b, askedAt: ps.Now}), ps.Now
+	ps.awaitTurn(b.Index)
+}
+
+func (ps *pleas) movingBytes() (bytes int64) {
+	for _, m := range ps.moving {
+		bytes += int64(m.Bytes)
+	}
+	return bytes
 }
 
 // open returns the moves that are not too old, and whose bodies are still where they were.
@@ -108,10 +122,10 @@ func (ps *pleas) awaitTurn(moving store.Index) {
 }
 
 // draw favours large backups, yet does not stay with one for which nobody has room.
-func (ps *pleas) draw(canAsk func(owner item.DeviceID) bool) (chosen store.Body, found bool) {
+func (ps *pleas) draw(canMove func(store.Body) bool) (chosen store.Body, found bool) {
 	bytes := 0
 	for _, b := range ps.shelf.Bodies() {
-		if b.Role != store.Pinned || ps.shelf.isEntrusted(b) || !canAsk(ps.Store.Entry(b.Index).OwnerID) || slices.ContainsFunc(ps.moving, func(m move) bool { return m.Index == b.Index }) {
+		if b.Role != store.Pinned || ps.shelf.isEntrusted(b) || !canMove(b) || slices.ContainsFunc(ps.moving, func(m move) bool { return m.Index == b.Index }) {
 			continue
 		}
 		if bytes += b.Bytes; ps.Rand.IntN(bytes) < b.Bytes {

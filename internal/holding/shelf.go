@@ -31,6 +31,7 @@ type Shelf struct {
 	burdens         *burdens // know what each disk's loss would cost
 	receipts        *receipts
 	tally           tally
+	swap            swap
 	undone          uint64 // the store's count, when the records were made
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.
@@ -60,7 +61,7 @@ type record struct {
 func newShelf(d *Device, notices *notices) *Shelf {
 	s := &Shelf{Device: d, Notices: notices, witnesses: loadWitnesses(d.Store, d.Host.Flags, d.Rows(maxWitnesses)), Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
 	s.inquiries, s.fellows, s.burdens = map[item.Key]inquiry{}, loadFellows(d), newBurdens(s)
-	s.receipts = loadReceipts(d)
+	s.receipts, s.swap.offeredUntil = loadReceipts(d), d.Now
 	s.loadHandedOver()
 	for _, b := range slices.Concat(s.Bodies(), s.replaced) {
 		// The store knows more of a version's age while it is the highest.

@@ -11,22 +11,36 @@ import (
 	"example.com/cairn/internal/noise"
 )
 
+// Bug 1476. What remains of it shows in about one round of two hundred, so only one may fail.
 func TestPhotosOfMixedSizesLeaveAnUnequalCrewTheRoomForARepair(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
 	const rounds = 8
-	judge := knownbug.Expect(t, 1476, `^[1-3] photos have one holder$`)
+	var judge testing.TB = knownbug.Expect(t, 1476, `^1 photos have one holder$`)
 	for round := range uint64(rounds) {
-		if single := fillWithMixedPhotosAndLoseOne(t, seed*rounds+round); single > 0 {
+		if single := fillWithMixedPhotosAndLoseOne(t, seed*rounds+round, scenario.Special{Device: backup, CopyBudgetBytes: 10_000_000}); single > 0 {
 			judge.Errorf("%d photos have one holder", single)
+			judge = t
 		}
 	}
 }
 
-func fillWithMixedPhotosAndLoseOne(t *testing.T, seed uint64) (single int) {
+// Bug 1476. The van has the room, but also the photos that need it.
+func TestHandheldsMoveBackupsToTheVanToTakeItsRepairs(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const rounds = 4
+	for round := range uint64(rounds) {
+		if single := fillWithMixedPhotosAndLoseOne(t, seed*rounds+round, scenario.Special{Device: newcomer, CopyBudgetBytes: 20_000_000}); single > 0 {
+			t.Errorf("%d photos have one holder", single)
+		}
+	}
+}
+
+func fillWithMixedPhotosAndLoseOne(t *testing.T, seed uint64, large scenario.Special) (single int) {
 	sc, random := crew(4), rand.New(rand.NewPCG(seed, 0))
 	sc.Seed, sc.CopyBudgetBytes, sc.Radio.BitsPerS = seed, 5_000_000, 24_000_000
-	sc.Specials = []scenario.Special{{Device: backup, CopyBudgetBytes: 2 * sc.CopyBudgetBytes}}
+	sc.Specials = []scenario.Special{large}
 	var sizes []int
 	for n := range 60 {
 		sizes = append(sizes, []int{60_000, 200_000, 400_000, 900_000}[random.IntN(4)])

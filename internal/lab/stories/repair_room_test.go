@@ -75,8 +75,20 @@ func (s story) loseForGood(device int, besides time.Duration) (single int) {
 	s.RunFor(10 * time.Second)
 	s.Play(device, scenario.Kill)
 	s.RunFor(50*time.Second + besides)
-	for _, holders := range s.filesOf() {
-		if len(holders) == 1 {
+	holders := make([][]int, len(s.Items))
+	for device := range s.Devices() {
+		bodies, err := s.Inspect(device, s.Disk(device))
+		if err != nil {
+			s.T.Fatal(err)
+		}
+		for _, body := range bodies {
+			if !body.Bare && !slices.Contains(holders[body.Item], device) { // a list without its chunks is no copy
+				holders[body.Item] = append(holders[body.Item], device)
+			}
+		}
+	}
+	for _, devices := range holders {
+		if len(devices) == 1 {
 			single++
 		}
 	}
