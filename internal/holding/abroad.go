@@ -10,9 +10,11 @@ import (
 	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 // A crew fails together, so an owner has each version pinned abroad too: on a device that has not lately been of its group.
+// If the owner has dropped out, another holder does that for its new versions.
 // That is a third like any other, but mostly out of reach. So it keeps quiet until it has word of a loss.
 
 const (
@@ -27,7 +29,36 @@ const (
 	abroadLink = 0.5
 	// A third abroad claims its versions this seldom, which is within the time in which their owner forgets it.
 	abroadAuditEvery = presumedLost * 2 / 3
+
+	firstStartNote = "first-start"
 )
+
+// firstStart returns when this folder first ran, as far as its notes know.
+func (d *Device) firstStart() time.Duration {
+	r := wire.NewReader(d.Store.Note(firstStartNote))
+	if at := time.Duration(r.Int()); r.OK() && at <= d.Now { // or device time has started again
+		return at
+	}
+	var w wire.Writer
+	w.Int(int64(d.Now))
+	d.Store.SetNote(firstStartNote, w)
+	return d.Now
+}
+
+// isBacklog reports whether a version was there before that. A restart makes no new version old.
+func (s *spread) isBacklog(b store.Body) bool {
+	return s.Store.Entry(b.Index).SavedAt < s.firstStart+ReviewEvery
+}
+
+// answersFor reports whether it falls to this device to take a version abroad.
+func (s *spread) answersFor(b store.Body) bool {
+	owner := s.Store.Entry(b.Index).OwnerID
+	if owner == s.Self || !s.ownerless.absences.isDropped(owner) {
+		return owner == s.Self
+	}
+	leads := func(f fellow) bool { return f.id != owner && !s.goesBefore(f.id, owner) }
+	return !s.isBacklog(b) && s.needsTwo(b) && s.shelf.isNeededHere(b) && !slices.ContainsFunc(s.shelf.others(b), leads)
+}
 
 func (s *Shelf) isAbroad(id item.DeviceID) bool { return !s.mates.has[mateOf(id)] }
 
@@ -83,10 +114,12 @@ func (s *spread) holderOf(b store.Body, id item.DeviceID) aim.Holder {
 	return h
 }
 
-// isOnlyAtHome reports whether an own version would be lost with the crew.
+// isOnlyAtHome reports whether a version that this device answers for would be lost with the crew.
 func (s *spread) isOnlyAtHome(b store.Body) bool {
-	keeps := func(f fellow) bool { return s.shelf.isAbroad(f.id) && s.shelf.lasts(f) }
-	return s.Owns(b.Index) && s.shelf.current(b) && !s.Store.Entry(b.Index).Deleted &&
+	keeps := func(f fellow) bool {
+		return f.id != s.Store.Entry(b.Index).OwnerID && s.shelf.isAbroad(f.id) && s.shelf.lasts(f)
+	}
+	return s.answersFor(b) && s.shelf.current(b) && !s.Store.Entry(b.Index).Deleted &&
 		!s.shelf.fellows.any(b, keeps) && (b.Partner == 0 || !keeps(partnerOf(b)))
 }
 
@@ -111,10 +144,10 @@ func (s *spread) strangerWith(b store.Body) item.DeviceID {
 	return 0
 }
 
-// needAbroad is need for that step alone. What was saved before this start is a backlog, or every start would set off a round of copying.
+// needAbroad is need for that step alone.
 func (s *spread) needAbroad(b store.Body) aim.Need {
 	savedAt := s.Store.Entry(b.Index).SavedAt
-	backlog, quiet := savedAt < s.StartedAt+ReviewEvery, s.Now > max(s.busyAt, s.StartedAt)+quietFor
+	backlog, quiet := s.isBacklog(b), s.Now > max(s.busyAt, s.StartedAt)+quietFor
 	switch {
 	case b.Partner == 0, s.Now < savedAt+abroadAfter, backlog && !quiet, !s.isOnlyAtHome(b):
 	case s.strangerWith(b) != 0:
@@ -132,7 +165,7 @@ func (s *spread) lookAbroad(b store.Body) {
 	lists := func(peer Peer) bool {
 		return !peer.Member && s.Host.Lists(peer.ID, b.Index) && s.shelf.isAbroad(peer.ID)
 	}
-	if s.seenAbroad[b.Index] != b.Version && s.Now > s.StartedAt+GroupsFormIn && s.Store.Entry(b.Index).SavedAt > s.StartedAt+ReviewEvery && slices.ContainsFunc(s.peers, lists) {
+	if s.seenAbroad[b.Index] != b.Version && s.Now > s.StartedAt+GroupsFormIn && !s.isBacklog(b) && slices.ContainsFunc(s.peers, lists) {
 		SetBounded(s.seenAbroad, b.Index, b.Version)
 	}
 }

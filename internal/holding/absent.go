@@ -87,8 +87,17 @@ func (a *absences) matesGoneWith(at time.Duration) (count int) {
 
 // judge reports whether an owner has dropped out of this device's crew, and whether it has been unheard for so long that its disk counts as lost.
 func (a *absences) judge(id item.DeviceID) (dropped, long bool) {
-	last, noted := a.lastWord(id)
-	return noted && a.dropped.has[mateOf(id)], a.ranSince(last) > presumedLost
+	last, _ := a.lastWord(id)
+	return a.isDropped(id), a.ranSince(last) > presumedLost
+}
+
+// isDropped is the first half of judge, and quick for all other owners.
+func (a *absences) isDropped(id item.DeviceID) bool {
+	if !a.dropped.has[mateOf(id)] {
+		return false
+	}
+	_, noted := a.lastWord(id)
+	return noted
 }
 
 // Gone reports whether an owner has been revoked, has dropped out, or has long gone unheard.

@@ -36,7 +36,7 @@ type burdens struct {
 	exposed      map[item.DeviceID]int // bytes that only this device and that partner have
 	total        int                   // of those
 	overdrawn    bool                  // by those, see mostDebt
-	atHome       Amount                // own versions that no other crew is known to keep
+	atHome       Amount                // versions that it answers for, and that no other crew is known to keep
 	beacons      int                   // sent
 	toldFree     int64                 // the room for repairs that they last told
 	heaviest     int                   // that a neighbour has lately told

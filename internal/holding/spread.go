@@ -57,7 +57,8 @@ type spread struct {
 
 	peers      []Peer                       // as of the last review
 	strangers  []item.DeviceID              // of those, see findStrangers
-	seenAbroad map[store.Index]item.Version // own ones that another crew has had a copy of
+	seenAbroad map[store.Index]item.Version // those that another crew has had a copy of
+	firstStart time.Duration
 	listed     []job
 	upcoming   []job // the first of those that need not wait
 	underWay   []*Placement
@@ -90,7 +91,7 @@ func newSpread(shelf *Shelf, partners *Partners, placer *Placer) *spread {
 		Device: d, shelf: shelf, partners: partners, placer: placer, burdens: placer.burdens, surveys: surveys,
 		pleas:     newPleas(shelf, partners, placer),
 		ownerless: newOwnerless(shelf, partners, surveys), handover: newHandover(shelf),
-		resting: map[attempt]time.Duration{}, levelAt: d.Now, seenAbroad: map[store.Index]item.Version{},
+		resting: map[attempt]time.Duration{}, levelAt: d.Now, firstStart: d.firstStart(), seenAbroad: map[store.Index]item.Version{},
 	}
 }
 

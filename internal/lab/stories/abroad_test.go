@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -212,8 +211,42 @@ func TestAMeetingTakesAVersionAbroadWhateverBecameOfItsOwner(t *testing.T) {
 			s.Play(owner, faults...)
 			s.RunFor(30 * time.Second)
 			s.drive(others, mobility.Point{X: 90, Y: -hill.Y})
-			s.T = knownbug.Always(t, 1464, "it is still not true that the other crew keeps it")
 			s.Within(time.Minute, "the other crew keeps it", func() bool { return s.backupsOn(others...) > 0 })
 		})
 	}
+}
+
+// Bug 1464.
+func TestACrewTellsAndEndsTheRiskOfAnOwnerThatIsOff(t *testing.T) {
+	t.Parallel()
+	sc := unwritten(crew(0, 150_000))
+	addCrew(sc, 4, camp)
+	others := addCrew(sc, 4, hill)
+	s := begin(t, sc)
+	s.RunFor(time.Minute)
+	s.Expect(s.Write(owner, owner, theMap, 150_000), record.Saved)
+	s.RunFor(time.Minute)
+	s.Play(owner, scenario.Kill)
+	for _, wait := range []time.Duration{2 * time.Minute, 45 * time.Minute} { // before and after its repair
+		if s.RunFor(wait); s.Status(colleague).OnlyInGroup.Items != 1 {
+			t.Fatalf("at %v, %d items are only in the group", s.Now(), s.Status(colleague).OnlyInGroup.Items)
+		}
+	}
+	s.drive(others, mobility.Point{X: 90, Y: -hill.Y})
+	s.Within(time.Minute, "the other crew keeps it", func() bool { return s.backupsOn(others...) > 0 })
+	s.Within(time.Minute, "the first knows that", func() bool { return s.Status(colleague).OnlyInGroup.Items == 0 })
+	s.End()
+}
+
+func TestAnOwnerThatIsOffHasNoVersionTakenAbroadAgain(t *testing.T) {
+	t.Parallel()
+	s, _, others := beginAbroad(t)
+	s.RunFor(7 * time.Minute) // until an audit, since a holder may not have overheard the pin
+	s.Play(owner, scenario.Kill)
+	s.RunFor(3 * time.Minute)
+	s.drive(others, mobility.Point{X: 90, Y: -hill.Y})
+	if s.RunFor(time.Minute); s.backupsOn(others...) != 1 {
+		t.Errorf("it has %d pins abroad", s.backupsOn(others...))
+	}
+	s.End()
 }
