@@ -41,6 +41,13 @@ func (s *Shelf) isThird(b store.Body) bool {
 	return b.Role == store.Pinned && b.Partner != 0 && s.third.has[s.idOf(b)]
 }
 
+// promote makes a third a backup, since another holder takes it for one.
+func (s *Shelf) promote(b store.Body) {
+	if s.isThird(b) {
+		s.markThird(s.idOf(b), false)
+	}
+}
+
 // maySpare reports whether a third's two partners have said that they stay, since it was last needed, and one of them within a time.
 // Other thirds do not count, since they may be giving way too.
 func (s *Shelf) maySpare(b store.Body, within time.Duration) bool {

@@ -114,6 +114,9 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 	if au.shelf.Bound(b) && !au.Store.Hung() && au.shelf.ReadWhole(b) != nil {
 		v = StillHeld
 	}
+	if v == StillHeld && claimant == au.Store.Entry(b.Index).OwnerID { // which claims only of its partner
+		au.shelf.promote(b)
+	}
 	au.shelf.compareLine(id, line)
 	i, known := au.Store.Find(id.Key)
 	if !known || !au.Owns(i) || au.Host.Twin() {
