@@ -52,6 +52,8 @@ type Cache struct {
 	Spared func(store.Index) bool
 	// InUse reports whether a list stands for chunks that are being read or fetched. They would be of no use without it.
 	InUse func(store.Index) bool
+	// Importing reports whether the room is for a file, whose items are safe elsewhere. No last or urgent copy goes for those.
+	Importing func() bool
 
 	// Loan is how far beyond the budget kept items may go, once no other copy is left to evict.
 	Loan int64
@@ -59,7 +61,8 @@ type Cache struct {
 	kept          sparse.Set
 	duties        sparse.Table[Duty]
 	dutyBytes     [duties]int64
-	victims       []ranked // copies, the lowest rank last
+	guarded       sparse.Set // large last copies that those count, with all their chunks
+	victims       []ranked   // copies, the lowest rank last
 	wishes        []store.Index
 	wished        sparse.Set
 	declined      sparse.Set
@@ -78,7 +81,10 @@ type Cache struct {
 func New(view *policy.View, p policy.Policy) *Cache {
 	sharer, _ := p.(policy.Sharer)
 	never := func(store.Index) bool { return false }
-	return &Cache{view: view, store: view.Catalog, policy: p, sharer: sharer, rankedAt: wire.LongAgo, Unhurried: never, Spared: never, InUse: never}
+	return &Cache{
+		view: view, store: view.Catalog, policy: p, sharer: sharer, rankedAt: wire.LongAgo,
+		Unhurried: never, Spared: never, InUse: never, Importing: func() bool { return false },
+	}
 }
 
 // SetKept says whether the user has asked for an item to be held.
@@ -208,7 +214,7 @@ func (c *Cache) MakeRoom(bytes int64, spare store.Index) bool {
 			continue
 		}
 		v := c.victims[len(c.victims)-1]
-		if c.victims = c.victims[:len(c.victims)-1]; v.index != spare && c.evictable(v.index) && !c.protectLate(v) {
+		if c.victims = c.victims[:len(c.victims)-1]; v.index != spare && c.evictable(v.index) && !c.protectLate(v) && !c.outlastsImport(v) {
 			c.evict(v.index)
 		}
 	}

@@ -60,11 +60,31 @@ func (c *Cache) dutyRoom(d Duty) int64 { return c.view.BudgetBytes/dutyPart - c.
 
 // protect lifts a copy above all ranks, if it has a duty that still has room.
 func (c *Cache) protect(r *ranked) {
+	if of := c.store.ItemOf(r.index); c.Duty(of) == Scarce && c.store.Entry(of).ChunkBytes() > 0 {
+		c.protectWhole(r, of)
+		return
+	}
 	d, bytes := c.Duty(r.index), int64(transfer.WholeBytes(c.store.Entry(r.index)))
 	if d >= Overheard && bytes <= c.dutyRoom(d) {
 		c.dutyBytes[d] += bytes
 		r.rank = protectedRank(d)
 	}
+}
+
+// protectWhole does so for any part of a large last copy, if all of it has room. A part alone would be of no use.
+func (c *Cache) protectWhole(r *ranked, of store.Index) {
+	e := c.store.Entry(of)
+	if bytes := int64(e.PackedFile() + e.ChunkBytes()); !c.guarded.Has(int(of)) && bytes <= c.dutyRoom(Scarce) {
+		c.dutyBytes[Scarce] += bytes
+		c.guarded.Put(int(of), true)
+	}
+	if c.guarded.Has(int(of)) {
+		r.rank = protectedRank(Scarce)
+	}
+}
+
+func (c *Cache) outlastsImport(r ranked) bool {
+	return r.rank >= protectedRank(Scarce) && c.Importing()
 }
 
 // protectLate does so for a victim that the last ranking did not see in danger, and reports whether it could.
@@ -83,7 +103,7 @@ func protectedRank(d Duty) float32 { return math.MaxFloat32 / float32(2*(duties-
 
 // protectVictims protects the copies in order of rank.
 func (c *Cache) protectVictims() {
-	c.dutyBytes = [duties]int64{}
+	c.dutyBytes, c.guarded = [duties]int64{}, nil
 	// Only those near the end are in danger. The others would use up the part to no purpose.
 	for at, bytes := len(c.victims)-1, c.free(); at >= 0; at-- {
 		r := &c.victims[at]

@@ -40,6 +40,8 @@ type Claim struct {
 type Config struct {
 	Store *store.Store
 	Self  item.DeviceID
+	// NoOutbox says that the claims of queued writes will not come, so that no own chunk is known to be spent.
+	NoOutbox bool
 	// Keeps reports whether an item's copy is not to be evicted, and SetKept says so of a chunk.
 	Keeps   func(i store.Index) bool
 	SetKept func(chunk store.Index, kept bool)
@@ -237,8 +239,11 @@ func (l *Ledger) pin(b store.Body) bool {
 
 func (l *Ledger) owns(i store.Index) bool { return l.Store.Entry(i).OwnerID == l.Self }
 
-// mayBeListed reports whether a list that is lost or unreadable may name a chunk.
+// mayBeListed reports whether a list that is lost, unreadable or not loaded may name a chunk.
 func (l *Ledger) mayBeListed(i store.Index) bool {
+	if l.NoOutbox && l.owns(i) {
+		return true
+	}
 	if l.standings[l.Store.Entry(i).Key] != Unlisted && !l.unsure[l.Store.ItemKey(i)] {
 		return false
 	}

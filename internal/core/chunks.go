@@ -20,7 +20,7 @@ type Claim = chunks.Claim
 
 func (n *Node) startChunks() {
 	n.chunks = chunks.New(chunks.Config{
-		Store: n.store, Self: n.self,
+		Store: n.store, Self: n.self, NoOutbox: n.config.NoOutbox,
 		Keeps: func(i store.Index) bool { return n.cache.Kept(i) || n.cache.Spared(i) || n.uplinks.IsBase() },
 		SetKept: func(chunk store.Index, kept bool) {
 			if n.cache.Kept(chunk) != kept {
@@ -32,6 +32,7 @@ func (n *Node) startChunks() {
 		return n.fetching.importing && n.fetching.imported.has(i) ||
 			slices.ContainsFunc(n.fetching.list, func(f *fetch) bool { return f.item == i && !f.ahead })
 	}
+	n.cache.Importing = func() bool { return n.fetching.importing }
 	n.fetching.worth, n.fetching.filling = map[store.Index]float32{}, map[store.Index]bool{}
 }
 
@@ -98,6 +99,7 @@ func (n *Node) hold(i store.Index, s *item.Sealed) {
 
 // UseFile says that an import or export begins. Once none is under way, what they have held may be evicted.
 func (n *Node) UseFile() (done func()) {
+	n.settleChunks() // a stopped device has yet to find which are kept
 	n.fetching.files++
 	return func() {
 		if n.fetching.files--; n.fetching.files > 0 {

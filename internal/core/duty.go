@@ -1,7 +1,6 @@
 package core
 
 import (
-	"slices"
 	"time"
 
 	"example.com/cairn/internal/cache"
@@ -50,7 +49,7 @@ func (n *Node) duty(i store.Index) cache.Duty {
 	case !n.provident:
 		return cache.NoDuty
 	case holds && (!n.group.Contains(e.OwnerID) && n.keeper.Gone(n.now, e.OwnerID) || n.keeper.OwnerMayLack(n.now, i)): // its holders may all be gone
-		if len(slices.Collect(n.exchange.Copies(i))) < safeHolders {
+		if n.guardsLastCopy(i) {
 			return cache.Scarce
 		}
 	}
@@ -60,6 +59,32 @@ func (n *Node) duty(i store.Index) cache.Duty {
 		return cache.Small
 	}
 	return cache.NoDuty
+}
+
+// guardsLastCopy reports whether this device is among the first few members that hold an item, in an order that they share.
+// Were each to count all the others, all could evict it at once. Of a large one they may have only the list, so none is counted.
+func (n *Node) guardsLastCopy(i store.Index) bool {
+	e := n.store.Entry(i)
+	if e.ChunkBytes() > 0 {
+		return n.holdsWhole(i)
+	}
+	place := func(id item.DeviceID) uint64 { return item.Scramble(uint64(e.Key) ^ uint64(id)) }
+	ahead := 0
+	for id := range n.exchange.Copies(i) {
+		if place(id) < place(n.self) {
+			ahead++
+		}
+	}
+	return ahead < safeHolders
+}
+
+// recallLastCopies precedes any eviction after a start. A stopped device that imports never reviews its duties.
+func (n *Node) recallLastCopies() {
+	for b := range n.store.Bodies() {
+		if b.Role == store.Copy && n.duty(b.Index) == cache.Scarce {
+			n.cache.SetDuty(b.Index, cache.Scarce)
+		}
+	}
 }
 
 // takeDuty follows up a new version.

@@ -56,6 +56,7 @@ type Config struct {
 	BitsPerSecond int
 	ClockStops    bool   // the wall clock may not run while the device is off
 	InMemory      bool   // the disk goes with the power, so the device takes no backups
+	NoOutbox      bool   // the queued writes are not loaded, so any own chunk may be of one
 	Unwatched     bool   // nobody takes Output.Holdings, which would cost memory for every deleted name
 	TableRows     int    // as in holding.Config
 	Boot          string // names the machine's present boot, or is empty
@@ -158,6 +159,7 @@ func Start(c Config, clock Clock) (*Node, error) {
 	n.noteNewItems()
 	n.watchHoldings()
 	n.keeper.PinPending(n.now) // a read or an export may come before the first step
+	n.recallLastCopies()
 	return n, nil
 }
 
@@ -294,7 +296,10 @@ func (n *Node) tick() {
 	n.hearOutHolders()
 	n.followDoubt()
 	n.tickUplinks()
-	n.cache.MakeRoom(0, -1) // the budget may be smaller than at the last start
+	if n.store.UsedBytes() > n.view.BudgetBytes { // which may be smaller than at the last start
+		n.settleChunks()
+		n.cache.MakeRoom(0, -1)
+	}
 	if n.news.Level() {
 		n.reviewDuties()
 		n.cache.Tick(now)

@@ -43,6 +43,7 @@ type Config struct {
 	NoRadio       bool               // it has only links
 	Links         core.ExpectedLinks // that Link will keep up
 	ClockStops    bool               // see core.Config
+	NoOutbox      bool               // as in core.Config
 	Unwatched     bool               // no lab checks what it holds
 	HeedsMemory   bool               // it takes no backups if its folder is only in memory
 	Skew          time.Duration      // of the wall clock, until the radio says otherwise
@@ -109,7 +110,7 @@ func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, erro
 	start := core.Config{
 		Identity: config.Identity, Disk: &d.hasty, BudgetBytes: config.BudgetBytes,
 		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops, Boot: boot,
-		Stamp: dir.Stamp, Unwatched: config.Unwatched, NoRadio: config.NoRadio, Links: config.Links, InMemory: d.inMemory, WithholdPosition: config.WithholdPosition,
+		Stamp: dir.Stamp, Unwatched: config.Unwatched, NoOutbox: config.NoOutbox, NoRadio: config.NoRadio, Links: config.Links, InMemory: d.inMemory, WithholdPosition: config.WithholdPosition,
 	}
 	rand.Read(start.Seed[:])
 	if d.core, err = core.Start(start, d.clock()); err != nil {
@@ -135,7 +136,7 @@ func Inspect(id *identity.Identity, dataDir string, clockStops bool) (*Device, e
 }
 
 func stoppedConfig(id *identity.Identity, dataDir string) Config {
-	return Config{Identity: id, DataDir: dataDir, BudgetBytes: core.LastBudget, BitsPerSecond: core.DefaultBitsPerSecond}
+	return Config{Identity: id, DataDir: dataDir, BudgetBytes: core.LastBudget, BitsPerSecond: core.DefaultBitsPerSecond, NoOutbox: true}
 }
 
 // Close makes everything durable and unlocks the folder. Run must have returned.
