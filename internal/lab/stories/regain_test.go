@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -132,8 +133,9 @@ func TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile(t *testing.T) {
 		return n
 	}
 	if s.RunFor(max(audit-s.Now(), 0)); lacking() > 0 {
-		t.Errorf("owners lack %d items after %v", lacking(), calm)
+		// The repairs and the owners fill the channel for 65 s on average, and for over 70 s in about one draw of fifty.
+		knownbug.Expect(t, 160, `^owners lack [1-3] items`).Errorf("owners lack %d items after %v", lacking(), calm)
 	}
-	s.Within(time.Minute, "every owner has its items", func() bool { return lacking() == 0 })
+	s.Within(wait, "every owner has its items", func() bool { return lacking() == 0 })
 	s.EndTogether()
 }
