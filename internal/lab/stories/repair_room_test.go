@@ -87,8 +87,8 @@ func (s story) loseForGood(device int, besides time.Duration) (single int) {
 			}
 		}
 	}
-	for _, devices := range holders {
-		if len(devices) == 1 {
+	for item, files := range s.filesOf() {
+		if len(files) > 0 && len(holders[item]) < 2 {
 			single++
 		}
 	}
@@ -209,13 +209,15 @@ func TestLargePhotosLeaveThatRoomInOnePiece(t *testing.T) {
 // Only the van could ever hold it, so a refusal would gain nothing.
 func TestAPhotoThatOnlyOneOtherCouldHoldIsSaved(t *testing.T) {
 	t.Parallel()
-	sc := crew(4, 1000)
-	sc.CopyBudgetBytes = 10_000_000
-	sc.Specials = []scenario.Special{{Device: backup, CopyBudgetBytes: 20_000_000}}
-	s := beginUnder(t, "lru", unwritten(sc))
-	s.RunFor(20 * time.Second) // in which all tell their room
-	s.saveLarge(noise.Bytes(11_000_000))
-	s.End()
+	for _, budget := range []int64{3_000_000, 10_000_000} {
+		sc := crew(4, 1000)
+		sc.CopyBudgetBytes = budget
+		sc.Specials = []scenario.Special{{Device: backup, CopyBudgetBytes: 2 * budget}}
+		s := beginUnder(t, "lru", unwritten(sc))
+		s.RunFor(20 * time.Second) // in which all tell their room
+		s.saveLarge(noise.Bytes(int(budget) * 11 / 10))
+		s.End()
+	}
 }
 
 // Bug 1423. The budgets are so empty at first that few beacons tell their room.
