@@ -26,11 +26,19 @@ func (h *handover) cargo() (cargo []store.Body) {
 		if !holds && h.yielded {
 			b = h.copies[i] // it stays left, so that a person hears of it
 		}
-		if h.isCurrentCopy(b) {
+		if h.isCurrentCopy(b) && !h.isEditByOneThatStays(b) {
 			cargo = append(cargo, h.weighed(b))
 		}
 	}
 	return cargo
+}
+
+// isEditByOneThatStays reports whether a copy has come since the handover began, and its owner has said that it stays.
+// Beside a crew at work, those would never let it end.
+func (h *handover) isEditByOneThatStays(b store.Body) bool {
+	e := h.Store.Entry(b.Index)
+	return b.Version > h.copies[b.Index].Version && e.SavedAt > h.began && h.answers[e.OwnerID].stays &&
+		h.shelf.relianceOn(fellow{id: e.OwnerID, at: h.began}, h.Now-confirmedFor) == stays
 }
 
 // lackingBeside lists what is to be placed and that no repair is about. Each gets
