@@ -37,14 +37,6 @@ func sentWithDigest(id client.ItemID, digest string) client.ItemID {
 	return id
 }
 
-// sentSaying names the note that such a write has said what it saw and took back. Two statuses can differ in only that.
-func sentSaying(id client.ItemID, contentType string) (_ client.ItemID, says bool) {
-	over, _ := item.Parameter(contentType, "over")
-	saw, says := item.Parameter(contentType, "saw")
-	id.Name += "\nqueued saying " + over + " " + saw
-	return id, says && !board.IsMended(saw) // the device gives an edit of a note its saw=
-}
-
 // content is what a write or a version says.
 type content struct {
 	body    []byte
@@ -152,8 +144,8 @@ func (s *session) write(ctx context.Context, name string, c content, options cli
 	case written.Queued != nil || errors.Is(err, client.ErrUnconfirmed):
 		floor, _ := userFloors{}.Raise(id, 0)
 		_, _ = userFloors{}.Raise(sentOver(id, c), max(floor, 1))
-		if note, says := sentSaying(id, options.Type); says {
-			_, _ = userFloors{}.Raise(note, 1)
+		if _, _, isFollowUp := item.Followed(name); isFollowUp {
+			noteSaying(id, options.Type)
 		}
 		if _, _, isRecord := board.KindOf(name); (isRecord || floor == 0) && written.Queued != nil && !c.deleted {
 			noteQueuedBy(id, time.Now())
@@ -175,11 +167,4 @@ func (s *session) wasQueued(id client.ItemID, version, floor uint64) bool {
 	saved, known := s.savedContent(id, version)
 	over, _ := userFloors{}.Raise(sentOver(id, saved), 0)
 	return known && over == max(floor, 1)
-}
-
-// wasQueuedStatus is wasQueued for a follow-up.
-func (s *session) wasQueuedStatus(id client.ItemID, it client.Item, floor uint64) bool {
-	note, says := sentSaying(id, it.Type)
-	sent, _ := userFloors{}.Raise(note, 0)
-	return (sent != 0 || !says) && len(ownKeys{id}.files()) > 0 && s.wasQueued(id, it.Version, floor)
 }

@@ -2,9 +2,12 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/board"
+	"example.com/cairn/internal/item"
 )
 
 // A write in the outbox has no version, and so no floor. Notes among the floors say which of those a user has been shown, and what they have written.
@@ -83,4 +86,33 @@ func (s *session) isUsersOwn(id client.ItemID, f client.FollowUp) bool {
 	saved, known := s.savedContent(id, f.Item.Version)
 	sent, _ := userFloors{}.Raise(wroteNote(id, saved), 0)
 	return known && sent != 0
+}
+
+// sentSaying names a note of what a follow-up that got no version has taken back and seen. Two statuses can differ in only that.
+func sentSaying(id client.ItemID, parameters ...string) client.ItemID {
+	id.Name += strings.Join(append([]string{"\nqueued saying"}, parameters...), " ")
+	return id
+}
+
+func noteSaying(id client.ItemID, contentType string) {
+	over, _ := item.Parameter(contentType, "over")
+	notes := []client.ItemID{sentSaying(id)}
+	if saw, says := item.Parameter(contentType, "saw"); says {
+		notes = []client.ItemID{sentSaying(id, over), sentSaying(id, over, saw)}
+	}
+	for _, note := range notes {
+		_, _ = userFloors{}.Raise(note, 1)
+	}
+}
+
+// wasQueuedStatus is wasQueued for a follow-up. The device gives an edit of a note its saw=, and its over= too if it came with neither.
+func (s *session) wasQueuedStatus(id client.ItemID, it client.Item, floor uint64) bool {
+	said := func(parameters ...string) bool {
+		sent, _ := userFloors{}.Raise(sentSaying(id, parameters...), 0)
+		return sent != 0
+	}
+	over, _ := item.Parameter(it.Type, "over")
+	saw, says := item.Parameter(it.Type, "saw")
+	isAlike := !says || said(over, saw) || board.IsMended(saw) && (said(over) || said())
+	return isAlike && len(ownKeys{id}.files()) > 0 && s.wasQueued(id, it.Version, floor)
 }

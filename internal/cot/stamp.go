@@ -29,11 +29,15 @@ func Stamp(e Event, owner, name, contentType string, all []Word, isLate bool) st
 			w.seen = append(w.seen, rest.id)
 		}
 	}
+	removals := slices.Clone(w.seen)
 	w.seen = append(w.seen, w.idsOf(all, w.knewOfPut(all, isLate), room-len(w.seen)*codeBytes)...)
 	// With those names in its id, no words can name each other.
 	w.id = stampID(name, w, w.seen)
 	isOverOwn := slices.ContainsFunc(all, func(old Word) bool { return isLast(old) && !IsReplaced(old, all) })
 	for _, same := range all {
+		if slices.ContainsFunc(removals, func(id string) bool { return !slices.Contains(same.seen, id) }) { // it has gone with one of those
+			continue
+		}
 		if (isLast(same) || !isOverOwn) && same.aware && same.Says == w.Says && same.At.Equal(w.At) && len(same.seen)*codeBytes <= room { // it is that very word
 			w.id, w.seen = same.id, same.seen
 			if isLast(same) && !same.whole && len(same.traces) == len(w.traces) { // so a change of urgency leaves its type as it was

@@ -309,3 +309,20 @@ func TestAnEventThatIsPutAfterItsRemovalAtAnotherDeviceStands(t *testing.T) {
 		s[0].draws("house")
 	}
 }
+
+// Bug 1494.
+func TestAnEventThatIsPutAfterItsRemovalStandsBesideACopyThatHasGone(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy")
+	at := time.Now().Truncate(time.Millisecond)
+	for uid, last := range map[string]*station{"house": s[1], "shed": s[2]} {
+		for _, gateway := range s[:2] {
+			gateway.put(uid, marker(uid, "GAS", at), at)
+			merge(0, s...)
+		}
+		must(s[0].api.Delete(t.Context(), "tak/"+uid, client.WriteOptions{Queue: true}))
+		merge(0, s...)
+		last.put(uid, marker(uid, "GAS", at), at)
+		merge(0, s...)
+		s[0].draws(uid, "GAS")
+	}
+}

@@ -109,3 +109,18 @@ func TestAPutOverAClientsWordStaysTheSameVersionWhenItIsMadeUrgent(t *testing.T)
 		t.Errorf("it is a new version, of type %s", listed.Type)
 	}
 }
+
+func TestRemovingAnEarlierCopyOfAnEventThatWasPutAgainTakesItAway(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	at := time.Now().Truncate(time.Millisecond)
+	s[1].put("house", marker("house", "GAS", at), at)
+	for _, remover := range s {
+		s[0].put("house", marker("house", "GAS", at), at)
+		merge(0, s...)
+		must(remover.api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
+		merge(0, s...)
+	}
+	if judge := knownbug.Always(t, 1494, "^it outlasts rm$"); strings.Contains(s[0].features("house"), "GAS") {
+		judge.Error("it outlasts rm")
+	}
+}

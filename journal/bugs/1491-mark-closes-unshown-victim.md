@@ -12,6 +12,6 @@
 
 **Not chosen.** Having `board` make its notes beforehand. Leaving a pager early would then get marks refused. So a board whose pipe is closed still counts as read.
 
-**Cost.** One more empty file for each new version of a record that `get` reads, and a look-up for each follow-up on a board.
+**Cost.** One more empty file for each new version of a record that `get` reads, and a look-up for each follow-up on a board. A user who knows a deleted record only from their own queued write and its row is refused a mark once the ID is taken, until they read the board.
 
 **Test.** `board_unshown.txtar` in `cmd/cairn`.

@@ -8,7 +8,7 @@
 
 **Fix.** The note holds at least 1. A status must also match in `saw=` and `over=`. A follow-up to an item that its user knows only from their queued write is about an earlier version, if another has been written since.
 
-**Its first form** did not know a user's own queued edit of a note, to whose type the device adds. Another tester found it. An edit of a note now has to match only in its body.
+**Its first form** did not know a user's own queued edit of a note, to whose type the device adds. Another tester found it. An edit of a note now has to match only in its body and `over=`. With the body alone, a colleague's correction passed again once it had been given a place.
 
 **Cost.** Up to four more empty files for a queued first write. A mark that an earlier release queued has no such notes, and nothing tells it from a colleague's. It counts as unread until `board` has shown it, and `mark` says so.
 

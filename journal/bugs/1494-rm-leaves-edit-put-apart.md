@@ -10,6 +10,8 @@
 
 **Its first form** also hid the event if it was put at another device after the `rm`. Another tester found it, and that a first event had always fared so. Such a put now names the deletion, and stands.
 
+**Open.** An event is put on two devices, removed, and put again on one. An `rm` at the other then removes only its own earlier copy, and the event stands. It did so before this fix too. The deletion could name the new word, but a later put can get that same id, and would be hidden. Ids that differ each time are left to try. `TestRemovingAnEarlierCopyOfAnEventThatWasPutAgainTakesItAway` is marked.
+
 **Cost.** The deletion's type is not the put's. If the put names so many words that this has no room, it keeps the put's, and the copy takes an `rm` of its own.
 
-**Test.** `TestRemovingAnEditThatWasPutOnTwoDevicesApartTakesItAway` and the one after it, in `internal/tak`.
+**Test.** `TestRemovingAnEditThatWasPutOnTwoDevicesApartTakesItAway` and the two after it, in `internal/tak`.
