@@ -1,6 +1,6 @@
 # 1322. An old copy was served for good beside a holder that hears only others
 
-**Fixed.** **Found** by a model reading the journal (R2.6), and shown in the simulator.
+**Fixed**, but for heavy loss at a turn. **Found** by a model reading the journal (R2.6), and shown in the simulator.
 
 **Cause.** A neighbour that cannot be asked cast doubt only on its own items. For the rest we relied on [its recital](50-deaf-holder.md), which only a device that hears nobody makes.
 
@@ -49,3 +49,6 @@ Telling that only once the link was known to work one way left 14 of 40. `TestAL
 All devices now pass it on, for 24 s after a hearer last said it, unless they have had that radio's news since. A new hearer notes it at once, though it counts only with a tally: on 1 seed of 60 its own younger word had come back first, and replaced it.
 That costs 6 bytes in each beacon of the island meanwhile, and frames are of format 13.
 `TestALouderRadioThatIsHeardByTurnsTwoHopsApartLeavesNoOldCopyServed` has lost its mark, and passes on 300 seeds.
+
+**Left.** The story of two neighbours fails on 2 seeds of 300, and did on 2 of 150 before. On seed 43 the next hearer's link takes 12 s to become steady, so the 40 s begin anew. On seed 33 it gets no tally for 20 s, so the alarm lapses for a moment.
+We tried taking older word, and keeping up a standing alarm without a tally. That mended seed 33, but 3 of 1,200 stories still failed, seed 43 among them, so it was not kept. `TestALouderRadioThatIsHeardBadlyAtATurnLeavesNoOldCopyServed` is marked.

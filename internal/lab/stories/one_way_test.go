@@ -1,10 +1,12 @@
 package stories
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -16,8 +18,11 @@ import (
 const colleaguesMate = 4
 
 // partedWithTheNote has the colleague leave with a copy and a mate. It and the newcomer each own five other items.
-func partedWithTheNote(t *testing.T) (s story, owned map[int][]int) {
+func partedWithTheNote(t *testing.T) (s story, owned map[int][]int) { return partedOnSeed(t, seed) }
+
+func partedOnSeed(t *testing.T, seed uint64) (s story, owned map[int][]int) {
 	sc := crew(5, 3000)
+	sc.Seed = seed
 	owned = map[int][]int{colleague: addItems(sc, colleague, "notes/", 5, 100)}
 	owned[newcomer] = addItems(sc, newcomer, "notes/", 5, 100)
 	s = begin(t, sc)
@@ -218,6 +223,21 @@ func TestALouderRadiosDoubtCrossesTheIslandAndSparesOtherOwners(t *testing.T) {
 func TestALouderRadioThatIsHeardByTurnsLeavesNoOldCopyServed(t *testing.T) {
 	t.Parallel()
 	s, _ := partedWithTheNote(t)
+	s.hearByTurns(t)
+}
+
+// What is left of bug 1322. On these seeds the next hearer loses many of the van's first frames. A change to the node may redraw them.
+func TestALouderRadioThatIsHeardBadlyAtATurnLeavesNoOldCopyServed(t *testing.T) {
+	t.Parallel()
+	for _, lossy := range []uint64{33, 43} {
+		t.Run(fmt.Sprint(lossy), func(t *testing.T) {
+			s, _ := partedOnSeed(t, lossy)
+			s.hearByTurns(knownbug.Expect(t, 1322, `^after \S+ the old version is served$`))
+		})
+	}
+}
+
+func (s story) hearByTurns(t testing.TB) {
 	edit := s.Save(owner, note)
 	s.Expect(s.ReadPatiently(backup, note), record.OK)
 	s.RunFor(time.Minute)
