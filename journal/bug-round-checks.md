@@ -82,6 +82,9 @@ These were changed after 5c7bf6ee.
 | Seed 69017769, now marked as 1394; three new seeds | As strict. The two of 1048 would have passed an outdated answer, and were narrowed to `no-room` |
 | `TestAPutThatFailsItsConditionSetsNothingAside`, **changed after it failed** under 1490's fix | Sound. It expects `rm` to take an event from both devices that it was put on, as the manual said already. The other word must still stay |
 | The test of 1271, whose guesses now share a minute | As strict. Its earlier input passes too |
+| `TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile`, **marked after it failed** (160) | **Looser** by up to three items and 5 s. The fault is older than the fixes beside it: the strict form fails on 1 seed of 60 both before and after those of 1476 to 1489 |
+| `loseForGood`, which no longer takes a bare list for a copy | Stricter. Its first form missed a photo whose only holder was bare, and was mended |
+| The story of a radio that is heard by turns, now shared with a marked one on seeds 33 and 43 (1322) | As strict |
 | The rigs of `places_test.go`, `gaps_test.go` and `import_test.go`; a field in `same_test.go` | As strict |
 
 ### Eased tests, played again in their strict form
@@ -91,7 +94,7 @@ These were changed after 5c7bf6ee.
 | A listener with no known caller was no longer held to a dialler's wait | passes on 20 seeds | Put back, as `TestAListenerThatNobodyHasDialledWaitsNoLongerThanADialler` |
 | A base's repairs lost their case of 19.2 kbit/s with no rate | **breaks the minute on 20 of 20** | Put back, and marked as [bug 1496](bugs/1496-late-repairs-with-no-link-rate.md) |
 | 940's story of three hops waits 30 s | **fails on 1 of 100** | Added, and marked as [bug 1497](bugs/1497-far-read-gives-up-on-the-list.md) |
-| 1423's first photo, on budgets of 3 and 6 MB | passes on 20 seeds | Not put back |
+| 1423's first photo, on budgets of 3 and 6 MB | passes on 20 seeds | Put back |
 | `MayBreak` had no count, in 1321's story and others | passes on 40 seeds | [Most are counted](bugs/1134-stories-without-the-checker.md). 1321's allows one late repair again |
 | A crew whose van writes too must fill two thirds of what it could, not three quarters | saves 69 to 74.6% on 20 seeds | Left. No promise names either share, and the refusals are a stated cost of 1277 |
 
