@@ -86,3 +86,32 @@ func TestAWriteWhoseBodyWasSlowIsNotQueuedAheadOfOneThatItHasNotSeen(t *testing.
 		}
 	}
 }
+
+func TestASlowWriteIsRefusedOnlyForAQueuedOneThatWouldGoOverItUnseen(t *testing.T) { // bug 1501
+	for _, how := range []string{"after it", "wrote it", "wrote it, now", "no condition", "unseen"} {
+		c := newCrew(t, 1, 2)
+		owner := c.devices[0]
+		base := owner.save("note", "not searched")
+		owner.island = 1
+		c.run(time.Minute)
+		slow, quick, want := overSeen(firstTry("gas leak", "slow"), base), firstTry("door is open", "quick"), writing.Outcome(0)
+		switch how {
+		case "after it":
+			quick.After = "slow"
+		case "wrote it", "wrote it, now":
+			quick = overSeen(quick, base, "slow")
+			quick.Seen.OnlyNow = how != "wrote it"
+		case "unseen":
+			slow.Seen, slow.IfMatch, quick, want = nil, base, overSeen(quick, base), writing.ConditionFailed
+			quick.Seen.OnlyNow = true
+		}
+		slow.Arrived = owner.clock()
+		c.run(time.Second)
+		if _, result := owner.writer().Accept(quick); result.Outcome != 0 {
+			t.Fatalf("%s: the quick one gave %+v", how, result)
+		}
+		if _, result := owner.writer().Accept(slow); result.Outcome != want {
+			t.Errorf("%s: the slow one gave %+v", how, result)
+		}
+	}
+}

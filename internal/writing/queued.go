@@ -1,9 +1,11 @@
 package writing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/order"
 )
@@ -22,6 +24,7 @@ type queueing struct {
 	id       uint64        // of its one result
 	last     Result        // of its last try
 	heldUpAt time.Duration // when that ended, if for a reason that holds up no other item
+	hadSeen  *Seen         // when this run accepted it
 }
 
 // Accept gives a write that is to be queued its ticket and its place, or else its answer. Queue or Withdraw must follow.
@@ -30,11 +33,11 @@ func (wr *Writer) Accept(r Request) (order.Ticket, Result) {
 	if w == nil {
 		return order.Ticket{}, result
 	}
-	if (r.RefuseTaken && r.IfAbsent || r.Seen != nil) && w.held && wr.isBoundToFail(w) {
+	if w.held && ((r.RefuseTaken && r.IfAbsent || r.Seen != nil) && wr.isBoundToFail(w) || wr.hasLostRace(w)) {
 		wr.Withdraw(r.IdempotencyKey, false)
 		return order.Ticket{}, Result{Outcome: ConditionFailed}
 	}
-	w.Seen = w.Seen.OnceAccepted()
+	w.hadSeen, w.Seen = cmp.Or(w.Seen, w.hadSeen), w.Seen.OnceAccepted()
 	return w.ticket, Result{}
 }
 
@@ -45,13 +48,6 @@ func (wr *Writer) isBoundToFail(w *write) bool {
 	if len(ahead) > 0 && w.ticket.IsNewIn(wr.run) && wr.missesQueued(w, ahead[len(ahead)-1]) {
 		return true
 	}
-	// It may have begun to arrive before writes that the outbox has taken since, and whose conditions were judged without it.
-	missed := func(other *write) bool {
-		return wr.missesQueued(w, other) || w.IfAbsent && other.queued && !other.Delete
-	}
-	if w.ticket.IsNewIn(wr.run) && !w.escaped && slices.ContainsFunc(wr.queues[w.key][len(ahead)+1:], missed) {
-		return true
-	}
 	for _, before := range ahead {
 		if wr.judge(before, over).goes() {
 			over = before.asTip()
@@ -59,6 +55,19 @@ func (wr *Writer) isBoundToFail(w *write) bool {
 	}
 	t := wr.judge(w, over)
 	return t.verdict != order.IsTip && t.verdict != order.AwaitTip && !wr.mayBeOwn(w, over) && wr.failsAsNew(t)
+}
+
+// hasLostRace reports whether a new write began to arrive ahead of one whose condition the outbox has since judged without it.
+// That one cannot be refused any more, so this one's condition must hold over it.
+func (wr *Writer) hasLostRace(w *write) bool {
+	queue := wr.queues[w.key]
+	next := holding.First(queue[slices.Index(queue, w)+1:], func(other *write) bool { return other.queued })
+	if next == nil || w.escaped || !w.ticket.IsNewIn(wr.run) {
+		return false
+	}
+	unaware := next.hadSeen != nil && next.hadSeen.OnlyNow && !slices.Contains(next.hadSeen.Keys, w.IdempotencyKey)
+	holds, _ := wr.meets(w, next.asTip())
+	return !holds && (unaware || w.RefuseTaken && w.IfAbsent && next.IfAbsent)
 }
 
 func (wr *Writer) accept(r Request) (*write, Result) {

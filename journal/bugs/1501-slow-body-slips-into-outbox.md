@@ -6,8 +6,10 @@
 
 **Cause.** A write has its place from when its head arrives. The outbox judged its condition only against the writes ahead of that place.
 
-**Fix.** A new write gets 412 too if it has not seen one that is queued behind it. The tester's script holds.
+**Fix.** If the write behind it was judged without it, and for good, a new write's condition must hold over that one too, or it gets 412. The tester's script holds.
+
+**A first attempt** refused it for any queued write that it had not seen. A new tester showed that its user's own follow-on edit then got it refused, and that one with `If-Match` was still erased.
 
 **Cost.** None.
 
-**Test.** `TestAWriteWhoseBodyWasSlowIsNotQueuedAheadOfOneThatItHasNotSeen` in `internal/custody`.
+**Test.** `TestAWriteWhoseBodyWasSlowIsNotQueuedAheadOfOneThatItHasNotSeen` and `TestASlowWriteIsRefusedOnlyForAQueuedOneThatWouldGoOverItUnseen` in `internal/custody`.
