@@ -186,7 +186,9 @@ func (s *Shelf) tellFellows(w *wire.Writer, b store.Body, to item.DeviceID) {
 // overhearStored notes who has taken a version from one of its other holders.
 func (s *Shelf) overhearStored(m Heard) {
 	version, _, _ := ReadVersion(&m.Reader), readIncarnation(&m.Reader), ReadFlag(&m.Reader)
-	if b, countedOn := s.Find(VersionID{item.Key(m.Fixed(8)), version}), ReadFlag(&m.Reader); m.OK() && s.Bound(b) && s.fellows.holds(b, m.To) && !s.isExtra(b) {
+	key := item.Key(m.Fixed(8))
+	s.endSwap(key)
+	if b, countedOn := s.Find(VersionID{key, version}), ReadFlag(&m.Reader); m.OK() && s.Bound(b) && s.fellows.holds(b, m.To) && !s.isExtra(b) {
 		if s.confirm(b, m.From, countedOn); countedOn {
 			SetBounded(s.burdens.placedAt, m.To, s.Now)
 		}
