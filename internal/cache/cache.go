@@ -61,8 +61,9 @@ type Cache struct {
 	kept          sparse.Set
 	duties        sparse.Table[Duty]
 	dutyBytes     [duties]int64
-	guarded       sparse.Set // large last copies that those count, with all their chunks
-	victims       []ranked   // copies, the lowest rank last
+	guarded       sparse.Set // large last copies that are protected, with all their chunks
+	guardedBytes  int64
+	victims       []ranked // copies, the lowest rank last
 	wishes        []store.Index
 	wished        sparse.Set
 	declined      sparse.Set

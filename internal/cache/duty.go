@@ -72,10 +72,11 @@ func (c *Cache) protect(r *ranked) {
 }
 
 // protectWhole does so for any part of a large last copy, if all of it has room. A part alone would be of no use.
+// They have a part of the budget to themselves, or one photo would take the place of many records.
 func (c *Cache) protectWhole(r *ranked, of store.Index) {
 	e := c.store.Entry(of)
-	if bytes := int64(e.PackedFile() + e.ChunkBytes()); !c.guarded.Has(int(of)) && bytes <= c.dutyRoom(Scarce) {
-		c.dutyBytes[Scarce] += bytes
+	if bytes := int64(e.PackedFile() + e.ChunkBytes()); !c.guarded.Has(int(of)) && c.guardedBytes+bytes <= c.view.BudgetBytes/dutyPart {
+		c.guardedBytes += bytes
 		c.guarded.Put(int(of), true)
 	}
 	if c.guarded.Has(int(of)) {
@@ -103,7 +104,7 @@ func protectedRank(d Duty) float32 { return math.MaxFloat32 / float32(2*(duties-
 
 // protectVictims protects the copies in order of rank.
 func (c *Cache) protectVictims() {
-	c.dutyBytes, c.guarded = [duties]int64{}, nil
+	c.dutyBytes, c.guarded, c.guardedBytes = [duties]int64{}, nil, 0
 	// Only those near the end are in danger. The others would use up the part to no purpose.
 	for at, bytes := len(c.victims)-1, c.free(); at >= 0; at-- {
 		r := &c.victims[at]
@@ -112,7 +113,7 @@ func (c *Cache) protectVictims() {
 		}
 		bytes += int64(transfer.WholeBytes(c.store.Entry(r.index)))
 	}
-	if c.dutyBytes != [duties]int64{} {
+	if c.dutyBytes != [duties]int64{} || c.guardedBytes > 0 {
 		slices.SortFunc(c.victims, byFallingRank)
 	}
 }
