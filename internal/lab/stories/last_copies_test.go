@@ -98,3 +98,26 @@ func TestSurvivorsThatReadTogetherKeepALastCopy(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1486. The photo would fill nearly a tenth of the budget, and ranks lowest.
+func TestALargeLastCopyLeavesSmallOnesTheirRoom(t *testing.T) {
+	t.Parallel()
+	const report = 1
+	sc := crew(3, 1000, 100_000)
+	sc.CopyBudgetBytes = 6_000_000
+	signer := addCrew(sc, 1, harbour)[0]
+	s := begin(t, sc)
+	s.Drop = func(frame medium.Delivery, to int) bool { return to == colleague && s.carriesKind(frame, wire.Custody) } // so it is no third
+	s.RunFor(time.Minute)
+	s.saveLarge(noise.Bytes(535_000))
+	s.Expect(s.readLarge(colleague, 20*time.Second), record.OK).ReadResult.Taken()
+	s.Get(colleague, report)
+	for _, lost := range []int{owner, backup} {
+		s.Play(lost, scenario.Kill, scenario.Wipe)
+	}
+	s.RunFor(3 * time.Minute)
+	s.importMaps(signer, 0, 150, colleague)
+	if held := s.holding([]int{colleague}, largeItem, report); held != 2 {
+		t.Errorf("it has %d of the two", held)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -109,4 +110,50 @@ func TestAKeepOverALinkNoticesAHolderThatWasLongAway(t *testing.T) {
 		s.Play(device, scenario.Start)
 	}
 	s.Within(2*time.Minute, "the kept note has come", func() bool { return len(s.Holds(eastReader, note)) > 0 })
+}
+
+// What remains of that bug. The reader has read the note, but does not keep it.
+func TestARefreshOverALinkNoticesAHolderThatWasLongAway(t *testing.T) {
+	t.Parallel()
+	s := onDemand(t, twoSites(simtest.Together, 5000))
+	s.Get(eastReader, note)
+	east := slices.DeleteFunc(s.Holders(note, s.Holds(owner, note)[0]), func(device int) bool { return device <= westVan })
+	for _, device := range east {
+		s.Play(device, scenario.Kill)
+	}
+	edit := s.Expect(s.Write(owner, owner, note, 5000), record.Saved)
+	s.RunFor(30 * time.Second)
+	holders := s.Holders(note, edit.Version)
+	for _, device := range holders {
+		s.Play(device, scenario.Kill)
+	}
+	for _, device := range east {
+		s.Play(device, scenario.Start)
+	}
+	s.RunFor(13 * time.Minute)
+	for _, device := range holders {
+		s.Play(device, scenario.Start)
+	}
+	s.T = knownbug.Expect(t, 1468, "it is still not true that the edit has come")
+	s.Within(2*time.Minute, "the edit has come", func() bool { return slices.Contains(s.Holds(eastReader, note), edit.Version) })
+}
+
+// So does this.
+func TestARefreshAsksAgainSoonAfterALostListOnBusyAir(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	c := beginAvidCrew(t, 30_000)
+	c.Get(c.visitor, theMap)
+	c.rewriteMap()
+	var lostUntil time.Duration
+	c.Drop = func(frame medium.Delivery, _ int) bool {
+		if frame.From != c.visitor || !c.carriesKind(frame, wire.Wants) {
+			return false
+		} else if lostUntil == 0 {
+			lostUntil = c.Now() + 3*time.Second
+		}
+		return c.Now() < lostUntil
+	}
+	c.T = knownbug.Expect(t, 1468, "^after 14s the visitor still lacks the map$")
+	c.expectMapWithin(14 * time.Second)
 }

@@ -38,3 +38,24 @@ func TestALongRepairLetsANeighboursNoteBeRead(t *testing.T) {
 		knownbug.Expect(t, 1462, "^the note is refused$").Error("the note is refused")
 	}
 }
+
+func TestALongRepairLetsPhotosBeSaved(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const writer, bytes = 5, 200_000
+	sc := crew(6)
+	addItems(sc, owner, "maps/", 95, 100_000)
+	photo := addItems(sc, writer, "photos/", 1, bytes)[0]
+	s := beginUnder(t, "lru", sc)
+	t.Cleanup(s.Close)
+	s.loseBackup()
+	judge := knownbug.Expect(t, 1462, "^the photo is not-saved: channel-busy$")
+	for range 12 {
+		s.RunFor(2 * time.Second)
+		if write := s.Await(s.Write(writer, writer, photo, bytes)); write.Outcome != record.Saved {
+			judge.Errorf("the photo is %v: %v", write.Outcome, write.WriteResult.Reason)
+			break
+		}
+	}
+	s.Within(time.Minute, "the maps are repaired", func() bool { return s.singles(owner) == 0 })
+}

@@ -58,3 +58,27 @@ func fillWithMixedPhotosAndLoseOne(t *testing.T, seed uint64, large scenario.Spe
 	}
 	return s.loseForGood(owner, time.Minute)
 }
+
+// Too much of each handheld's budget backs up the sender's own items, which cannot go to it.
+func TestNoBackupsAreMovedForARepairThatWouldStillNotFit(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	sc := crew(3, 1000)
+	van := addCrew(sc, 1, hill)[0]
+	sc.CopyBudgetBytes, sc.Radio.BitsPerS = 4_000_000, 24_000_000
+	sc.Specials = []scenario.Special{{Device: van, CopyBudgetBytes: 50_000_000}}
+	notes := inTurn(sc, 3, "notes/", 135, 40_000)
+	s := beginUnder(t, "lru", unwritten(sc))
+	t.Cleanup(s.Close)
+	s.saveUntilRefused(notes)
+	s.walk(hill, owner) // a pair is not held back
+	s.RunFor(time.Minute)
+	s.saveLarge(noise.Bytes(3_400_000))
+	s.walk(camp, owner, van)
+	before := s.backupsOn(owner)
+	if single := s.loseForGood(van, time.Minute); single != 1 {
+		t.Fatalf("the story needs the video alone to lack room, and %d items do", single)
+	} else if s.backupsOn(owner) > before {
+		t.Errorf("the sender's %d backups have become %d", before, s.backupsOn(owner))
+	}
+}
