@@ -56,6 +56,7 @@ func beginWithThirdOfAThird(t *testing.T) (story, []int, *sim.Call) {
 		s.Play(owner, scenario.Mute)
 		s.Drop = nil
 		if s.RunUntil(2*time.Minute, func() bool { return s.backupsOn(others...) == 2 }) {
+			s.RunFor(2 * time.Second) // for the receipt
 			return s, others, write
 		}
 	}
