@@ -6,8 +6,8 @@ Bugs 1020 to 1028 passed 24,000 seeds, since no seed pipelined a write, lost a r
 
 | Undone, on 200 seeds from 52000000 | Seeds that fail | Mostly by |
 | --- | --- | --- |
-| 1021: a waiting write keeps its receipt | 97 | `receipt-lost`, `sequence-fell`, `signed-out-of-order` |
-| 1028: so does an item's last version | 27 | `needless-conflict` |
+| 1021: a waiting write keeps its receipt | 96 | `receipt-lost`, `sequence-fell`, `signed-out-of-order` |
+| 1028: so does an item's last version | 30 | `needless-conflict` |
 | Nothing | 0 | |
 
 It found [bug 1296](bugs/1296-repeat-moves-pipelined-edit.md).
@@ -34,6 +34,7 @@ Each run was on a later tree than the one before, and later changes redraw its s
 | 68000000, at 005995cb | 8,000 | 1 |
 | 69000000, at 86cc526f | 20,000 | 3 |
 | 70000000, at 5c7bf6ee | 20,000 | 3 |
+| 71000000, at 1f0dfe13 | 20,000 | 2 |
 
 | Seeds | Rule | Whose mistake |
 | --- | --- | --- |
@@ -61,3 +62,4 @@ Each run was on a later tree than the one before, and later changes redraw its s
 | 67019383 | `let-go-early` | The checker's, which is left as it is. A third gave way 4 s after its owner had lost its disk unnoticed. The checker allows for that only if the owner had reported its pin, or nothing |
 | 69005903 | `signed-out-of-order` | The product's: [bug 1471](bugs/1471-refused-pipelined-edit-passes-correction.md) |
 | 69012687 | `level-too-soon` | The product's: [bug 1473](bugs/1473-two-seeds-of-order.md) |
+| 71003273, 71006093 | `needless-conflict` | The product's: [bug 1504](bugs/1504-overtaken-write-told-as-displaced.md), open |
