@@ -78,6 +78,19 @@ func (s *Server) discardFurtherOfDropped(name string) {
 	}
 }
 
+// discardFurtherOfDeletion does the same for a deletion that has been discarded. Its own are those before the item's next write.
+func (s *Server) discardFurtherOfDeletion(discarded outbox.Entry) {
+	for _, entry := range s.outbox.List() {
+		switch {
+		case entry.ID < discarded.ID:
+		case !discarded.Write.Delete || entry.Write.Name == discarded.Write.Name:
+			return
+		case entry.Write.Delete && entry.Write.Subject == discarded.Write.Name && schema.FirstEventName(entry.Write.Name) == discarded.Write.Name:
+			_, _, _ = s.outbox.Discard(entry.ID) // it may have left by now
+		}
+	}
+}
+
 // conditionsOn returns, for each own item among the words, a condition that only what it has now meets.
 func (s *Server) conditionsOn(words []cot.Word) map[string]*writing.Seen {
 	self, queued, over := s.device.Identity().Device, s.outbox.List(), map[string]*writing.Seen{}

@@ -132,6 +132,7 @@ func (s *Server) removeQueued(w http.ResponseWriter, r request) error {
 	case err != nil:
 		return diskFull(err)
 	}
+	s.discardFurtherOfDeletion(entry)
 	s.outbox.CatchUp(s.device)
 	if !strings.Contains(strings.Join(r.Header.Values("Prefer"), ","), schema.PreferBody) {
 		w.WriteHeader(http.StatusNoContent)

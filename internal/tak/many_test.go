@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -131,20 +130,9 @@ func TestAQueuedEditThatIsTakenBackWholeHidesNoWord(t *testing.T) {
 		s[0].put(uid, marker(uid, "AIRED", at), at)
 		must(s[0].api.Delete(t.Context(), "tak/"+uid, client.WriteOptions{Queue: true, Wait: client.NoWait}))
 	}
-	discard := func(chosen func(client.QueuedWrite) bool) (isEmpty bool) {
-		queued := must(s[0].api.Outbox(t.Context()))
-		if i := slices.IndexFunc(queued, chosen); i >= 0 {
-			must(0, s[0].api.Discard(t.Context(), queued[i].ID))
-		}
-		return len(queued) == 0
-	}
-	discard(func(w client.QueuedWrite) bool { return w.Name == "tak/house" })
-	s[0].MoveTo(0)
-	eventually(t, "nothing waits", func() bool {
-		return discard(func(w client.QueuedWrite) bool {
-			return w.State == schema.StateRefused && strings.HasPrefix(w.Name, "tak/house")
-		})
-	})
+	queued := must(s[0].api.Outbox(t.Context()))
+	must(0, s[0].api.Discard(t.Context(), queued[slices.IndexFunc(queued, func(w client.QueuedWrite) bool { return w.Name == "tak/house" && w.Delete })].ID))
+	merge(0, s...)
 	for _, uid := range []string{"house", "shed"} {
 		if further := must(s[0].api.Entry(t.Context(), "ada", schema.SpareEventName("tak/"+uid, 2))); further.Version != 0 {
 			t.Errorf("%s has a further item of type %s", uid, further.Type)

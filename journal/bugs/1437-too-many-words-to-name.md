@@ -14,7 +14,7 @@ A program's put gets them too. They are queued after it, since a put that is not
 
 A third tester found that a second put failed to write over a further item that still waited. It now names that write. The first form of that also named a waiting word that had been set aside, and erased it. Three tests of bug 1406 caught that in CI. [Bug 1478](1478-put-replaces-waiting-copy.md) has the cause.
 
-An `rm` that dropped such a put from the outbox dropped its further items too, so the old words that only those named still stood. And after any `rm`, a further item could be read by its own name. An `rm` now deletes them too (`api/event_further.go`). Each such deletion keeps only its item's names, waits for the `rm`, and falls with it. With the word's id or content, it would hide the same event if that were put again. After a crash between the two, the `rm` has to be repeated.
+An `rm` that dropped such a put from the outbox dropped its further items too, so the old words that only those named still stood. And after any `rm`, a further item could be read by its own name. An `rm` now deletes them too (`api/event_further.go`). Each such deletion keeps only its item's names, waits for the `rm`, and falls with it. A tester found that it then stayed in the outbox as refused, and held up `handover`, so it is discarded with the `rm`. If the `rm` is refused, both are listed. With the word's id or content, it would hide the same event if that were put again. After a crash between the two, the `rm` has to be repeated.
 
 **Cost.** An item for each twelve words, and a deletion of each within the wait of an `rm`.
 
