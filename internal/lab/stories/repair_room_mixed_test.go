@@ -82,3 +82,24 @@ func TestNoBackupsAreMovedForARepairThatWouldStillNotFit(t *testing.T) {
 		t.Errorf("the sender's %d backups have become %d", before, s.backupsOn(owner))
 	}
 }
+
+// Each writer has asked for the room of all its photos before it hears the others ask.
+func TestBurstsThatBeginInTheSameInstantLeaveThatRoomToo(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const bytes = 200_000
+	sc := crew(3)
+	sc.CopyBudgetBytes, sc.Radio.BitsPerS = 5_000_000, 24_000_000
+	photos := inTurn(sc, 3, "photos/", 60, bytes)
+	s := beginUnder(t, "lru", unwritten(sc))
+	t.Cleanup(s.Close)
+	s.RunFor(20 * time.Second)
+	for n, photo := range photos {
+		s.Write(n%3, n%3, photo, bytes)
+	}
+	s.RunFor(time.Minute)
+	judge := knownbug.Expect(t, 1505, `^[12]?\d photos have one holder$`)
+	if single := s.loseForGood(owner, time.Minute); single > 0 {
+		judge.Errorf("%d photos have one holder", single)
+	}
+}
