@@ -7,6 +7,8 @@
 | 8b1953ca | 9,500 of the 10,000 from 51000000. Two batches crashed: [bug 1286](bugs/1286-simulated-outbox-spins.md) | 6 |
 | 557f9f6a, with `--holders` built in but off | 10,000 from 53000000 | 6, of which one is of Survives |
 | the same, with `--holders` | the first 2,500 | 0 |
+| 5c7bf6ee | 10,000 from 74100000 | 0 |
+| 611f1eec, with `--holders` | 2,000 from 74200000 | 2, which fail at 5c7bf6ee too |
 
 | Seeds | Rule | Whose mistake |
 | --- | --- | --- |
@@ -15,6 +17,8 @@
 | 53008800 | `conflict-untold` | The product's: [bug 1332](bugs/1332-twins-earlier-write-on-top.md) |
 | 51001107, 51005172, 51007211 | `not-erased` | A wiped owner's write was kept as a conflict, as in [bug 1133](bugs/1133-excuse-for-bytes-under-a-deletion.md). 53001131 and 53008902 break the same rule, and were not traced |
 | 51008882 | `let-go-early` | The node's report, which is mended. The backup was pending on the disk, and pinned at the start. An older version arrived in that step, so the report called the pin fetched, and the checker took the first one for gone |
+| 74200341 | `unsafe-handover` | Not traced in the code. Another device's battery had become low 0.5 s before, and the rule allows no time for that word |
+| 74200841 | `pin-not-synced` | Not traced in the code. On a failing disk, a third's pin was reported as given up and as back in one step |
 | 53005220 | `broken-off` | Probably the search's. It took the bytes only after the item's deletion had arrived |
 
 ## Seeds that failed at b5f928ba

@@ -44,6 +44,13 @@ Each device now also checks its own pairs: what it shares with a partner must fi
 **One or two budgets that far outweigh the rest.** Once the only van is gone, every backup must be on a handheld. So a crew that has saved more than its handhelds hold cannot be repaired, however it placed its backups.
 The same goes for one of two vans, and for one of two handhelds beside a van. At the write, nobody knows whether that loss will come. Only a refusal is safe, and it makes the large budgets useless, which was [bug 1397](1397-large-budget-did-not-help.md) and [bug 1329](1329-small-third-holds-back-pair.md).
 We tried the check of pairs with no exception for them: two devices beside a tiny third then refused 49 of 52 photos.
+We then took out all three exceptions. Every marked case is repaired, but both of those bugs come back, so it is not in. No placing or [moving](1476-mixed-photos-leave-no-repair-room.md) could do it instead, as the handhelds' budgets of 4 MB show:
+
+| Lost | Photos of 100 KB saved | The same, with no exceptions | Must then lie on handhelds | Their budgets |
+| --- | --- | --- | --- | --- |
+| the van | 126 | 94 | 12.6 MB | 12 MB |
+| one of two handhelds | 108 | 73 | 5.4 MB | 4 MB |
+| one of two vans | 159 | 130 | 7.9 MB, which leaves no room to receive them | 8 MB |
 
 Urgent notes can also take the room, by choice.
 

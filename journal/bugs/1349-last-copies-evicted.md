@@ -19,6 +19,7 @@ After 30 minutes, those that no neighbour has pinned become backups and get a se
 | A second holder for handed-over copies too | On paper. Two devices that each fill half of their budgets would fill each other's, as in bug 205. A revocation gives them one |
 
 **What no device can know.** Owner and backup leave with a larger party, or are of another crew. Either they die there, or they work on. The device has the same disk and frames in both. To keep every copy in the first, it must evict nothing of any absent owner in the second, and so could read nothing new in any long split.
+We built that, by giving such copies the whole budget. The marked test then passes. But a device that had left a living party, and read 32 notes elsewhere ten times, kept 2 of them where it keeps 18. It is not in.
 
 **Cost.** A note for each absent owner of something held. Members that only went behind a wall, or off by themselves, for over half an hour can have up to half of each mate's budget pinned until they are back. A copy that only one mate has is then sent once, as a repair.
 

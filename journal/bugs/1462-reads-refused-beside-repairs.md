@@ -12,4 +12,4 @@
 
 **Still open.** Beside a longer repair most reads still miss, and beside any endangered one most writes of over 20 KB are refused. That air would come from repairs that are [already late](160-black-box-plans-fail.md), so we did not try it.
 
-**Tests.** `TestAShortRepairLetsANeighboursNoteBeRead` failed before. `TestALongRepairLetsANeighboursNoteBeRead` is marked.
+**Tests.** `TestAShortRepairLetsANeighboursNoteBeRead` failed before. `TestALongRepairLetsANeighboursNoteBeRead` and `TestALongRepairLetsPhotosBeSaved` are marked.

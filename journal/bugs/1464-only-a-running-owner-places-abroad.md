@@ -1,13 +1,22 @@
 # 1464. A version stays in one crew if its owner is off, or has restarted
 
-**Open.** This is the rest of R1.9. The loss of a whole crew is beyond the promise. **Found** by a model reading the journal.
+**Fixed.** This is the rest of R1.9. The loss of a whole crew is beyond the promise. **Found** by a model reading the journal.
 
 **Showed** in a story. A map is saved, and its owner is switched off or restarts. Another crew then stands beside them for a minute, and gets no pin.
 
-**Causes.** Only the owner places a version abroad. And all that was saved before its start is a backlog, which waits for two quiet minutes. Nor does a link carry a third.
+**Causes.** Only the owner placed a version abroad. And all that was saved before its latest start was a backlog, which waits for two quiet minutes.
 
-**Priced only.** With no backlog, so that every version counts as new, `harbor --crews 8 --seconds 900 --measure-from 300 --seed 51` missed 18.58% against 15.60%, in one run each. Both builds had the trial for [bug 1443](1443-loss-out-of-reach.md). No story was played with it, and it is not in.
+**Fix** (`holding/abroad.go`). The backlog ends at the folder's first start, which is in the notes. Once an owner has [dropped out](1349-last-copies-evicted.md), its first holder in reach places its new versions, and counts them under `only in group`.
 
-**Not built.** Any member could place a version, or a version could count as new by its age. The second would set off a round of copying at each start of a crew with recent work.
+**Cost.** A holder that has not yet been told of a pin abroad makes a second. These are misses with `--crews 8 --seconds 900 --measure-from 300 --seed 51`, one run each. The second build also had the fix of bug 1476.
 
-**Test.** Both cases of `TestAMeetingTakesAVersionAbroadWhateverBecameOfItsOwner` are marked.
+| | Before | After |
+| --- | --- | --- |
+| `harbor` | 15.40% | 15.46% |
+| `waypoint` | 19.83% | 19.94% |
+
+**Tried before.** With no backlog at all, that `harbor` missed 18.58% against 15.60%.
+
+**Limit.** Nobody stands in for an owner that left with a larger party, or that has not been heard since its holders started. It may be meeting other crews itself.
+
+**Tests.** Both cases of `TestAMeetingTakesAVersionAbroadWhateverBecameOfItsOwner` failed before, and have lost their mark. `TestACrewTellsAndEndsTheRiskOfAnOwnerThatIsOff` and `TestAnOwnerThatIsOffHasNoVersionTakenAbroadAgain` are new.

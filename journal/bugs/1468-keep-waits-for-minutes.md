@@ -1,6 +1,6 @@
 # 1468. A keep waits for minutes after its holder is back, or 17 s for a lost frame
 
-**Fixed.** **Found** by a model following up what bugs [663](663-want-circles-a-ring.md), [784](784-crossed-wants-wait-for-each-other.md) and [851](851-late-refresh-told-once.md) had left.
+**Fixed** for keeps. **Found** by a model following up what bugs [663](663-want-circles-a-ring.md), [784](784-crossed-wants-wait-for-each-other.md) and [851](851-late-refresh-told-once.md) had left.
 
 | Showed | Cause | Fix |
 | --- | --- | --- |
@@ -15,3 +15,4 @@
 - A refresh whose whole body is under the price does so too. It is told again within its minute.
 
 **Tests.** `TestAKeepOverALinkNoticesAHolderThatWasLongAway` and `TestAKeepAsksAgainSoonAfterALostListOnBusyAir`. Before, the note took over 90 s on 7 seeds of 8, and the second test failed on 7 of 8. Both now pass on 20.
+`TestARefreshOverALinkNoticesAHolderThatWasLongAway` and `TestARefreshAsksAgainSoonAfterALostListOnBusyAir` are marked. They show the rest on 4 and 3 seeds of 6.

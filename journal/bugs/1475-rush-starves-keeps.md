@@ -6,4 +6,4 @@
 
 **Fix** (`exchange/crowd.go`). Copies are held back only after a run of sixteen helpers, and only in the first 25 s of each minute of a rush. One helper was not enough of a sign: the test then failed on 1 seed of 6.
 
-**Test.** `TestSteadyReadingInACrowdLeavesAKeepItsAir` had no photo of five before. The processes were not run again, and the bound of 25 s has no test.
+**Test.** `TestSteadyReadingInACrowdLeavesAKeepItsAir` had no photo of five before. `TestAnEndlessRushHoldsCopiesBackForOnlyPartOfEachMinute` fails without the bound. The processes were not run again.
