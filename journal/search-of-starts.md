@@ -19,7 +19,7 @@ The rule leaves out far ends, answers that come after the first 1.4 s, and the 1
 | --- | --- | --- |
 | 54804481 | `converged/not-erased` | By its records, the rest of [1133](bugs/1133-excuse-for-bytes-under-a-deletion.md): a wiped owner saved an edit with no base while its backup was out of reach. The last body stayed, set aside |
 | 54809221 | `level-too-soon` | The rule's mistake. The device that had answered crashed within 0.2 s of getting the version, and came back without it. The rule excuses that only after a replaced disk. It passes with that excuse widened, which we only tried |
-| 54801955 | `survives/let-go-early` | Two holders each gave up their pin within 4 s, while the owner was deaf |
+| 54801955 | `survives/let-go-early` | Two holders each gave up their pin within 4 s, while the owner was deaf. That is [1489](bugs/1489-two-thirds-give-way.md) |
 
 At 459ca162, none failed of 4,983 seeds from 54900000. That run was stopped early.
 
