@@ -71,7 +71,7 @@ These were changed after f04b7324.
 | `TestEmergenciesOnTheMoveWaitForNoTurnAndTheirRepeatsForOne`, rewritten in a902ad07 | Stricter: each move must arrive with no turn at all, where one in any number of turns had done. Its bound on repeats grows with the time taken, so a slow machine tests less |
 | The test of 1271, whose ages now say how much is guessed | Same assertion, and its mark is gone. The input is easier, but is what a node now gives; `board_restarted.txtar` has real nodes |
 
-These were changed after 5c7bf6ee.
+These were changed after 5c7bf6ee, and read up to 82623c2f. Of new tests, only the marked ones were read.
 
 | Change | Verdict |
 | --- | --- |
@@ -85,6 +85,8 @@ These were changed after 5c7bf6ee.
 | `TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile`, **marked after it failed** (160) | **Looser** by up to three items and 5 s. The fault is older than the fixes beside it: the strict form fails on 1 seed of 60 both before and after those of 1476 to 1489 |
 | `loseForGood`, which no longer takes a bare list for a copy | Stricter. Its first form missed a photo whose only holder was bare, and was mended |
 | The story of a radio that is heard by turns, now shared with a marked one on seeds 33 and 43 (1322) | As strict |
+| New marks of 1462, 1468, 1494, 1499, 1504 and 1505 | Each is on a new case, and names its symptom. That of 1505 is **wide**: it passes 29 photos with one holder, where 16 were seen |
+| The marked test of 1483, and the test of 801's rule | Both are new. No second model has read them |
 | The rigs of `places_test.go`, `gaps_test.go` and `import_test.go`; a field in `same_test.go` | As strict |
 
 ### Eased tests, played again in their strict form
@@ -149,7 +151,6 @@ Nobody has traced these.
 
 - The device that stopped answering status under load did not do so again in 16 runs.
 - `TestWritesLeaveACrewTheRoomToRepairALostMember` once left a photo on one device, on seed 19 of an uncommitted build. That seed passes at d1b43e00, and 60 of 60 pass at f04b7324.
-- `TestAWipedOwnerGetsItsItemsBackBeforeACrowdGetsCopies` failed on seed 2 at ebfe0d92. It passes since the fix of 1475, perhaps only by being drawn anew. That owner pulls nothing for the 2 to 8 s until it is level.
-- Notes were once refused just after a burst of photos, and one write just after the deletion that freed its room.
+- `TestAWipedOwnerGetsItsItemsBackBeforeACrowdGetsCopies` failed on seed 2 at ebfe0d92. It passes on 100 seeds at 5c7bf6ee. That owner pulls nothing for the 2 to 8 s until it is level.
 - After `rm tak/UID`, a further item of that event could still be read by its name.
 - Folders of d3c70b5 and 41fce4a each once showed false conflicts, where a holder had missed 11 of the owner's restarts.

@@ -39,8 +39,8 @@ The 1,000 meetings of `jam.play` now end in the checker too, and pass. CI plays 
 ## What is left
 
 - Revocations, discards, imports and the mark of a guessed age are within the promises, but not in the records. Those stories therefore name a rule where the checker should know better.
-- Of the 29 places that name a rule, 21 now bound how often it is broken, as measured on 15 seeds and checked on 40. `TestAScriptIsHeldToTheCountOfARuleThatItHasNamed` shows that too many and too few both fail. One more place never broke its rule, and is gone.
-  The fuzzer, the story of open bug 1322, and the shared helpers for rumours, one-way links and blurred ages have no bound. Five have only a lower one.
+- Of the 28 places that name a rule, 21 now bound how often it is broken, as measured on 15 seeds and checked on 40. `TestAScriptIsHeldToTheCountOfARuleThatItHasNamed` shows that too many and too few both fail. One more place never broke its rule, and is gone.
+  The fuzzer and the shared helpers for rumours, one-way links and blurred ages have no bound. Five have only a lower one.
 - A script that has failed or was skipped is not checked. A fatal symptom under `knownbug` skips it.
 - No second model has read the changes to the stories.
 
