@@ -120,7 +120,7 @@ func (s *Shelf) isEntrusted(b store.Body) bool { return s.entrusted.has[s.idOf(b
 
 func (s *Shelf) loadHandedOver() {
 	s.entrusted, s.third, s.mates = loadMarks(s.Store, "entrusted/"), loadMarks(s.Store, "third/"), loadMarks(s.Store, "mate/")
-	s.extra, s.unjudged = loadMarks(s.Store, "extra/"), loadMarks(s.Store, "unjudged/")
+	s.extra, s.unjudged, s.fast = loadMarks(s.Store, "extra/"), loadMarks(s.Store, "unjudged/"), loadMarks(s.Store, "fast/")
 	for id := range s.unjudged.has {
 		s.awaitJudgement(s.Find(id))
 	}
@@ -128,7 +128,7 @@ func (s *Shelf) loadHandedOver() {
 
 // reviewHandedOver takes the marks off the bodies that have gone, or have been judged.
 func (s *Shelf) reviewHandedOver() {
-	for _, m := range []marks{s.extra, s.third} {
+	for _, m := range []marks{s.extra, s.third, s.fast} {
 		for id := range m.has {
 			if s.Find(id).Role != store.Pinned {
 				m.set(id, false)

@@ -321,7 +321,7 @@ func (pl *Placer) request(p *Placement) []byte {
 	WriteVersion(&w, p.body.Version)
 	pl.WriteTiming(&w, pl.shelf.Timing(p.body))
 	if p.Motive == forThird {
-		pl.shelf.promote(p.body) // its taker will give way on the word of this device
+		pl.shelf.standFast(p.body) // its taker will give way on the word of this device
 		pl.shelf.tellFellows(&w, p.body, p.peer)
 	} else if p.head != nil {
 		w.Fixed(uint64(p.Staged.Key()), 8)

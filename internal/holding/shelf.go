@@ -25,7 +25,7 @@ type Shelf struct {
 	scrubbed        int
 	extra, unjudged marks    // of bodies that were handed over, see cargo.go
 	entrusted       marks    // likewise
-	third           marks    // see thirds.go
+	third, fast     marks    // see thirds.go
 	mates           marks    // for each device, a time up to which it may have been of the group or the crew
 	fellows         *fellows // the holders beside the partners
 	burdens         *burdens // know what each disk's loss would cost

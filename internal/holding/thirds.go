@@ -41,10 +41,11 @@ func (s *Shelf) isThird(b store.Body) bool {
 	return b.Role == store.Pinned && b.Partner != 0 && s.third.has[s.idOf(b)]
 }
 
-// promote makes a third a backup, since another holder takes it for one.
-func (s *Shelf) promote(b store.Body) {
+// standFast keeps a third from giving way, since another holder takes it for the backup.
+// It still counts as a third, or a forecast's portion would shrink after its crew has left.
+func (s *Shelf) standFast(b store.Body) {
 	if s.isThird(b) {
-		s.markThird(s.idOf(b), false)
+		s.fast.set(s.idOf(b), true)
 	}
 }
 
@@ -54,7 +55,7 @@ func (s *Shelf) maySpare(b store.Body, within time.Duration) bool {
 	others, owner := s.others(b), s.Store.Entry(b.Index).OwnerID
 	first := slices.IndexFunc(others, func(f fellow) bool { return f.id == owner })
 	second := slices.IndexFunc(others, func(f fellow) bool { return f.id != owner })
-	if first < 0 || second < 0 {
+	if first < 0 || second < 0 || s.fast.has[s.idOf(b)] {
 		return false
 	}
 	stay := func(n int, since time.Duration) bool { return s.relianceOn(others[n], since) == stays }

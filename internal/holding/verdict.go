@@ -115,7 +115,7 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 		v = StillHeld
 	}
 	if v == StillHeld && claimant == au.Store.Entry(b.Index).OwnerID { // which claims only of its partner
-		au.shelf.promote(b)
+		au.shelf.standFast(b)
 	}
 	au.shelf.compareLine(id, line)
 	i, known := au.Store.Find(id.Key)

@@ -4,7 +4,9 @@
 
 **Cause.** The backup came back with an old disk while the owner was unheard. The third gave it the version again, as a third. Each then took the other for the backup, and both gave way for room.
 
-**Fix** (`holding/thirds.go`). A third becomes a backup when it offers a further third, or when the owner audits it as its partner.
+**Fix** (`holding/thirds.go`). A third stands fast once it has offered a further third, or the owner has audited it as its partner.
+
+**That caused another.** At first such a third became a backup. That shrank its holder's portion of a forecast, and a crew lost a map in `TestTwoCrewsAtStagingEachLeaveWithTheirOwnBlock`, on seed 2. It now still counts as a third. A real backup can shrink a portion in the same way, which was not tried.
 
 **Cost.** Such a pin no longer gives way unasked.
 
