@@ -1,6 +1,6 @@
 # 1464. A version stays in one crew if its owner is off, or has restarted
 
-**Fixed.** This is the rest of R1.9. The loss of a whole crew is beyond the promise. **Found** by a model reading the journal.
+**Fixed in part.** This is the rest of R1.9. The loss of a whole crew is beyond the promise. **Found** by a model reading the journal.
 
 **Showed** in a story. A map is saved, and its owner is switched off or restarts. Another crew then stands beside them for a minute, and gets no pin.
 
@@ -17,6 +17,6 @@
 
 **Tried before.** With no backlog at all, that `harbor` missed 18.58% against 15.60%.
 
-**Limit.** Nobody stands in for an owner that left with a larger party, or that has not been heard since its holders started. It may be meeting other crews itself.
+**Still open.** Nobody stands in for an owner that left with a larger party, or that has not been heard since its holders started. It may be meeting other crews itself.
 
-**Tests.** Both cases of `TestAMeetingTakesAVersionAbroadWhateverBecameOfItsOwner` failed before, and have lost their mark. `TestACrewTellsAndEndsTheRiskOfAnOwnerThatIsOff` and `TestAnOwnerThatIsOffHasNoVersionTakenAbroadAgain` are new.
+**Tests.** Both cases of `TestAMeetingTakesAVersionAbroadWhateverBecameOfItsOwner` failed before, and have lost their mark. `TestACrewTellsAndEndsTheRiskOfAnOwnerThatIsOff` and `TestAnOwnerThatIsOffHasNoVersionTakenAbroadAgain` are new. `TestAMeetingTakesAVersionAbroadWhoseOwnerHasStayedOff` is marked.

@@ -10,4 +10,4 @@
 
 **Still slow.** A second tester's seven handovers all ended, after 24 to 133 s on a busy machine. Edits of backups remain cargo, as do those of an owner that `--to` does not name, and each needs a new stocktake.
 
-**Test.** `TestAHandoverEndsWhileThoseWhoStayGoOnEditing` failed before. The first script now ends after 69 s.
+**Test.** `TestAHandoverEndsWhileThoseWhoStayGoOnEditing` failed before. The first script now ends after 69 s. `TestAHandoverToTwoEndsSoonWhileOthersGoOnEditing` is marked.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -249,4 +250,24 @@ func TestAnOwnerThatIsOffHasNoVersionTakenAbroadAgain(t *testing.T) {
 		t.Errorf("it has %d pins abroad", s.backupsOn(others...))
 	}
 	s.End()
+}
+
+// What remains of bug 1464. The crew was off, and starts again without the owner.
+func TestAMeetingTakesAVersionAbroadWhoseOwnerHasStayedOff(t *testing.T) {
+	t.Parallel()
+	sc := unwritten(crew(0, 150_000))
+	writers, others := addCrew(sc, 4, camp), addCrew(sc, 4, hill)
+	s := begin(t, sc)
+	t.Cleanup(s.Close)
+	s.RunFor(time.Minute)
+	s.Expect(s.Write(owner, owner, theMap, 150_000), record.Saved)
+	s.RunFor(time.Minute)
+	s.Play(owner, scenario.Kill)
+	for _, device := range writers[1:] {
+		s.Play(device, scenario.Kill, scenario.Start)
+	}
+	s.RunFor(5 * time.Minute)
+	s.drive(others, mobility.Point{X: 90, Y: -hill.Y})
+	s.T = knownbug.Expect(t, 1464, "it is still not true that the other crew keeps it")
+	s.Within(time.Minute, "the other crew keeps it", func() bool { return s.backupsOn(others...) > 0 })
 }

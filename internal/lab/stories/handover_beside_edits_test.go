@@ -5,11 +5,26 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/longtest"
 )
 
 // Bug 1503.
 func TestAHandoverEndsWhileThoseWhoStayGoOnEditing(t *testing.T) {
+	if !handsOverBesideEdits(t, 15, 2*time.Minute) {
+		t.Error("after two minutes it is not safe")
+	}
+}
+
+// What remains of that bug.
+func TestAHandoverToTwoEndsSoonWhileOthersGoOnEditing(t *testing.T) {
+	if !handsOverBesideEdits(t, 2, time.Minute) {
+		knownbug.Expect(t, 1503, "^after a minute it is not safe$").Error("after a minute it is not safe")
+	}
+}
+
+// handsOverBesideEdits reports whether a handover to so many of fifteen editing devices ends in time.
+func handsOverBesideEdits(t *testing.T, named int, limit time.Duration) bool {
 	t.Parallel()
 	longtest.Slow(t)
 	const devices, leaves = 16, 15
@@ -26,9 +41,9 @@ func TestAHandoverEndsWhileThoseWhoStayGoOnEditing(t *testing.T) {
 	for _, note := range notes {
 		s.Get(leaves, note)
 	}
-	for n := 0; s.Node(leaves).Handover(s.Clock(leaves), stay).Left > 0; n++ {
-		if n == 480 {
-			t.Fatal("after two minutes it is not safe")
+	for n := 0; s.Node(leaves).Handover(s.Clock(leaves), stay[:named]).Left > 0; n++ {
+		if time.Duration(n)*time.Second/4 == limit {
+			return false
 		}
 		note := notes[n*37%len(notes)]
 		s.Write(s.Items[note].Owner, s.Items[note].Owner, note, 2000)
@@ -36,4 +51,5 @@ func TestAHandoverEndsWhileThoseWhoStayGoOnEditing(t *testing.T) {
 	}
 	s.RunFor(10 * time.Second)
 	s.End()
+	return true
 }
