@@ -53,4 +53,14 @@ f04b7324 and 32989c65 were played alternately, and ebfe0d92 then alone. Only the
 | copies refreshed | | | 94.2 |
 
 No run broke a promise, and `catching-up` was 0.00 in each. **`waypoint` misses 0.4 points more** in the last step, which has the fixes of bugs 161 and 1467 to 1469. They were not played one by one. The likeliest is 1467, which gives late refreshes more air.
-Bug 1475's fix came later, and is not priced. Nor are those of 1459 and 1472, which act only at linked sites.
+
+f04b7324 and 5c7bf6ee, which has the fixes up to bug 1475, were then played alternately on `storms` and on a second `waypoint`, of seed 9102.
+
+| %, old and new | `storms` | `waypoint`, seed 9102 |
+| --- | --- | --- |
+| miss | 32.31, 32.23 | 29.03, 29.38 |
+| writes saved in 5 s | 99.7, 99.4 | 99.8, 99.8 |
+| copies refreshed | 100.0, 100.0 | 95.1, 94.4 |
+
+So `waypoint`'s rise shows on both seeds, and is no chance of one draw. No run broke a promise, and `catching-up` was 0.00 in each.
+The fixes that act only at linked sites, such as those of 1459, 1472 and 1481, are not priced at this size.
