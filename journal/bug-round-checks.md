@@ -152,5 +152,22 @@ Nobody has traced these.
 - The device that stopped answering status under load did not do so again in 16 runs.
 - `TestWritesLeaveACrewTheRoomToRepairALostMember` once left a photo on one device, on seed 19 of an uncommitted build. That seed passes at d1b43e00, and 60 of 60 pass at f04b7324.
 - `TestAWipedOwnerGetsItsItemsBackBeforeACrowdGetsCopies` failed on seed 2 at ebfe0d92. It passes on 100 seeds at 5c7bf6ee. That owner pulls nothing for the 2 to 8 s until it is level.
-- After `rm tak/UID`, a further item of that event could still be read by its name.
 - Folders of d3c70b5 and 41fce4a each once showed false conflicts, where a holder had missed 11 of the owner's restarts.
+- Seed 27 of two stories of starts refuses a wiped device's first read. The one that was checked does so at 5c7bf6ee too.
+- Beside a deaf neighbour on idle air, a write's refusal alternates between `channel-busy` and `alone`.
+- Of 251,869 reads under faults, eleven got `no-holder` after 60 s with a holder in their island, mostly just beyond direct range.
+- After a lost disk, the repeat of a saved write twice got 409. After a crash, a listing went back 13 times; the two that were read were marked `behind`.
+- A queued urgent correction waits, with no reason given, behind its item's queued photo that has no room.
+- A write with `Cairn-After` is refused while its base's body is still arriving, though that base is then saved.
+- After a lost log and a restart of the whole crew, most of the owner's ages were still lower bounds after 65 s.
+- After a full card and a power cut, `export --data` exits 1, perhaps for copies that were merely evicted.
+- A last copy was once evicted where three members walked off shortly before three others died.
+
+These were only read in the code.
+
+- A mistyped or damaged revocation file does not stop the exports that are named with it.
+- A handover leaves out a later edit on its owner's word and a beacon of up to 10 s, not on shown bytes (1503).
+- Chunks of writes in an outbox that cannot be read, or in an earlier outbox folder, are claimed by nobody (1488).
+- Thirds in another crew that were placed for a dead owner may never give way (1464). Couriered items may fill the room for last copies (1486).
+- A crash between `rm` of a TAK event and the deletion of its further items may leave those (1437).
+- A board's row whose body is out of reach raises no floor (1491). The page's urgent banner ignores a TAK cancellation from another device.
