@@ -64,3 +64,14 @@ f04b7324 and 5c7bf6ee, which has the fixes up to bug 1475, were then played alte
 
 So `waypoint`'s rise shows on both seeds, and is no chance of one draw. No run broke a promise, and `catching-up` was 0.00 in each.
 The fixes that act only at linked sites, such as those of 1459, 1472 and 1481, are not priced at this size.
+
+5c7bf6ee and ff8ff29f, which has the fixes up to bug 1503, were played alternately on seed 9101. Only the last form of 1489's fix came later.
+
+| %, old and new | `harbor` | `waypoint` |
+| --- | --- | --- |
+| miss | 18.41, 18.39 | 29.72, 29.74 |
+| writes saved in 5 s | 99.9, 99.8 | 100.0, 99.8 |
+| copies refreshed | 99.2, 99.2 | 94.0, 94.3 |
+
+No run broke a promise, and `catching-up` was 0.00 in each. `harbor` rose by 0.4 points between ebfe0d92 and 5c7bf6ee; the likeliest cause is the fix of 1475.
+**All the round's fixes together cost 0.7 points of miss in `harbor`, and 0.35 in `waypoint`.**

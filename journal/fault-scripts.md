@@ -51,3 +51,6 @@ By then most of the changes above were in the scripts themselves. Each was playe
 
 The three that are in no set were ported anew, as in the table of four above, and hold.
 The keep gets 100 of 100 among 140,000 notes. No device lists a displaced version 0.6 s after the discard; this copy does not search the files. The reader has the edit 10 s after its return.
+
+**At eda84e39,** after the last fix, 182 of the 186 hold. The three above end as they did; their copies and the three ports were not played again.
+`ready_without_the_map` failed, and its output was not kept. It then failed in 1 of 90 further runs, since its set-up's layer was [refused](bugs/1507-no-room-beside-a-device-with-room.md), so that there was none for `ready` to count.
