@@ -7,4 +7,4 @@ It is refused as `no-room`, though the fourth device has the default budget. Tha
 
 **Cause,** inferred and not traced. The small devices have refused, and the one with room is not yet level or not yet heard.
 
-**Test.** None shows it yet.
+**Test.** `TestAWriteWaitsForAStartingNeighbourThatHasRoom` is marked. It shows such a refusal on 7 seeds of 20, and the same write is saved 3 s later.
