@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 var (

@@ -7,7 +7,7 @@ import (
 	"net/url"
 	"time"
 
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // Victims, hazards and worksites are items named records/KIND/ID, whose bodies are RecordFields as JSON.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/crewtest"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/crewtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // reuse is an ID that ada uses again and again, and whose victims bo marks.

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // notedFromStart names the note that an incident's floors have never lacked the notes of statusNote.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // boardOf serves one victim who is evacuated, with or without a follow-up at a version, and gives a reader of its status.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/crewtest"
-	"example.com/cairn/internal/knownbug"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/crewtest"
+	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 func TestAFollowUpThatWasLastSeenBeforeTheUpgradeIsMissed(t *testing.T) {

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/board"
-	"example.com/cairn/internal/crewtest"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/apps/board"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/testing/crewtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 const playedRecord = "records/victim/7"

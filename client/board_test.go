@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/crewtest"
+	"example.com/cairn/internal/testing/crewtest"
 )
 
 // pairOf starts two devices that hear each other, and gives a client of the first.

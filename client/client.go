@@ -21,7 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // DefaultURL is where a device listens unless it is told otherwise.

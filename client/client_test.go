@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/crewtest"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/testing/crewtest"
 )
 
 // scripted is a device that gives one prepared answer after another, which no real one would do on demand.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // closedFirst first picks a connection that has been closed on this side.

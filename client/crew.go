@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"net/url"
 
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // The API's answers about who is going.

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // Kind is a class of failure. Test for one with errors.Is.

@@ -7,7 +7,7 @@ import (
 	"log"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/crewtest"
+	"example.com/cairn/internal/testing/crewtest"
 )
 
 // twoDevices starts the devices ada and bo, in reach of each other, and returns their URLs.

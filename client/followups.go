@@ -1,6 +1,6 @@
 package client
 
-import "example.com/cairn/internal/api/schema"
+import "example.com/cairn/internal/device/api/schema"
 
 // FollowUps are those of an Item or a QueuedWrite. All lists them.
 type FollowUps = schema.FollowUps

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/crewtest"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/testing/crewtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // holdingProxy does something else before it passes a write on.

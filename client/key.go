@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // sending is what a call knows of its write's first try.

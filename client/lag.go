@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // A device places a write by its arrival, less the wait that it states. So a try that is held up must not arrive as if it were new.

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // lossyConn passes for a connection to another machine. Once it is dead, all that is written to it is lost.

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"sync"
 
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // Filter selects items. Its zero value selects all.

@@ -3,7 +3,7 @@ package client
 import (
 	"slices"
 
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // manyFloors is what FolderFloors adds to Floors.

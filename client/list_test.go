@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 func page(name, next string) http.HandlerFunc {

@@ -8,12 +8,12 @@ import (
 	"testing"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/crewtest"
-	"example.com/cairn/internal/identity"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/node"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/device/node"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/crewtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 func TestACorrectedPlaceStandsWithoutTheEarlierBody(t *testing.T) { // bug 1313

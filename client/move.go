@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"net/url"
 
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // Export writes the signed versions and deletions that the device holds, as a file for Import.

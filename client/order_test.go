@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 func header(name string) func(*http.Request) string {

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // Selection picks items by name, owner and place. Its zero value picks all.

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // maxReadTries bounds how often a read is sent again because its floor rose while it was under way.

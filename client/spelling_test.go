@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/crewtest"
-	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/testing/crewtest"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 const composed, decomposed = "M\u00fchle", "Mu\u0308hle"

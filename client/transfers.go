@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // Transfer is how far a large body has come.

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/nap"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/device/nap"
 )
 
 // Kinds of Event.

@@ -15,8 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/nap"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/device/nap"
 )
 
 // DefaultSettle is how long an unconfirmed write is repeated after its first try, unless WriteOptions say otherwise.

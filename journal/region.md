@@ -101,7 +101,7 @@ In 430 s the base had fetched 9,000 bodies, and still lacked 190,000 items.
 
 ## The simulator's memory
 
-At 200,000 items a device took 46 MB. Sharing the catalog, and [sparse tables](../internal/sparse/sparse.go) in demand, cache and exchange, made that 6.6 after 30 s among 800 devices. The tables changed no record of a short run of `small`, nor its time.
+At 200,000 items a device took 46 MB. Sharing the catalog, and [sparse tables](../internal/model/sparse/sparse.go) in demand, cache and exchange, made that 6.6 after 30 s among 800 devices. The tables changed no record of a short run of `small`, nor its time.
 Maps would have been as small, but the cache reads every item's demand in order.
 
 At full size, 38 GB were live after 120 s:

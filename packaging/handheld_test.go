@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // TestAHandheldRejoinsByItself boots Debian under emulation, with its own kernel, systemd, NetworkManager

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 func run(t *testing.T, dir, program string, args ...string) (string, error) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // The script runs against these in a network namespace of its own. The sleep counts virtual seconds, and ends it after ten minutes.

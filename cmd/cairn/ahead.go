@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/model/item"
 )
 
 // writesAhead are the device's earlier writes that may yet be saved. What a read gives of their items may not last.

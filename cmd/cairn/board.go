@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/board"
+	"example.com/cairn/internal/apps/board"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 type boardOptions struct {

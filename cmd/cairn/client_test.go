@@ -17,8 +17,8 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"example.com/cairn/internal/crewtest"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/crewtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"cairn": main}) }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/storage/disk"
 )
 
 // createDurably is disk.CreateAtOnce, and blames the command line for a file that cannot even be begun.

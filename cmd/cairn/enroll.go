@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cairn/internal/identity"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/model/item"
 )
 
 func init() {

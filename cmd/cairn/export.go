@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/archive"
-	"example.com/cairn/internal/identity"
-	"example.com/cairn/internal/node"
+	"example.com/cairn/internal/device/node"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/storage/archive"
 )
 
 type exportOptions struct {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/storage/archive"
 )
 
 // namedInSentence is how many owners or items a sentence names. --json has them all.

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/storage/archive"
 )
 
 // exportsAmong puts each folder's exports in its place.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/cairn/internal/crewtest"
+	"example.com/cairn/internal/testing/crewtest"
 )
 
 func TestAnExportNamesTheOwnersOfWhatIsNotHeld(t *testing.T) {

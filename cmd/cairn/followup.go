@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/board"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/apps/board"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/model/item"
 )
 
 // nameSubject has a follow-up say which version it is about, since its item's name may by now be another record's.

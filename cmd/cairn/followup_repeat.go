@@ -11,9 +11,9 @@ import (
 	"path/filepath"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/board"
-	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/apps/board"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/disk"
 )
 
 // firstTry is what a follow-up took from its user's reading, or a write from its device's position. A repeat is dated as its first try, so it must take neither anew.

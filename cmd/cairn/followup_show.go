@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // followUpsOf lists those of an item that has been read. The body is worth having without them, so a failure is only told.

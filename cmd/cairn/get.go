@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/storage/disk"
 )
 
 type getOptions struct {

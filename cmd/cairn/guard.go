@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // maxGuardedTries bounds how often a write is sent anew because what it was refused for has turned out to be no news to its user.

@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/crewtest"
-	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/identity"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/disk"
+	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/crewtest"
 )
 
 // leaveUnconfirmed gives a stopped device a write that it has signed, and not saved.

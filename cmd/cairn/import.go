@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/archive"
-	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/node"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/device/node"
+	"example.com/cairn/internal/storage/archive"
+	"example.com/cairn/internal/storage/disk"
+	"example.com/cairn/internal/storage/store"
 )
 
 func init() {

@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/archive"
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/cut"
-	"example.com/cairn/internal/identity"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/node"
-	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/device/node"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/archive"
+	"example.com/cairn/internal/storage/cut"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // couriers has two devices of one incident, in a working folder of its own. Bo's identity is in bo.id.

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 type keepOptions struct {

@@ -16,7 +16,7 @@ import (
 	"example.com/cairn/internal/lab/browsertest"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // inARow writes a scenario whose devices stand so many metres apart. The first owns one item.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"example.com/cairn/internal/policy"
+	"example.com/cairn/internal/core/cache/policy"
 )
 
 func addPolicyFlag(flags *pflag.FlagSet, name *string) {

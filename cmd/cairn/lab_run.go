@@ -14,11 +14,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.com/cairn/internal/core/cache/policy"
 	"example.com/cairn/internal/lab/emu"
 	"example.com/cairn/internal/lab/livemap"
 	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/policy"
 )
 
 // liveGCPercent makes collections rare, since each holds up a tick on a busy machine.

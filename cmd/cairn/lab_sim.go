@@ -13,10 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/cairn/internal/core/cache/policy"
 	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/policy"
 )
 
 // simProgressEvery is how much real time passes between lines of progress.

@@ -12,16 +12,16 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/cairn/internal/api"
-	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/identity"
-	"example.com/cairn/internal/node"
-	"example.com/cairn/internal/radio"
-	"example.com/cairn/internal/radio/gpsd"
-	"example.com/cairn/internal/radio/stream"
-	"example.com/cairn/internal/radio/udp"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/device/api"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/device/node"
+	"example.com/cairn/internal/device/radio"
+	"example.com/cairn/internal/device/radio/gpsd"
+	"example.com/cairn/internal/device/radio/stream"
+	"example.com/cairn/internal/device/radio/udp"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/storage/store"
 )
 
 type nodeOptions struct {

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"example.com/cairn/internal/api"
+	"example.com/cairn/internal/device/api"
 )
 
 // loadAccess reads who may use the API, and its certificate if it has one.

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/node"
+	"example.com/cairn/internal/device/node"
 )
 
 type linkOptions struct {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 
-	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/outbox"
+	"example.com/cairn/internal/device/outbox"
+	"example.com/cairn/internal/storage/disk"
 )
 
 // openOutbox works on a view of each folder. An earlier outbox that cannot be taken over is only reported, since the node must still start.

@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api"
-	"example.com/cairn/internal/node"
-	"example.com/cairn/internal/outbox"
-	"example.com/cairn/internal/tak"
+	"example.com/cairn/internal/apps/tak"
+	"example.com/cairn/internal/device/api"
+	"example.com/cairn/internal/device/node"
+	"example.com/cairn/internal/device/outbox"
 )
 
 type takOptions struct{ address, packagesAddress, authorityFile string }

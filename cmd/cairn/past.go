@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/storage/disk"
 )
 
 // A user's past with an item is the version that they were last shown or told "saved" of, and the keys of their

@@ -6,7 +6,7 @@ import (
 	"io"
 	"os"
 
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/model/item"
 )
 
 func readBodyArgument(s *session, name, file string) ([]byte, error) {

@@ -15,9 +15,9 @@ import (
 	"unicode/utf8"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/whereabouts"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/geo/whereabouts"
+	"example.com/cairn/internal/model/item"
 )
 
 // unchosenTypes are what an item has when its writer named no type, through the API or through curl.

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/model/item"
 )
 
 // folderFile is one file of a folder, and what became of it.

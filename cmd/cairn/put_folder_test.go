@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // deserted is a device whose neighbour walks off: the item "sent" has left it, and any other write finds it alone.

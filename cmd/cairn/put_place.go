@@ -12,9 +12,9 @@ import (
 	"unicode/utf8"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/usng"
-	"example.com/cairn/internal/whereabouts"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/geo/usng"
+	"example.com/cairn/internal/geo/whereabouts"
 )
 
 // firstFixWait lets a device that has just started get its position, which comes once a second.

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/board"
+	"example.com/cairn/internal/apps/board"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // recordOptions are for the commands that make up a body, and leave the rest to put.

@@ -3,7 +3,7 @@ package main
 import (
 	"time"
 
-	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/storage/archive"
 )
 
 // exporterClock is what the clock of an export's device showed when a version of that export was listed with this age.

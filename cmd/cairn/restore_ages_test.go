@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/storage/archive"
 )
 
 // Ten minutes have passed since the export, whatever the two clocks say.

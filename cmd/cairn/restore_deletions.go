@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/archive"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/archive"
 )
 
 // deleteAgain gives the device the export's deletions as they were signed. Where it cannot take one so, as under a revoked key,

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/storage/archive"
 )
 
 // busyAir is a device that refuses every read as channel-busy.

@@ -12,9 +12,9 @@ import (
 	"strings"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/archive"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/archive"
+	"example.com/cairn/internal/storage/store"
 )
 
 // unpacked is the part of an unpacked export that is to be restored. The index and

@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/archive"
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/whereabouts"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/geo/whereabouts"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/archive"
 )
 
 // restorer gives a device the items of an unpacked export.

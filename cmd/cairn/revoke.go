@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/model/identity"
 )
 
 func init() {

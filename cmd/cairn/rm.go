@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/model/item"
 )
 
 func init() {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/board"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/preview"
+	"example.com/cairn/internal/apps/board"
+	"example.com/cairn/internal/geo/preview"
+	"example.com/cairn/internal/model/item"
 )
 
 // Reads and writes leave their user's past with an item, and the notes below. Those are kept

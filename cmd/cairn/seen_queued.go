@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/board"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/apps/board"
+	"example.com/cairn/internal/model/item"
 )
 
 // A write in the outbox has no version, and so no floor. Notes among the floors say which of those a user has been shown, and what they have written.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/board"
+	"example.com/cairn/internal/apps/board"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // A read that fails to deliver its body has still raised the floor. These notes keep a follow-up from taking that for a reading.

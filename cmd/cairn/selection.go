@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 var errNoMatch = errors.New("this device knows of no such item; PREFIX is the start of a name, without the owner")

@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/identity"
-	"example.com/cairn/internal/node"
-	"example.com/cairn/internal/outbox"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/device/node"
+	"example.com/cairn/internal/device/outbox"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/storage/disk"
+	"example.com/cairn/internal/storage/store"
 )
 
 // stoppedDevice lets export and import work on a data folder, in place of a running node.

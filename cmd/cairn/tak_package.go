@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/tak"
+	"example.com/cairn/internal/apps/tak"
+	"example.com/cairn/internal/model/item"
 )
 
 func init() {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/nap"
+	"example.com/cairn/internal/device/nap"
+	"example.com/cairn/internal/model/item"
 )
 
 // transferring is waiting for a read or a write of one item. It adds how far a large body has come.

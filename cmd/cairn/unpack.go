@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/cairn/internal/archive"
-	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/storage/archive"
+	"example.com/cairn/internal/storage/disk"
 )
 
 type unpackOptions struct {

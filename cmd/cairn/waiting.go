@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/cairn/internal/nap"
+	"example.com/cairn/internal/device/nap"
 )
 
 const (

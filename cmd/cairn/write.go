@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/model/item"
 )
 
 // writeFlags are shared by put and rm.

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
 )
 
 // batchWrites is how many small bodies are saved at once, which hides the radio's round trips.

@@ -3,11 +3,11 @@ package core
 import (
 	"time"
 
-	"example.com/cairn/internal/holding"
-	"example.com/cairn/internal/identity"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/writing"
+	"example.com/cairn/internal/core/replica/holding"
+	"example.com/cairn/internal/core/write/writing"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // Clock is the time as the driver sees it.

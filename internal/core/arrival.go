@@ -3,11 +3,11 @@ package core
 import (
 	"time"
 
-	"example.com/cairn/internal/air"
-	"example.com/cairn/internal/chunks"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/core/replica/chunks"
+	"example.com/cairn/internal/core/transport/air"
+	"example.com/cairn/internal/core/transport/transfer"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // transferHost decides what becomes of the versions on the air.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/cairn/internal/holding"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/core/replica/holding"
+	"example.com/cairn/internal/model/wire"
 )
 
 const (

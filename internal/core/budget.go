@@ -3,7 +3,7 @@ package core
 import (
 	"math"
 
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
 )
 
 // LastBudget, as Config.BudgetBytes, stands for the one that NoteBudget last noted. If it never has, there is no limit.

@@ -1,8 +1,8 @@
 package core
 
 import (
-	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/core/transport/transfer"
+	"example.com/cairn/internal/model/wire"
 )
 
 // Carried returns the first 32 bits of the key of the first item that an opened frame has a piece of. It is for the lab's books.

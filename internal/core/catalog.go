@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // MaxPage bounds the items in one page of the catalog or of its changes.

@@ -3,7 +3,7 @@ package core
 import (
 	"cmp"
 
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
 )
 
 // rememberedArrivals is how far a watch may fall behind before it is reset.

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/chunks"
-	"example.com/cairn/internal/exchange"
-	"example.com/cairn/internal/holding"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/core/replica/chunks"
+	"example.com/cairn/internal/core/replica/holding"
+	"example.com/cairn/internal/core/transport/exchange"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // ErrChunkGone means that a chunk has left the device since its list was read.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/plan"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/core/cache/plan"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/presence"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/core/peers/presence"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/disk"
+	"example.com/cairn/internal/storage/store"
 )
 
 // diskWait is how long even a read with no wait of its own waits for the disk to make a version safe to serve.

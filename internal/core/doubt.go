@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/core/transport/transfer"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
 )
 
 // vouchedFor is how long after a device last had all of an owner's news its items cannot

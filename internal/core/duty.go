@@ -3,10 +3,10 @@ package core
 import (
 	"time"
 
-	"example.com/cairn/internal/cache"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/core/cache"
+	"example.com/cairn/internal/core/transport/transfer"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 const (

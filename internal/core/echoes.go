@@ -3,9 +3,9 @@ package core
 import (
 	"time"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/news"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/core/catalog/news"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // A hidden sender can drown the neighbours that have news, so that a start gets level with a stale one (news/unheard.go).

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"example.com/cairn/internal/chunks"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/core/replica/chunks"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // Export returns an item's current version or deletion and its age, if it is on this device.

@@ -1,6 +1,6 @@
 package core
 
-import "example.com/cairn/internal/item"
+import "example.com/cairn/internal/model/item"
 
 // FollowsItsNotice lends followsItsNotice to the tests that use the simulator.
 func (n *Node) FollowsItsNotice(owner, name string) bool {

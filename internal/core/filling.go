@@ -3,7 +3,7 @@ package core
 import (
 	"slices"
 
-	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/core/transport/air"
 )
 
 // A backlog of news goes before all copies. A large catalog's would so have every read in earshot refused for a minute.

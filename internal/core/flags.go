@@ -3,7 +3,7 @@ package core
 import (
 	"slices"
 
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
 )
 
 // flags holds one bit for each item.

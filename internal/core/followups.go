@@ -1,8 +1,8 @@
 package core
 
 import (
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // followUpIndex ties the catalog's follow-ups to the names that they follow. It is brought up to date when it is asked.

@@ -1,8 +1,8 @@
 package core
 
 import (
-	"example.com/cairn/internal/holding"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/core/replica/holding"
+	"example.com/cairn/internal/model/item"
 )
 
 // Holdup says what keeps a handover from its end.

@@ -3,8 +3,8 @@ package core
 import (
 	"slices"
 
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/core/transport/transfer"
+	"example.com/cairn/internal/storage/store"
 )
 
 // holdings turns changes of the store and the catalog into one report for each item and step.

@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/core/cache/plan"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/noise"
-	"example.com/cairn/internal/plan"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/noise"
 )
 
 var hazards = core.Selection{Prefix: "hazards/"}

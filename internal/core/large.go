@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/chunks"
-	"example.com/cairn/internal/holding"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/core/replica/chunks"
+	"example.com/cairn/internal/core/replica/holding"
+	"example.com/cairn/internal/core/transport/transfer"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
 )
 
 const (

@@ -3,8 +3,8 @@ package core
 import (
 	"slices"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // lookedUp is the news.Items of a node.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/wire"
-	"example.com/cairn/internal/writing"
+	"example.com/cairn/internal/core/write/writing"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
 )
 
 // A device whose data is in memory is no disk, so its writes are called saved only once two others have them.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/model/item"
 )
 
 // mismatchFor is how long a device of another radio format is reported after its last frame.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/model/identity"
 )
 
 func TestADeviceOfAnotherFormatThatOwnsNothingCanBeFound(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"sort"
 	"strings"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // nameIndex is the catalog in order of fullName. It is built at the first listing.

@@ -5,10 +5,10 @@ import (
 	"testing"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/model/item"
 )
 
 func TestNamesThatLookTheSameAreFoundButNeverMerge(t *testing.T) {

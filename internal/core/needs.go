@@ -3,10 +3,10 @@ package core
 import (
 	"time"
 
-	"example.com/cairn/internal/air"
-	"example.com/cairn/internal/exchange"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/core/transport/air"
+	"example.com/cairn/internal/core/transport/exchange"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
 )
 
 const (

@@ -3,9 +3,9 @@ package core
 import (
 	"time"
 
-	"example.com/cairn/internal/air"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/core/transport/air"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // Every neighbour hears a repair, but one whose cache is full would drop it. If its taker then fails, all of it must be sent again.

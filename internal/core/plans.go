@@ -1,8 +1,8 @@
 package core
 
 import (
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/core/transport/transfer"
+	"example.com/cairn/internal/storage/store"
 )
 
 // inGroup reports whether another member of the radio's group holds an item's current version.

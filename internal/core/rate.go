@@ -3,7 +3,7 @@ package core
 import (
 	"time"
 
-	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/core/transport/transfer"
 )
 
 // MinBitsPerSecond is the slowest channel on which news crosses an island within a minute.

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"example.com/cairn/internal/chunks"
-	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/plan"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/core/cache/plan"
+	"example.com/cairn/internal/core/replica/chunks"
+	"example.com/cairn/internal/storage/disk"
+	"example.com/cairn/internal/storage/store"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/cairn/internal/identity"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/revoke"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/core/catalog/revoke"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
 )
 
 // ErrRevoked means that a version is not taken, because nothing shows that it was signed before its device was lost.

@@ -1,6 +1,6 @@
 package core
 
-import "example.com/cairn/internal/store"
+import "example.com/cairn/internal/storage/store"
 
 // holderHasGone reports whether the air was free, and yet no holder has been heard. Links and inventories
 // outlast their device by many seconds, in which a miss must not be blamed on a busy channel.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // lastsHorizon is the time over which Status gives the chance that a link holds.

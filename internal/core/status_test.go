@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/model/wire"
 )
 
 func TestANeighbourThatOwnsAnItemIsNamedAsSoonAsItIsHeard(t *testing.T) {

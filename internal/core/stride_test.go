@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/model/item"
 )
 
 // In each pause a name comes, and in every tenth another listing runs. The first pauses fall within the sorting.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
 )
 
 // A transfer's pace is that of about its last paceOver. One that has not moved for stalledAfter has none.

@@ -1,6 +1,6 @@
 package core
 
-import "example.com/cairn/internal/wire"
+import "example.com/cairn/internal/model/wire"
 
 // hearTwin takes a frame that has this device's name and another session.
 // A live twin is no neighbour, but it may be the only way for news.

@@ -4,15 +4,15 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/cache"
-	"example.com/cairn/internal/exchange"
-	"example.com/cairn/internal/holding"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/presence"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/uplink"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/core/cache"
+	"example.com/cairn/internal/core/peers/presence"
+	"example.com/cairn/internal/core/replica/holding"
+	"example.com/cairn/internal/core/transport/exchange"
+	"example.com/cairn/internal/core/transport/transfer"
+	"example.com/cairn/internal/core/transport/uplink"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
 )
 
 // The types and limits of links over IP.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/order"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/writing"
+	"example.com/cairn/internal/core/write/order"
+	"example.com/cairn/internal/core/write/writing"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // AgeError is how far out an age may be.

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 const (
@@ -32,11 +32,11 @@ var plantedBugs = []struct {
 	want                rule
 	run                 string
 }{
-	{"acknowledge before the backup", "writing", "stepPlacing", `if t.sealed != nil { wr.settle(t.write); return }`, ackedEarly, search},
-	{"skip an fsync", "store", "syncDir", `return nil`, letGoEarly, search},
-	{"skip a body's fsync", "disk/fake", "SyncEach", `return nil`, letGoEarly, search},
+	{"acknowledge before the backup", "core/write/writing", "stepPlacing", `if t.sealed != nil { wr.settle(t.write); return }`, ackedEarly, search},
+	{"skip an fsync", "storage/store", "syncDir", `return nil`, letGoEarly, search},
+	{"skip a body's fsync", "storage/disk/fake", "SyncEach", `return nil`, letGoEarly, search},
 	{"ignore the floor", "core", "Read", `r.Min = 0`, belowFloor, search},
-	{"mix two versions' pieces", "transfer", "deliver", `
+	{"mix two versions' pieces", "core/transport/transfer", "deliver", `
 		if i, ok := t.Store.Find(s.Key()); ok {
 			held, _ := t.Store.Held(i)
 			if old, err := t.Store.Get(i, held.Version); err == nil {
@@ -44,19 +44,19 @@ var plantedBugs = []struct {
 				copy(s.Stored[:len(s.Stored)/2], old.Stored)
 			}
 		}`, neverWritten, search},
-	{"evict a backup", "cache", "evictable", `_, ok := c.store.Held(i); return ok && !c.own(i)`, letGoEarly, search},
-	{"never replace a lost backup", "holding", "needsTwo", `return false`, aloneAtEnd, search},
-	{"drop a displaced body", "holding", "Apply", `if fate == history.Displaced { fate = history.Spent }`, displacedLost, search},
-	{"leave a displaced body on one disk", "holding", "needsTwo", `return s.shelf.current(b)`, displacedAlone, longSearch},
-	{"leave the higher number on top", "order", "Resolve", `for n := range saved { saved[n].Ticket, saved[n].Trust = nil, history.SetBack }`, latestNotOnTop, midSearch},
-	{"erase nothing under a deletion", "holding", "letGo", `if s.Store.Entry(b.Index).Deleted && b.Role != store.Copy { s.Apply(b, history.Displaced); return }`, notErased, search},
-	{"date a write from its second signing", "writing", "signAgain", `top.At = wr.Now`, wrongAge, longSearch},
-	{"take a repeat for a new write", "writing", "Write", `r.IdempotencyKey = ""`, latestNotOnTop, search},
-	{"let every repeat go over the tip", "order", "place", `return later`, savedOverLater, search},
-	{"flag no conflict", "order", "prove", `return earlier`, conflictUntold, midSearch},
-	{"forget what a write has replaced", "history", "Outlives", `return false`, needlessConflict, search},
-	{"stop the news", "news", "HearNotices", `return`, stillServing, search},
-	{"hear no want", "exchange", "HearWants", `return`, starved, busyReaders},
+	{"evict a backup", "core/cache", "evictable", `_, ok := c.store.Held(i); return ok && !c.own(i)`, letGoEarly, search},
+	{"never replace a lost backup", "core/replica/holding", "needsTwo", `return false`, aloneAtEnd, search},
+	{"drop a displaced body", "core/replica/holding", "Apply", `if fate == history.Displaced { fate = history.Spent }`, displacedLost, search},
+	{"leave a displaced body on one disk", "core/replica/holding", "needsTwo", `return s.shelf.current(b)`, displacedAlone, longSearch},
+	{"leave the higher number on top", "core/write/order", "Resolve", `for n := range saved { saved[n].Ticket, saved[n].Trust = nil, history.SetBack }`, latestNotOnTop, midSearch},
+	{"erase nothing under a deletion", "core/replica/holding", "letGo", `if s.Store.Entry(b.Index).Deleted && b.Role != store.Copy { s.Apply(b, history.Displaced); return }`, notErased, search},
+	{"date a write from its second signing", "core/write/writing", "signAgain", `top.At = wr.Now`, wrongAge, longSearch},
+	{"take a repeat for a new write", "core/write/writing", "Write", `r.IdempotencyKey = ""`, latestNotOnTop, search},
+	{"let every repeat go over the tip", "core/write/order", "place", `return later`, savedOverLater, search},
+	{"flag no conflict", "core/write/order", "prove", `return earlier`, conflictUntold, midSearch},
+	{"forget what a write has replaced", "model/history", "Outlives", `return false`, needlessConflict, search},
+	{"stop the news", "core/catalog/news", "HearNotices", `return`, stillServing, search},
+	{"hear no want", "core/transport/exchange", "HearWants", `return`, starved, busyReaders},
 	{"overrun the budget by a tenth", "core", "assemble", `n.config.BudgetBytes += n.config.BudgetBytes / 10`, overBudget, tightBudget},
 }
 

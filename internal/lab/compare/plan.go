@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/cairn/internal/core/cache/policy"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/policy"
 )
 
 // plainSuffix after a policy's name runs it without overhearing or yielding.

@@ -6,7 +6,7 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
 )
 
 // bursts reads the frames on the air with the incident's key, and joins each device's pieces of one item.

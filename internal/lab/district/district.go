@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"example.com/cairn/internal/identity"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // District is a scenario with its devices enrolled. It never changes, so goroutines may share it.

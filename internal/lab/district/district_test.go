@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/disk/fake"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/disk"
+	"example.com/cairn/internal/storage/disk/fake"
+	"example.com/cairn/internal/storage/store"
 )
 
 // threeInLine has items 0 and 1 on device 0 and item 2 on device 2. Item 1 does not exist yet.

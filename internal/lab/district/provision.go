@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/chunks"
-	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/disk/fake"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/core/replica/chunks"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/pack"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/disk"
+	"example.com/cairn/internal/storage/disk/fake"
+	"example.com/cairn/internal/storage/pack"
+	"example.com/cairn/internal/storage/store"
 )
 
 // HeadStart is how long before time 0 the data folders are dated, so that nodes can start before it.

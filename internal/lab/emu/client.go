@@ -14,10 +14,10 @@ import (
 	"sync"
 	"time"
 
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/device/nap"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/nap"
+	"example.com/cairn/internal/model/item"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/cairn/internal/device/nap"
+	"example.com/cairn/internal/device/radio"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/nap"
-	"example.com/cairn/internal/radio"
 )
 
 // driftPerTick lets the estimate follow a hub whose clock is up to 500 ppm slower.

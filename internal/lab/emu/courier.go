@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/radio"
+	"example.com/cairn/internal/device/radio"
 )
 
 // devicesPerCourier spreads a tick over cores: each write also wakes a process.

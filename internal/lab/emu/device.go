@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/cairn/internal/device/radio"
+	"example.com/cairn/internal/device/radio/stream"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/loopback"
-	"example.com/cairn/internal/radio"
-	"example.com/cairn/internal/radio/stream"
+	"example.com/cairn/internal/testing/loopback"
 )
 
 // device is one device of a part, across its processes.

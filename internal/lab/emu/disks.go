@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/loopback"
+	"example.com/cairn/internal/storage/disk"
+	"example.com/cairn/internal/testing/loopback"
 )
 
 // prepareDisks gives each device its port and its folder: as at time 0, or as

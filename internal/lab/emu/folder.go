@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/storage/disk"
 )
 
 const (

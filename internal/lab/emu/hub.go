@@ -11,10 +11,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.com/cairn/internal/device/radio"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/radio"
 )
 
 const (

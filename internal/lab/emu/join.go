@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/cairn/internal/nap"
-	"example.com/cairn/internal/radio"
+	"example.com/cairn/internal/device/nap"
+	"example.com/cairn/internal/device/radio"
 )
 
 const (

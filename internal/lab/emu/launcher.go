@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/cairn/internal/radio/stream"
+	"example.com/cairn/internal/device/radio/stream"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/model/item"
 )
 
 // What the hub and a part say to each other. None of it is a command: a part

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/cairn/internal/device/nap"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/nap"
 )
 
 const measureEvery = 5 * time.Second

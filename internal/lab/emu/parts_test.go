@@ -12,7 +12,7 @@ import (
 
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/loopback"
+	"example.com/cairn/internal/testing/loopback"
 )
 
 // machines starts the parts of one run on loopback, each with folders of its own.

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"example.com/cairn/internal/device/nap"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/loopback"
-	"example.com/cairn/internal/nap"
+	"example.com/cairn/internal/testing/loopback"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/cairn/internal/device/radio/stream"
 	"example.com/cairn/internal/lab/machine"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/radio/stream"
 )
 
 // maxLoggedLines bounds what one process can put in the log.

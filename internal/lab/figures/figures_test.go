@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 const root = "../../.."

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/model/item"
 )
 
 // degrees returns a point of a geographic trace.

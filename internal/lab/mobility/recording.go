@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/model/item"
 )
 
 // What no crew does between two fixes. A receiver that has no fix yet does:

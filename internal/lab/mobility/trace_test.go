@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/model/item"
 )
 
 // readFiles reads pairs of name and content as one trace. A .params file is only put beside the others.

@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/model/item"
 )
 
 // maxWaypoints bounds the memory of a generated movement, at 32 bytes each.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/mobility"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 func mustLoad(t testing.TB, name string, settings ...string) *Scenario {

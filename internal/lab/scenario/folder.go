@@ -14,9 +14,9 @@ import (
 	"strings"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/textfile"
+	"example.com/cairn/internal/model/item"
 )
 
 // Limits on a scenario's numbers.

@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/textfile"
+	"example.com/cairn/internal/model/item"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/model/item"
 )
 
 // Scenario is everything that a run plays. Devices and items are numbered from

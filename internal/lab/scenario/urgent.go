@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/model/item"
 )
 
 const (

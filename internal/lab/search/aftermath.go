@@ -6,7 +6,7 @@ import (
 	"example.com/cairn/internal/lab/check"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
 )
 
 // aftermath follows a wide plan's calm. Owners settle their conflicts, batteries run low, and there is a second calm.

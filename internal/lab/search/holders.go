@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
 )
 
 // This file draws what tries the holders: handovers, rotten chunks, full cards, and reads that take an older version.

@@ -4,16 +4,16 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/core/replica/chunks"
 	"example.com/cairn/internal/lab/check"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/disk"
+	"example.com/cairn/internal/storage/store"
 )
 
 // knownWithin is how old the word may be on which a handover says "safe": a stocktake, and the time for which that counts.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/check"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // onImage is a body that was pending on a disk when that was put back.

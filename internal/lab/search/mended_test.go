@@ -3,7 +3,7 @@ package search
 import (
 	"testing"
 
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // A change to the node may redraw these seeds, so the bugs of the product have stories too.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"example.com/cairn/internal/knownbug"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // A change to the node may redraw these, so a pass proves no fix.

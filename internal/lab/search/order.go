@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/model/item"
 )
 
 // orderStream is the random stream of these draws, which leave the rest of a seed's plan as it is.

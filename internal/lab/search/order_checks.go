@@ -3,15 +3,15 @@ package search
 import (
 	"slices"
 
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/core/write/order"
+	"example.com/cairn/internal/core/write/writing"
+	"example.com/cairn/internal/device/outbox"
 	"example.com/cairn/internal/lab/check"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/order"
-	"example.com/cairn/internal/outbox"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/writing"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // These checks read copies of an owner's disk, after each step in which one of its writes is answered or leaves its outbox.

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"testing"
 
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 func TestSeedsOfOrderBreakNoPromise(t *testing.T) {

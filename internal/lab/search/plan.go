@@ -11,10 +11,10 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/core/cache/policy"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/policy"
+	"example.com/cairn/internal/model/item"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
 )
 
 // Play runs a plan and checks it. Its records go to dir, unless that is empty.

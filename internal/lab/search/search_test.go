@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"testing"
 
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 func TestSeedsBreakNoPromise(t *testing.T) {

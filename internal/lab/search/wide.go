@@ -3,9 +3,9 @@ package search
 import (
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/model/item"
 )
 
 // This file draws what only a wide plan has.

@@ -11,8 +11,8 @@ import (
 	"github.com/paulmach/orb/geojson"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/model/item"
 )
 
 // records lie at blocks from the town's middle. Somebody else has moved on those that have a later status.

@@ -12,9 +12,9 @@ import (
 	"github.com/paulmach/orb/geojson"
 	"github.com/paulmach/orb/maptile"
 
-	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/basemap"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/geo/basemap"
+	"example.com/cairn/internal/model/item"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/core/write/writing"
+	"example.com/cairn/internal/device/outbox"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/outbox"
-	"example.com/cairn/internal/writing"
 )
 
 // hangUp is a write whose client has gone.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/storage/disk"
 )
 
 // stalledSync is the time of a sync from which a disk counts as bad: no write fits into a client's wait.

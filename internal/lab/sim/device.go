@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/disk/fake"
-	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/storage/disk/fake"
 )
 
 // maxStepsPerTick keeps time passing even if a node and an instant disk answer each other for ever.

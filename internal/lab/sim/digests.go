@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"sync/atomic"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/model/item"
 )
 
 // digests remembers, by item, the last two bodies that were hashed. The disks

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/disk/fake"
+	"example.com/cairn/internal/storage/store"
 )
 
 var errPowerLoss = errors.New("the power failed")

@@ -11,7 +11,7 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
 )
 
 func TestAStoppedOrPausedDeviceIsDown(t *testing.T) {

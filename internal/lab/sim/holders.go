@@ -2,8 +2,8 @@ package sim
 
 import (
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/model/item"
 )
 
 // HandOver is one call of a handover to all other devices, and reports whether it is safe to switch off.

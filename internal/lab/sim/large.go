@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/cut"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/cut"
 )
 
 var (

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/core/write/order"
+	"example.com/cairn/internal/core/write/writing"
+	"example.com/cairn/internal/device/outbox"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/order"
-	"example.com/cairn/internal/outbox"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/writing"
+	"example.com/cairn/internal/storage/disk/fake"
+	"example.com/cairn/internal/storage/store"
 )
 
 // queue is a device's real outbox. It is opened only once a client has asked to queue a write there.

@@ -18,14 +18,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/core/cache/policy"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/policy"
+	"example.com/cairn/internal/storage/disk/fake"
 )
 
 // devicesPerWorker is the fewest devices that are worth a goroutine of their own.

@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/noise"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // beginAbroad returns once two crews have met and parted, and the second has the first's new map pinned.

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/core/cache/policy"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/policy"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // addCrew stands so many more devices in a ring of 10 m around a place, and returns their numbers.

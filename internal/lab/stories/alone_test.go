@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/writing"
 )
 
 // expectQuickRefusals checks that writes which have just been sent are all told within a second that the owner is alone.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 // beginPairApart has a version's only two holders part, each with one device that lacks it.

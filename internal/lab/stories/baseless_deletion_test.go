@@ -7,7 +7,7 @@ import (
 
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // deleteAfterWipe has a note edited so often, and deleted with no base some time after its owner has lost its disk.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/core/cache/plan"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/plan"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // nameCrew has the first of the members say that they go together.

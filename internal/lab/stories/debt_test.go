@@ -6,7 +6,7 @@ import (
 
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // The maps start on two holders, as after an upgrade. Reads never leave the air idle, and no lost disk has made anybody wary.

@@ -8,7 +8,7 @@ import (
 
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
 )
 
 // spoilVersion damages or loses the file of a version.

@@ -6,7 +6,7 @@ import (
 
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
 )
 
 func TestADeviceThatNoNewsReachesWithholdsItsCopies(t *testing.T) {

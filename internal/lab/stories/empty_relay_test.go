@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core/catalog/news"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/news"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // Two pairs are out of each other's reach until relays are switched on between them. Those need minutes for the catalog.

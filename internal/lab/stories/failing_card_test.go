@@ -7,7 +7,7 @@ import (
 
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/testing/noise"
 )
 
 func TestAFullSlowCardRefusesAQueuedWrite(t *testing.T) { // bug 1286

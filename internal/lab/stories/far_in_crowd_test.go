@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // This is the black box's audit, on half of its crowd. The notes that have to travel need about 7 s of the air.

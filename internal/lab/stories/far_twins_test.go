@@ -10,7 +10,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
 )
 
 func TestTwinsSeveralHopsApartAtASiteWithNoLinkNoticeEachOther(t *testing.T) {

@@ -7,16 +7,16 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 func TestFalseNewsOfAnAbsentOwnersItemEndsWithARevocation(t *testing.T) {

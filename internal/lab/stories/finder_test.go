@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/identity"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
 )
 
 // deleteAtTheTop has a finder delete the note under the highest version that others accept of its key.

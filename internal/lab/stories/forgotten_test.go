@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/writing"
 )
 
 // forgetFarFromTheBackup saves two writes, which only the backup knows of, and has the owner lose them at the far end of a chain.

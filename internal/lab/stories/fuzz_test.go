@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
 )
 
 // A device that has the radio key can lie about anything but a version's bytes.

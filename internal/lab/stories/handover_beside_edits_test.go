@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // Bug 1503.

@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/model/item"
 )
 
 func (s story) handsOverTo(leaves, stays int) func() bool {

@@ -3,8 +3,8 @@ package stories
 import (
 	"testing"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/model/item"
 )
 
 func TestAWriteGoesBeforeTheCopiesOfAWaitingHandoverWhichThenFails(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/model/item"
 )
 
 func TestAHeldUpWriteKeepsACorrectionThatItsOwnerHasForgotten(t *testing.T) { // bug 1410

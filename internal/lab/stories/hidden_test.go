@@ -12,7 +12,7 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // A crew writes flat out 148 m from one end of a link, and too far from the other end to be sensed there.

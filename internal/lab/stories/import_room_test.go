@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 // Bug 1461.

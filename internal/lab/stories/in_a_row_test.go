@@ -6,7 +6,7 @@ import (
 
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
 )
 
 // Bug 860. On this channel a note and its want take 0.1 s, and the allowance pays for a want in 0.8 s.

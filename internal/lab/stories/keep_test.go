@@ -11,8 +11,8 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 func (s story) keep(device int, prefix string) (lacks func() int) {

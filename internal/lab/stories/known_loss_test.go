@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/writing"
 )
 
 // forEachKnownLoss is forEachForgetting with a harbour that tells the wiped owner of a version, and holds none.

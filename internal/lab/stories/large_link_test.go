@@ -6,14 +6,14 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // readWhileMoving reads as the client does if it is given no wait, and returns the last try.

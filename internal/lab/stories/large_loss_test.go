@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/holding"
+	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/noise"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // These stories lose, on every seed, a frame that the radio loses only now and then.

@@ -12,7 +12,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/testing/noise"
 )
 
 const smallBudget = 2_000_000

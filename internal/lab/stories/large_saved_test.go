@@ -8,8 +8,8 @@ import (
 
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/noise"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // The checker sees only the list, so it cannot tell whether "saved" waited for the chunks.

@@ -10,17 +10,17 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/core/transport/transfer"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/noise"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/longtest"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // To the checker a large body is its list, which counts as pinned only with all its chunks. The stories compare the bytes.

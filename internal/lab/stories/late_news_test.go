@@ -13,8 +13,8 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // peek reads what a device has at hand.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // Nobody reads the boards any more, so at its usual worth their refresh is under the price that the reads of notes set.

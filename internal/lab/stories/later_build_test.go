@@ -6,7 +6,7 @@ import (
 
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
 )
 
 // A later release adds to a message by sending one of a new kind beside it, and to custody's talk by a new op.

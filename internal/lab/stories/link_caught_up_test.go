@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // Bug 1481. A silence shows that only after 12 s.

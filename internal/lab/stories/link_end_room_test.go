@@ -10,7 +10,7 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
 )
 
 func TestAnAbandonedTransferGivesWayToALinkOnADeviceFullOfBackups(t *testing.T) { // bug 1425

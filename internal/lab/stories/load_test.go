@@ -6,7 +6,7 @@ import (
 
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // In each of these, retries and repeats once took the air from everything else.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 // revokeStrangers lengthens the list by so many names, before any device has it.

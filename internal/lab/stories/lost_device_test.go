@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/identity"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // base has the keys of a story's incident.

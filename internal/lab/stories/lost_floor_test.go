@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 func TestAReaderOfAVersionThatIsLostWithItsCrewCanReadAgain(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // Links flap and the air is always busy, but news gets everywhere in seconds. One false alarm in an island is enough to fail.

@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 func TestACopyIsPinnedOnceBothItsHoldersAreGoneForGood(t *testing.T) {

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 // Twelve layers of 100 KB are written, and a device that has heard only their news must find room for all in 600 KB.

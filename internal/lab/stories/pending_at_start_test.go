@@ -8,7 +8,7 @@ import (
 
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
 )
 
 func TestABackupServesNothingBelowWhatACrashHasLeftPending(t *testing.T) { // bug 1414

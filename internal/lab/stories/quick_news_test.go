@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/mobility"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // The edit's body is still on the air near its owner, where it hides some of the notices' frames.

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // Two devices back each other up, until the reader's budget has less left than the map takes.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // readBesideRepair reports whether a neighbour's note can be read while so many maps are repaired.

@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/core/cache/policy"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/policy"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // holding counts the pairs of one of the devices and one of the items whose body lies on it.

@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // filesOf returns, for each item, the devices that have a file of it. Unlike Holders it checks no bytes, so it is quick enough to poll.

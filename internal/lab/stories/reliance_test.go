@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/noise"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // These stories ask whether a device counts as a holder. Most are told under lru, which makes no thirds on idle air.

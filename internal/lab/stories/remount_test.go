@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
 )
 
 func TestKeptCopiesThatARemountHasLostAreMissedAndFetchedAgain(t *testing.T) {

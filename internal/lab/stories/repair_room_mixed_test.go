@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/testing/longtest"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // Bug 1476. What remains of it shows in about one round of two hundred, so only one may fail.

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/testing/longtest"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // fillAndLoseOne has a crew save photos until none is taken, and then lose a device for good.

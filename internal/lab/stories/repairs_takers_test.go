@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/holding"
+	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/noise"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/longtest"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // loseBackup wipes the backup, and returns once the owner has sent a piece of a repair.

@@ -3,9 +3,9 @@ package stories
 import (
 	"testing"
 
+	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/writing"
 )
 
 // repeater is a kind of client, named by what its repeats say beside their key.

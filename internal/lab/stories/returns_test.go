@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/model/item"
 )
 
 func TestADeviceReturnsAfterAWeekWithANoteThatWasDeleted(t *testing.T) {

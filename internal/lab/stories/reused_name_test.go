@@ -8,7 +8,7 @@ import (
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // Bug 1005. The new body does not fit the returning devices, so nothing takes the old one's place.

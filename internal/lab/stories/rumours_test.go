@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
 )
 
 // spreadRumour tells every device of a version of the note that nobody has signed.

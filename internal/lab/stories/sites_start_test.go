@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // A start on an old disk must wait for every link, since only one of them may lead to what it has forgotten.

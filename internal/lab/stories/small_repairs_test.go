@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // The notes are 1.5 MB with their commits, which is a few seconds of the air. What takes the time is a handshake for each.

@@ -2,9 +2,9 @@ package stories
 
 import (
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/presence"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/core/peers/presence"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
 )
 
 var speakerID = item.IDOf("speaker")

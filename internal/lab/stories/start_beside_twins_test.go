@@ -6,7 +6,7 @@ import (
 
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
 )
 
 // Two devices have the colleague's name, and hear only the one that starts. The one with less has an edit, whose first notices are lost.

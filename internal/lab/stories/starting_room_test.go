@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/writing"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 func TestAWriteWaitsForAStartingNeighbourThatHasRoom(t *testing.T) {

@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/core/transport/air"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/longtest"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // Each edit makes the others forget who holds the item. Edits that keep step with a device's ticks must not hide the holders for ever.

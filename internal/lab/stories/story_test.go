@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core/cache/policy"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/policy"
 )
 
 // The cast. Every item starts on the owner and on the device nearest to it.

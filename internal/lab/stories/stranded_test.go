@@ -8,7 +8,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/testing/noise"
 )
 
 func TestPhotosWhoseTakerHasLeftHoldUpNoOther(t *testing.T) { // bug 1416

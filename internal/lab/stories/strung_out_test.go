@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // A relay in the middle of its group hears no other group, and has no worth of its own to add to a chunk's want.

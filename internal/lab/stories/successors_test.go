@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // These stories follow a version beyond the end of its first holders.

@@ -11,8 +11,8 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/noise"
-	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/noise"
 )
 
 // In these, something stands between a version that has lost a holder and its repair.

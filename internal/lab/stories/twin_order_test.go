@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 // The owner never hears its twin, and gets its version from a holder that has restarted, so the age is a guess.

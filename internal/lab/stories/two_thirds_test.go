@@ -8,7 +8,7 @@ import (
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
 )
 
 // Bug 1489. While the owner is unheard, the third gives the version to the backup, which has lost it with an old disk.

@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/writing"
 )
 
 // forgetting is a way for an owner to lose the keys of its last writes.

@@ -9,8 +9,8 @@ import (
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
 )
 
 func TestReadyCountsNoTornCopy(t *testing.T) {

@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/writing"
+	"example.com/cairn/internal/model/item"
 )
 
 var writers = []struct {

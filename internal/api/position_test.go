@@ -1,5 +1,0 @@
-package api
-
-import "example.com/cairn/internal/item"
-
-func (*scripted) TellPlace(item.Place) {}

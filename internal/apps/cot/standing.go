@@ -1,0 +1,100 @@
+package cot
+
+import (
+	"cmp"
+	"net/url"
+	"slices"
+	"strings"
+
+	"example.com/cairn/internal/device/api/schema"
+)
+
+// Standing is the one rule for what holds of a subject. It rests on the items alone, so all devices agree.
+//
+// The first word stands. Any others disagree with it, and have to be shown too: no writer has seen them and replaced them.
+// Of such words the safest stands, and of those the latest by its writer's clock.
+func Standing(words []Word) []Word {
+	open := slices.DeleteFunc(slices.Clone(words), func(w Word) bool { return IsReplaced(w, words) })
+	if len(open) == 0 { // only types that were written by hand can replace each other
+		open = slices.Clone(words)
+	}
+	slices.SortFunc(open, func(a, b Word) int { return compareTimes(b, a) })
+	rest := open
+	if len(open) > 0 && !open[0].aware && !open[0].IsRemoved() { // its writer could only go by the time
+		rest = open[1:]
+	}
+	slices.SortStableFunc(rest, func(a, b Word) int { return b.safety() - a.safety() })
+	var standing []Word
+	for _, w := range open {
+		if !slices.ContainsFunc(standing, w.AddsNothingTo) {
+			standing = append(standing, w)
+		}
+	}
+	return standing
+}
+
+// OnMap is Standing for one who sees what is sent to anybody. A deletion for some takes away only what no other client was sent.
+func OnMap(words []Word) []Word {
+	endsForSome := func(w Word) bool { return w.Kind == Ending && len(w.audience()) > 0 }
+	return slices.DeleteFunc(Standing(slices.DeleteFunc(slices.Clone(words), endsForSome)), func(w Word) bool {
+		return slices.ContainsFunc(words, func(ending Word) bool { return endsForSome(ending) && ending.replaces(w) && ending.reachesAllOf(w) })
+	})
+}
+
+// IsReplaced reports whether any of the words has replaced w.
+func IsReplaced(w Word, words []Word) bool {
+	return slices.ContainsFunc(words, func(other Word) bool { return other.replaces(w) })
+}
+
+// IsSettled reports whether w has been replaced for every client that it was for.
+func IsSettled(w Word, words []Word) bool {
+	return slices.ContainsFunc(words, func(other Word) bool {
+		return other.replaces(w) && (len(other.audience()) == 0 || other.reachesAllOf(w))
+	})
+}
+
+func (w Word) replaces(old Word) bool {
+	switch {
+	case w.fate == withdrawn || w.sharesItemWith(old):
+		return false
+	case slices.Contains(w.seen, old.id) || w.replacesByTrace(old):
+		return true
+	case w.fate == removed && w.aware && old.fate == stored && w.wasCopyOf(old):
+		return !slices.Contains(old.seen, w.id)
+	case !w.aware: // an earlier release has only the time to say so. One of unknown time may be the later
+		return !old.At.IsZero() && compareTimes(w, old) > 0
+	case w.latest && w.home != old.home && w.FollowsOwn(old): // a client knows what it has said itself
+		return !slices.Contains(old.seen, w.id) && (w.fate == stored || w.At.After(old.At) || len(old.seen) == 0) // a removed word has lost its id
+	case !w.At.After(old.At) || !old.aware:
+		return false
+	case old.Kind == Track: // it may have waited for its turn, where nobody could name it
+		return w.Owner == old.Owner || w.Kind == Ending && w.fate == stored
+	default: // each version of an item is dated after the last
+		return w.home != "" && w.home == old.home
+	}
+}
+
+func compareTimes(a, b Word) int {
+	return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Name, b.Name))
+}
+
+func (w Word) safety() int { return strings.IndexByte(bySafety, byte(w.Kind)) }
+
+// AddsNothingTo holds for a word that is no disagreement with a safer or later one. Tracks and receipts come from many sides at once.
+func (w Word) AddsNothingTo(shown Word) bool {
+	passes := func(w Word) bool { return w.Kind == Track || w.Kind == Message }
+	return w.IsRemoved() || passes(w) || w.Says != "" && w.Says == shown.Says || w.Kind == Ending && (shown.Kind == Ending || passes(shown))
+}
+
+func (w Word) reachesAllOf(other Word) bool {
+	reached, wanted := w.audience(), other.audience()
+	return len(wanted) > 0 && !slices.ContainsFunc(wanted, func(name string) bool { return !slices.Contains(reached, name) })
+}
+
+// audience is empty for a word to all. An earlier release took TAK's name for everybody for an addressee.
+func (w Word) audience() []string {
+	if names := schema.EventAudience(w.Name); !slices.Contains(names, url.PathEscape(everybody)) {
+		return names
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package tak
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/apps/cot"
+)
+
+// firstAge is that of a version's word, which a change of urgency does not renew.
+func firstAge(age time.Duration, same *client.SameAs) time.Duration {
+	if same != nil {
+		age += millis(same.EarlierMs)
+	}
+	return age
+}
+
+func restsOnAges(all map[itemID]record) bool {
+	for _, r := range all {
+		for _, old := range all {
+			if r.word.RestsOnAges(old.word) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (p *picture) subjectsByAge() []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Collect(maps.Keys(p.byAge))
+}
+
+// followAges keeps the clients in step with the map when a guessed age gives way to a measured one.
+func (s *Server) followAges(ctx context.Context) error {
+	for _, subject := range s.shared.subjectsByAge() {
+		if err := s.ageAnew(ctx, subject); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Server) ageAnew(ctx context.Context, subject string) error {
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
+	all := s.shared.records(subject)
+	stood := cot.Standing(all.words())
+	for i, r := range all {
+		if _, waits := s.unsaved[r.word.Name]; waits && r.word.Owner == s.self || r.word.IsRemoved() {
+			continue
+		}
+		listed, err := s.device.Entry(ctx, r.word.Owner, r.word.Name)
+		if err != nil {
+			return err
+		}
+		if listed.Version == s.versions[idOf(r.word)].known {
+			all[i].word = r.word.Aged(firstAge(millis(listed.AgeMs), listed.SameAs))
+		}
+	}
+	if !slices.EqualFunc(stood, cot.Standing(all.words()), cot.Word.Is) {
+		for _, r := range all {
+			s.shared.put(r)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+package tak
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/apps/cot"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/device/nap"
+)
+
+// loaded is how far the picture has followed an item of the catalog.
+type loaded struct{ known, read uint64 }
+
+func (s *Server) followItems(ctx context.Context) {
+	for {
+		s.report(ctx, s.follow(ctx))
+		if !nap.For(ctx, retryAfter) {
+			return
+		}
+	}
+}
+
+// follow returns when it has to list the items again.
+func (s *Server) follow(ctx context.Context) error {
+	defer s.markLoaded() // a device that cannot list its items must still take an emergency
+	// The keep fetches what is missing, and holds it for a client that connects when the device is alone.
+	// A device that cannot take it still shows what it has.
+	_, err := s.device.Keep(ctx, cot.Prefix)
+	s.report(ctx, err)
+	// The outbox comes first: a write that has left it by now is in the catalog.
+	failed := s.followOutbox(ctx)
+	filter, cursor := client.Filter{Prefix: cot.Prefix}, ""
+	for page, err := range s.device.List(ctx, client.Query{Filter: filter, WithDeleted: true}) {
+		if err != nil {
+			return err
+		}
+		if cursor == "" {
+			cursor = page.Cursor
+		}
+		for _, listed := range page.Items {
+			failed = errors.Join(failed, s.hear(ctx, listed))
+		}
+	}
+	if s.markLoaded(); failed != nil {
+		return failed
+	}
+	for change, err := range s.device.Watch(ctx, filter, cursor) {
+		if err != nil || change.Item == nil { // which is a reset
+			return err
+		}
+		if err := s.hear(ctx, *change.Item); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hear brings an entry of the catalog into the picture, unless this device has a later word on its way.
+func (s *Server) hear(ctx context.Context, listed client.Item) error {
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
+	if listed.Owner == s.self {
+		s.yieldTo(listed.Name, millis(listed.AgeMs), listed.Deleted, listed.Type)
+		if _, waits := s.unsaved[listed.Name]; waits {
+			return nil
+		}
+	}
+	if err := s.load(ctx, listed); err != nil {
+		return err
+	}
+	return s.contestRepeats(ctx, listed)
+}
+
+func millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+// load notes the latest version even if it cannot read it, so that an older one is not shown as current.
+func (s *Server) load(ctx context.Context, listed client.Item) (err error) {
+	id := itemID{listed.Owner, listed.Name}
+	was, r := s.versions[id], s.shared.item(id)
+	readable := listed.HeldVersion > was.read && listed.Bytes <= cot.MaxStoredBytes
+	if listed.Version < was.known || listed.Version == was.known && !readable && listed.Conflict == r.conflict {
+		return nil
+	}
+	if s.versions[id] = (loaded{listed.Version, was.read}); listed.Deleted {
+		s.takeAway(id, listed.Type, millis(listed.AgeMs))
+		return nil
+	}
+	if listed.Version > was.known {
+		r.isBroken = listed.Bytes > cot.MaxStoredBytes
+		r.word = cot.Listed(id.owner, id.name, listed.Type, listed.Bytes, listed.Version).Aged(firstAge(millis(listed.AgeMs), listed.SameAs))
+	}
+	if r.conflict = listed.Conflict; readable {
+		var got client.Version
+		if got, err = s.device.Get(ctx, id.owner, id.name, client.ReadOptions{OlderOK: true, Wait: s.readWait()}); err == nil {
+			s.versions[id] = loaded{max(got.Version, listed.Version), got.Version}
+			r = s.withBody(ctx, r, got, got.Version >= listed.Version)
+		} else if errors.Is(err, client.ErrDeleted) {
+			err = nil // as the next change will say
+		}
+	}
+	s.shared.put(r)
+	return err
+}
+
+// readWait lets a device that has just started get level. Later a read must not hold up an emergency.
+func (s *Server) readWait() time.Duration {
+	if left := schema.DefaultWait - time.Since(s.started); left > 0 {
+		return left
+	}
+	return client.NoWait
+}
+
+func (s *Server) withBody(ctx context.Context, r record, got client.Version, isLatest bool) record {
+	word := cot.Listed(got.Owner, got.Name, got.Type, len(got.Body), got.Version).Aged(firstAge(got.Age, got.SameAs))
+	e, err := cot.Parse(got.Body)
+	if err != nil {
+		s.report(ctx, fmt.Errorf("%q of %q is left out: %w", got.Name, got.Owner, err))
+		word.Says = "" // whatever its type says, no older body is this one
+	} else {
+		word = word.With(e)
+		next := entryOf(e, word, got.Age)
+		if next.ageUnknown = got.AgeAtLeast; r.entry != nil && r.key() != keyOf(next.subject) { // its item is now about something else
+			rest := deletionOf(r.entry)
+			rest.word = r.word.Withdrawn()
+			rest.word.Name += "\n" + r.key() // which is no item's
+			s.shared.put(recordOf(rest))
+		}
+		r.entry = next
+	}
+	if isLatest {
+		r.word, r.isBroken = word, err != nil
+	}
+	return r
+}
+
+// takeAway leaves a deletion in an item's place, for the clients that have it.
+func (s *Server) takeAway(id itemID, keptType string, age time.Duration) {
+	r := s.shared.item(id)
+	if r.entry == nil { // a client may have it from before a start, or from another device
+		uid, err := url.PathUnescape(strings.TrimPrefix(schema.EventForAll(id.name), cot.Prefix))
+		if err != nil || uid == "" {
+			s.shared.remove(id)
+			return
+		}
+		r.entry = newEntry(cot.New(uid, "a-u-G", time.Now()), id.owner, 0)
+		r.word.Owner, r.word.Name = id.owner, id.name
+	}
+	rest := deletionOf(r.entry)
+	if rest.word = r.word.Withdrawn(); keptType != "" {
+		rest.word = cot.Listed(id.owner, id.name, keptType, 0, 0).Aged(age).Removed()
+	}
+	s.shared.put(recordOf(rest))
+}
+
+func deletionOf(e *entry) *entry {
+	if e.IsDeletion() {
+		return new(*e)
+	}
+	deletion := cot.New(e.subject+"-gone", "t-x-d-d", time.Now())
+	cot.SetAttrs(deletion.Detail("link"), "uid", e.subject, "type", e.Type(), "relation", "none")
+	deletion.Detail("__forcedelete")
+	if addressing := e.FindElement("detail/marti"); addressing != nil {
+		deletion.FindElement("detail").AddChild(addressing.Copy())
+	}
+	return devicesEntry(deletion, 0)
+}

@@ -1,0 +1,183 @@
+package tak
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/cairn/internal/apps/cot"
+)
+
+// stallTimeout ends a connection that takes nothing. The client connects again, and is brought up to date.
+const stallTimeout = 30 * time.Second
+
+// session is one client's connection.
+type session struct {
+	server   *Server
+	conn     net.Conn
+	card     event         // as this session has last shared it
+	offer    func(*entry)  // sends it when its package has come; nil if none are served
+	wake     chan struct{} // its names or its clock have changed
+	began    time.Time
+	memory   memory
+	receipts receipts
+	fastest  fastestClock
+	isBusy   atomic.Bool // with an event
+	unproved []*unproved // for the goroutine that reads
+
+	mu        sync.Mutex
+	names     []string // its uid and callsign, once it has reported itself
+	isGateway bool     // it passes on others' reports too
+	clock     clock
+	shown     map[shownKey]shown
+}
+
+// attend takes all that has arrived from a client, even if that has gone or stopping has ended. Only ctx cuts that short.
+func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	c := &session{server: s, conn: conn, wake: make(chan struct{}, 1), shown: map[shownKey]shown{}}
+	c.began, c.memory.subjects = time.Now(), map[string]map[string]lesson{}
+	c.receipts.socket, c.receipts.arrived = c.socket(), c.began
+	defer c.forget()
+	defer context.AfterFunc(stopping, func() { c.socket().CloseRead() })()
+	s.sessions.Add(1)
+	defer s.sessions.Add(-1)
+	s.open.Store(c, nil)
+	defer s.open.Delete(c)
+	defer s.attached.Delete(c)
+	nudge(s.joined)
+
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer stop()
+	if _, err := conn.Read(nil); err != nil { // which is that of its handshake
+		s.report(stopping, fmt.Errorf("%s is refused: %w", conn.RemoteAddr(), err))
+		return
+	}
+	if s.Packages != nil {
+		c.offer = func(e *entry) { // one whose package is here goes in its order
+			if s.offerIfHere(ctx, c, e) != nil {
+				senders.Go(func() { s.offer(ctx, c, e) })
+			}
+		}
+	}
+	senders.Go(func() { c.follow(ctx) })
+	for e, err := range cot.Events(c.opened()) {
+		if err == nil {
+			c.isBusy.Store(true)
+			err = s.take(ctx, c, e)
+		}
+		c.isBusy.Store(false)
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil && e.Element == nil {
+			c.complain(ctx, "An event", err)
+		} else if err != nil {
+			c.complain(ctx, fmt.Sprintf("The event %.80q", e.Get("uid")), err)
+		}
+	}
+}
+
+// forget leaves only what the client's next session takes over.
+func (c *session) forget() {
+	c.receipts.end()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.shown = nil
+}
+
+func nudge(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func (c *session) socket() *net.TCPConn {
+	if secure, is := c.conn.(*tls.Conn); is {
+		return secure.NetConn().(*net.TCPConn)
+	}
+	return c.conn.(*net.TCPConn)
+}
+
+// send is safe beside others, since a connection writes each call's bytes whole.
+// A failure ends the connection, but only once what has arrived has been read.
+func (c *session) send(e event) error { return c.write(e.Bytes()) }
+
+func (c *session) write(events []byte) error {
+	if len(events) == 0 {
+		return nil
+	}
+	c.conn.SetWriteDeadline(time.Now().Add(stallTimeout))
+	_, err := c.conn.Write(events)
+	if err != nil {
+		c.hangUp()
+	}
+	return err
+}
+
+func (c *session) hangUp() {
+	c.receipts.end()
+	c.socket().CloseWrite()
+	c.socket().CloseRead()
+}
+
+func (c *session) knownAs() []string {
+	if c == nil {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.names
+}
+
+// writer returns the uid of the one who has written what the session sends, or "".
+func (c *session) writer() string {
+	if c == nil {
+		return ""
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.names == nil || c.isGateway {
+		return ""
+	}
+	return c.names[0]
+}
+
+// wordOf returns an event that has come at that time as a word of this client.
+func (s *Server) wordOf(c *session, e event, came time.Time) cot.Word {
+	word := cot.WordOf(e, s.self, c.writer())
+	if c == nil {
+		return word
+	}
+	if c.writer() != "" {
+		return word.MadeAt(c.fastest.get().made(word, came), came)
+	}
+	if secure, is := c.conn.(*tls.Conn); is {
+		return word.FromHolderOf(secure.ConnectionState().PeerCertificates[0].Subject.CommonName)
+	}
+	return word
+}
+
+// introduce reports whether a contact is the client itself: the first that it names. A gateway passes on others' too.
+func (c *session) introduce(contact event) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.names != nil && c.names[0] != contact.Get("uid") {
+		c.isGateway = true
+		return false
+	}
+	if c.fastest.set(contact.Moment("time")); c.names == nil {
+		c.server.lastSessions.resume(contact.Get("uid"), c)
+	}
+	c.names = []string{contact.Get("uid"), contact.Find("detail/contact", "callsign")}
+	nudge(c.wake)
+	return true
+}

@@ -1,0 +1,143 @@
+package tak
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/apps/cot"
+)
+
+// take does what a client's event asks for.
+func (s *Server) take(ctx context.Context, c *session, e event) error {
+	switch {
+	case e.IsPing():
+		if c.knownAs() == nil {
+			c.setClock(e)
+		}
+		c.tell(cot.New("takPong", "t-x-c-t-r", time.Now()))
+	case e.IsForServer() || e.IsEcho():
+	case e.IsContact() && c.introduce(e):
+		return errors.Join(s.judgeAgain(ctx, c, e.Moment("time")), s.takeOwnReport(ctx, c, e))
+	default:
+		dropCaveats(e)
+		if err := s.markOffer(ctx, c, e); err != nil {
+			return err
+		}
+		return s.share(ctx, c, e)
+	}
+	return nil
+}
+
+// share makes an event this device's word on its subject. It has no session if the device itself has made it.
+func (s *Server) share(ctx context.Context, c *session, e event) error {
+	<-s.loaded // or an edit would not know what it edits
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
+	return s.shareAsOf(ctx, c, e, time.Now(), true)
+}
+
+// shareAsOf takes the time when the event came, and whether it can be a mere repeat of what stands.
+func (s *Server) shareAsOf(ctx context.Context, c *session, e event, came time.Time, mayRepeat bool) error {
+	return writeAnywhere(func(taken []string) (string, error) {
+		d := s.draftOf(c, e, came, mayRepeat, taken)
+		// A word cannot name a repeat that is not stored yet.
+		for _, waiting := range slices.Clone(s.repeats) {
+			if waiting.subject == d.subject && waiting.word.Name != d.word.Name {
+				if err := s.write(ctx, waiting); err != nil {
+					return "", err
+				}
+				d = s.draftOf(c, e, came, mayRepeat, taken)
+			}
+		}
+		return d.word.Name, s.shareDraft(ctx, c, e, came, d)
+	})
+}
+
+func (s *Server) shareDraft(ctx context.Context, c *session, e event, came time.Time, d draft) error {
+	next, word := d.entry, d.word
+	// Its writer gets a new date back, since it would take an event that has crossed it for the later.
+	note := func() {
+		c.has(next, e.Moment("time"), d.isRedated && d.repeated == nil)
+		c.awaitProof(e, came, d)
+	}
+	switch {
+	case word.Kind == cot.Track && !next.isCard && (!d.isFirst || word.Holds < cot.StandsFor):
+		s.tracks.join(next, maxWaitingTracks)
+		s.repeats.leave(word.Name)
+	case d.repeated != nil && d.further == nil && slices.Equal(d.repeated.addressees, next.addressees) && !next.isCard && !s.mayRepeatNow(next):
+		s.repeats.join(next, len(s.repeats)+1)
+		s.tracks.leave(word.Name)
+	default:
+		for _, further := range d.further {
+			if err := s.write(ctx, further); err != nil {
+				return err
+			}
+		}
+		return s.writeThen(ctx, next, note)
+	}
+	s.unsaved[word.Name] = inMemory
+	note()
+	s.shared.put(recordOf(next))
+	return nil
+}
+
+// draft is an event as it is to be stored.
+type draft struct {
+	*entry
+	repeated   *entry   // what stands for its writer, if it says just that
+	further    []*entry // the same in further items, which name the words that its own type has no room for
+	isRedated  bool
+	isFirst    bool        // of its subject
+	byClock    []overruled // the words that it replaces only by its client's clock
+	isDisputed bool
+}
+
+// draftOf makes a word that replaces only what its writer knew of, by naming it or by taking its item.
+func (s *Server) draftOf(c *session, e event, came time.Time, mayRepeat bool, taken []string) (d draft) {
+	subject, word := keyOf(e.Subject()), s.wordOf(c, e, came)
+	all, v := s.shared.records(subject), s.shared.view(subject, c.knownAs())
+	if mayRepeat && !v.isOutdated() && v.shown != nil && v.shown.Says(e) {
+		d.repeated = v.shown
+	}
+	var had []cot.Word
+	words := all.words()
+	for _, r := range all {
+		sight := unknown
+		if r.word.Says == word.Says {
+			sight = seen
+		} else if d.repeated == nil { // a repeat may be sent by itself, and so settles no disagreement
+			sight = c.hadSeen(r, v, word, came)
+		}
+		if sight != unknown {
+			had = append(had, r.word)
+		}
+		if sight == seenByItsClock && r.isHere() && !r.word.AddsNothingTo(word) && !cot.IsSettled(r.word, words) {
+			d.byClock = append(d.byClock, overruled{r, c.memory.recall(subject, r.word)})
+		}
+	}
+	knew := func(old cot.Word) bool {
+		return old.AddsNothingTo(word) || slices.ContainsFunc(had, old.Is) || cot.IsReplaced(old, had) || cot.IsSettled(old, words)
+	}
+	d.isDisputed = slices.ContainsFunc(words, func(old cot.Word) bool { return !knew(old) })
+
+	// Clients go by the time, whatever the clocks say, and so does a word that names none.
+	at, below := e.Moment("time"), slices.DeleteFunc(slices.Clone(all), func(r record) bool { return d.repeated == nil && !r.word.GoesByTime() && !knew(r.word) })
+	least := below.lastTime().Add(time.Millisecond)
+	if d.isRedated = at.Before(least); d.isRedated {
+		e = e.Clone()
+		e.SetTimes(least, least.Add(max(e.Moment("stale").Sub(at), 0)))
+	}
+	next := word
+	if next.At = e.Moment("time"); d.repeated == nil || d.repeated.word.IsLatest() && d.repeated.word.SharesClientWith(next) {
+		next = next.AsLatest()
+	}
+	d.entry, d.isFirst = entryOf(e, next.InFreeItem(words, knew, taken).Replacing(words, knew), 0), len(all) == 0
+	if word.Kind != cot.Track {
+		for _, further := range next.Further(d.word, words, knew, taken) {
+			d.further = append(d.further, entryOf(e, further, 0))
+		}
+	}
+	return d
+}

@@ -1,0 +1,236 @@
+package tak
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/apps/cot"
+	"example.com/cairn/internal/device/nap"
+)
+
+// grace is the time in which a body follows its news, and news follows other news. Only what lasts longer is worth a person's look.
+const grace = 3 * time.Second
+
+// firstWord is how long a new client is sent nothing, at the least, so that what it has kept waiting is not taken for an answer.
+const firstWord = 250 * time.Millisecond
+
+type shownKey struct {
+	picture *picture
+	subject string
+}
+
+// shown is what a client has of a subject.
+type shown struct {
+	entry   *entry
+	at      time.Time // as it was dated for the client
+	clock   clock
+	caveat  caveat
+	differs bool      // the client has sent something else since
+	renew   time.Time // when the same has to be sent again, if ever
+
+	troubled time.Time // since when it has been outdated or disputed
+	told     string    // the uid of the notice of that
+	said     reading   // the time of its own last word, and when that came
+}
+
+// follow sends all that is for this client, and then what changes.
+func (c *session) follow(ctx context.Context) {
+	for nap.For(ctx, firstWord) && c.isBusy.Load() && time.Since(c.began) < grace {
+	}
+	select {
+	case <-c.server.loaded: // or it would be sent words that others have replaced
+	case <-ctx.Done():
+		return
+	}
+	pictures := []*picture{c.server.shared, c.server.passing}
+	var sent [2]uint64
+	var changed [2]<-chan struct{}
+	var names []string
+	var clock clock
+	look := time.NewTicker(time.Second)
+	defer look.Stop()
+	var due []shownKey
+	for {
+		if newNames, newClock := c.knownAs(), c.itsClock(); !slices.Equal(names, newNames) || clock != newClock {
+			names, clock, sent = newNames, newClock, [2]uint64{}
+		}
+		for i, p := range pictures {
+			var subjects []string
+			subjects, sent[i], changed[i] = p.since(sent[i])
+			for _, subject := range inOrder(p, subjects) {
+				due = append(due, shownKey{p, subject})
+			}
+		}
+		for _, key := range due {
+			if c.show(key, names, clock) != nil {
+				return
+			}
+		}
+		due = nil
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed[0]:
+		case <-changed[1]:
+		case <-c.wake:
+		case <-look.C:
+			due = c.due()
+		}
+	}
+}
+
+// inOrder sorts subjects by their times, as chat needs.
+func inOrder(p *picture, subjects []string) []string {
+	times := map[string]time.Time{}
+	for _, subject := range subjects {
+		times[subject] = p.records(subject).lastTime()
+	}
+	slices.SortStableFunc(subjects, func(a, b string) int { return times[a].Compare(times[b]) })
+	return subjects
+}
+
+// due returns the subjects that time alone has changed.
+func (c *session) due() (keys []shownKey) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	for key, was := range c.shown {
+		if was.needsRenewal(now) || !was.troubled.IsZero() {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func (was shown) needsRenewal(now time.Time) bool { return !was.renew.IsZero() && now.After(was.renew) }
+
+// show brings the client up to date on one subject.
+func (c *session) show(key shownKey, names []string, clock clock) error {
+	c.mu.Lock() // the view is taken under it, or it could be older than what has sets
+	v, was := key.picture.view(key.subject, names), c.shown[key]
+	trouble, isTroubled := noticeOf(v)
+	if !isTroubled && !v.isOutdated() {
+		was.troubled, was.told = time.Time{}, ""
+	} else if was.troubled.IsZero() {
+		was.troubled = v.changed
+	}
+	lasts := time.Since(was.troubled) >= grace
+	e, isSent := v.shown, false
+	var out event
+	if e != nil && (lasts || !v.isOutdated()) && !e.isCard && !(e.IsContact() && slices.Contains(names, e.subject)) {
+		out, isSent = was.update(v, names, clock, lasts)
+	}
+	var events []byte
+	isOffer := isSent && e.offered() != "" && c.offer != nil
+	if isSent && !isOffer {
+		events = out.Bytes()
+	}
+	isTold := isTroubled && lasts
+	isToldNow := isTold && was.told != trouble.Get("uid")
+	if isToldNow {
+		was.told, events = trouble.Get("uid"), append(events, clock.told(trouble).Bytes()...)
+	}
+	if key.picture == c.server.shared { // ahead of the sending, which the client may answer at once
+		receipt := c.receipts.expect(len(events))
+		defer c.receipts.sent(receipt)
+		c.teach(v, was.entry, isTold, isToldNow, receipt)
+	}
+	c.shown[key] = was
+	c.mu.Unlock()
+
+	if isOffer {
+		c.offer(e)
+	}
+	return c.write(events)
+}
+
+// teach notes the words that the client has once a receipt is in. It is sent no repeat, but has that from the moment when it would have been.
+func (c *session) teach(v view, shown *entry, isTold, isToldNow bool, receipt *receipt) {
+	var has []cot.Word
+	if isTold {
+		has = slices.DeleteFunc(slices.Clone(v.standing), record.isAwaited).words()
+	}
+	if shown != nil {
+		has = append(has, shown.word)
+	}
+	words := slices.DeleteFunc(v.all.words(), func(w cot.Word) bool {
+		return !slices.ContainsFunc(has, func(had cot.Word) bool { return had.Content() == w.Content() })
+	})
+	c.memory.learn(v.subject, v.all.words(), words, func(l *lesson) {
+		if l.sent = cmp.Or(l.sent, receipt); isToldNow || isTold && l.told == nil {
+			l.told = receipt
+		}
+	})
+}
+
+// lastWordOn returns the client's clock as its last word on a subject has shown it.
+func (c *session) lastWordOn(subject string) reading {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.shown[shownKey{c.server.shared, subject}].said
+}
+
+// update returns the event to send, if the client needs one.
+func (was *shown) update(v view, names []string, clock clock, troubleLasts bool) (_ event, needed bool) {
+	e, old, now := v.shown, was.entry, time.Now()
+	isTrack, mark := e.word.Kind == cot.Track, caveat{}
+	if troubleLasts {
+		mark = caveatOf(v)
+	}
+	isSameWord := old != nil && old.word.Says == e.word.Says && old.word.At.Equal(e.word.At)
+	saysTheSame := isSameWord || old != nil && old.word.Says == e.word.Says && !isTrack && !was.differs
+	clockMatters := isTrack && (clock.ahead-was.clock.ahead).Abs() > clockSlack || clock.ahead-was.clock.ahead > cot.StandsFor/4
+	switch {
+	case saysTheSame && mark == was.caveat && !was.needsRenewal(now) && (!clockMatters || e.word.Kind == cot.Message || e.word.Kind == cot.Ending):
+		return event{}, false
+	case old != nil && !old.isFor(names) && old.word.At.After(e.word.At): // it has that under its last callsign
+		return event{}, false
+	case e.hasLapsed() && !e.IsContact() && (old == nil || old.hasLapsed() && was.renew.IsZero()):
+		return event{}, false
+	}
+	// A client ignores an event that is dated below the one that it has.
+	least := was.at.Add(time.Millisecond)
+	if v.last.After(e.word.At) && !e.isDevices || e.word.IsRemoved() {
+		least = later(least, v.last.Add(time.Millisecond))
+	}
+	out := clock.served(e, least)
+	mark.addTo(out, e.hasLabel())
+	was.entry, was.at, was.clock, was.caveat, was.differs, was.renew = e, out.Moment("time"), clock, mark, false, renewal(e, clock)
+	return out, true
+}
+
+// renewal is before a marker goes stale. For a track it is when that lapses, if the client's clock may not show it.
+func renewal(e *entry, clock clock) time.Time {
+	switch earliest, latest := clock.madeAt(e); {
+	case e.word.Kind == cot.Marker || e.word.Kind == cot.Emergency:
+		return time.Now().Add(cot.StandsFor / 2)
+	case e.word.Kind == cot.Track && !e.hasLapsed() && latest.Sub(earliest) > clockSlack:
+		return e.made.Add(e.word.Holds)
+	}
+	return time.Time{}
+}
+
+// has notes what the client has sent itself, so that it does not get that back unless it needs to.
+func (c *session) has(e *entry, dated time.Time, needsItBack bool) {
+	if c == nil || e.isCard {
+		return
+	}
+	clock := c.itsClock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	key := shownKey{c.server.shared, keyOf(e.subject)}
+	was := c.shown[key]
+	was.said, was.told = reading{dated, time.Now()}, "" // so it hears if that has settled nothing
+	c.memory.learn(key.subject, key.picture.records(key.subject).words(), []cot.Word{e.word}, func(l *lesson) { l.isOwn = true })
+	switch {
+	case !e.isFor(c.names):
+		was.differs, was.renew = true, time.Time{}
+	case needsItBack || was.caveat != caveat{}: // which it may still show
+		was.entry = nil
+	default:
+		was.entry, was.at, was.clock, was.caveat, was.differs, was.renew = e, later(was.at, e.word.At), clock, caveat{}, false, time.Time{}
+	}
+	c.shown[key] = was
+}

@@ -1,0 +1,114 @@
+package policy
+
+import (
+	"time"
+
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
+)
+
+const (
+	// A read that a member answers is worth a local hit less its air, and nothing if that takes this many seconds.
+	dearSeconds = 0.2
+	// stewardTrust is the chance that an item's steward has it and answers in time.
+	stewardTrust = 0.5
+
+	newFor, nearM = time.Hour, 300
+
+	// strangerLikeness is the share of its reads in which a neighbour outside the group is taken to be like this device.
+	strangerLikeness = 0.3
+
+	// farHorizon is how many seconds of reads a fetch from outside the group is credited with.
+	farHorizon = 190
+	// nearHorizon is the same from a member, who will still be there when the air is quieter.
+	nearHorizon = 120
+	// unreadRate is the reads a second that any item is credited with, so that idle air fills free room.
+	unreadRate = 5e-8
+	// missHorizon is how many seconds of the misses in earshot a first copy is credited with.
+	missHorizon = 170
+)
+
+// cairn values a copy by the reads that it saves per byte. What every member
+// reads often ranks high on all of them. Beyond that each item
+// has one steward in the group, who holds it for everyone.
+type cairn struct{ *View }
+
+func newCairn(v *View) Policy { return cairn{v} }
+
+func (cairn) Provident() {}
+
+// rate credits an item that nobody reads with a little, and more if it is new or about a place nearby.
+func (c cairn) rate(i store.Index) float32 {
+	rate := c.Demand.LongRate(int(i))
+	if rate > 16*unreadRate {
+		return rate
+	}
+	e, appeal := c.Catalog.Entry(i), float32(1)
+	if c.Now < e.SavedAt+newFor {
+		appeal *= 4
+	}
+	if place := c.Catalog.Place(i); place.Known && c.Place.Known {
+		east, north := place.From(c.Place)
+		appeal *= 1 + 3/float32(1+(east*east+north*north)/(nearM*nearM))
+	}
+	return max(rate, unreadRate*appeal)
+}
+
+func (c cairn) Hold(i store.Index) float32 {
+	bytes := c.Bytes(i)
+	rank := c.rate(i) / bytes
+	byAir := max(1-8*bytes/(dearSeconds*float32(c.BitsPerSecond)), 0)
+	if !c.steward(c.Catalog.Entry(i).Key) {
+		return rank * (1 - byAir*stewardTrust)
+	}
+	// When the group's interest turns to an item of any size, one copy at hand saves fetching it from others.
+	others := float32(len(c.Members) - 1)
+	return max(rank*(1+byAir*others), others*c.Demand.CommonRate(int(i))/bytes)
+}
+
+func (c cairn) Gain(i store.Index, near bool) float32 {
+	rate, horizon := c.rate(i), float32(farHorizon)
+	if near {
+		horizon = nearHorizon
+	}
+	if c.Displaced > 0 {
+		if _, held := c.Catalog.Held(i); !held {
+			rate -= c.Displaced * c.Bytes(i)
+		}
+	}
+	reads := max(rate*float32(len(c.Members))*horizon, 0)
+	if near {
+		return reads
+	}
+	// The first copy also serves all who are missing it around here, and those who will come after them.
+	return max(reads, c.Demand.MissRate(int(i))*missHorizon)
+}
+
+func (c cairn) HoldElsewhere(i store.Index, member bool) float32 {
+	return c.ReadsElsewhere(i, member) / nearHorizon / c.Bytes(i)
+}
+
+// ReadsElsewhere guesses the reads that a copy would save on a member, or on another neighbour.
+func (v *View) ReadsElsewhere(i store.Index, member bool) float32 {
+	rate := cairn{v}.rate(i)
+	if !member {
+		rate = strangerLikeness*rate + (1-strangerLikeness)*v.Demand.CommonRate(int(i))
+	}
+	return rate * nearHorizon
+}
+
+// steward reports whether this device wins the item by rendezvous hashing.
+func (c cairn) steward(key item.Key) bool {
+	mine := item.Rendezvous(key, c.Self)
+	for _, member := range c.Members {
+		if item.Rendezvous(key, member) > mine {
+			return false
+		}
+	}
+	return true
+}
+
+// ungrouped is cairn without its groups, to show what they are worth.
+type ungrouped struct{ cairn }
+
+func (ungrouped) Ungrouped() {}

@@ -1,0 +1,123 @@
+package cache
+
+import (
+	"slices"
+
+	"example.com/cairn/internal/core/transport/transfer"
+	"example.com/cairn/internal/storage/store"
+)
+
+const (
+	maxWishes = 600
+	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read. At 5 or more, a read of a large item starved on a slow channel.
+	refreshReads = 1
+	// What would save fewer than idleReads is fetched only for free room, or for that of a far worse copy.
+	idleReads = 0.05
+	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.
+	passingShare = 0.2
+
+	// keptReads is the claim on the air of what the user asked to keep. A note then outranks most fetching ahead from a few hops away.
+	keptReads = 800
+	// unhurriedReads is that claim while nobody waits. At keptReads a forecast cost as many reads as it saved (journal/crew.md).
+	unhurriedReads = 30
+	// ownReads is that of an item of this device's own. It is less than a repair's, since others see to its safety.
+	ownReads = 30_000
+)
+
+// Worth returns the future reads that an item's current version would save: on each member once the group has it,
+// in the whole group if it has not, and for this device's own reasons.
+func (c *Cache) Worth(i store.Index) (each, group, own float32) {
+	_, held := c.store.Held(i)
+	welcome := c.Welcomes(i)
+	switch {
+	case c.own(i) && c.store.Room() >= c.need(i):
+		return 0, 0, ownReads
+	case !c.fits(i), !welcome && c.declined.Has(int(i)), c.idleSwap(i, welcome):
+		return 0, 0, 0
+	case c.Kept(i) && c.Unhurried(i):
+		own = unhurriedReads
+	case c.Kept(i):
+		own = keptReads
+	case c.Duty(i) == Urgent && welcome:
+		return dutyReads[Urgent], dutyReads[Urgent] * float32(len(c.view.Members)), 0
+	case held:
+		own = refreshReads
+	case c.dutiful(i):
+		own = dutyReads[c.Duty(i)]
+	}
+	// Reads that were expected and have stopped coming should not keep the air from what somebody is waiting for.
+	liveliness := c.view.Demand.Liveliness()
+	switch group = c.policy.Gain(i, false) * liveliness; {
+	case c.view.Plain && welcome:
+		return 0, 0, own + group
+	case c.view.Plain:
+		return 0, 0, own
+	case !welcome && group < idleReads && !c.view.Demand.Expected(int(i)):
+		return 0, 0, own // what only fills free room is for those who have some to ask for
+	case !welcome:
+		return 0, group * passingShare, own
+	}
+	return c.policy.Gain(i, true) * liveliness / float32(len(c.view.Members)), group, own
+}
+
+// idleSwap reports whether an item would save next to nothing, and only take back the room that it has just left or that of a like copy.
+func (c *Cache) idleSwap(i store.Index, welcome bool) bool {
+	swap := c.evictedLately(i) || welcome && c.need(i) > c.free() && !c.outranks(i, returnGain)
+	return swap && !c.Expects(i) && c.policy.Gain(i, true) < idleReads && !c.view.Demand.Expected(int(i))
+}
+
+// WorthElsewhere guesses the reads that an item would save on a member or another neighbour, and its rank there.
+func (c *Cache) WorthElsewhere(i store.Index, member bool) (reads, rank float32) {
+	if reads = c.view.ReadsElsewhere(i, member); c.sharer != nil {
+		return reads, c.sharer.HoldElsewhere(i, member)
+	}
+	return reads, c.policy.Hold(i)
+}
+
+// Declined notes that an item came by and was not stored. Any member that wanted
+// it has heard it too, so it is not fetched for their sake again for a while.
+func (c *Cache) Declined(i store.Index) { c.declined.Put(int(i), true) }
+
+// Wishes lists the items that are most worth fetching, best first.
+func (c *Cache) Wishes() []store.Index { return c.wishes }
+
+// Wished reports whether an item is among the Wishes.
+func (c *Cache) Wished(i store.Index) bool { return c.wished.Has(int(i)) }
+
+func (c *Cache) rankWishes() {
+	best := c.scratch[:0]
+	for i := range store.Index(c.store.Len()) {
+		e := c.store.Entry(i)
+		bytes := float32(transfer.WholeBytes(e))
+		held, holds := c.store.Held(i)
+		if held.Version >= e.Version || e.Deleted || c.store.IsChunk(i) {
+			continue
+		}
+		if !holds && c.policy.Gain(i, false) < c.cutoff*bytes && !c.Kept(i) && c.Duty(i) == NoDuty && e.OwnerID != c.view.Self {
+			continue
+		}
+		prospect := c.Prospect(i)
+		if prospect == 0 {
+			continue
+		}
+		if _, group, own := c.Worth(i); (group+own)/bytes*prospect > c.cutoff {
+			rank := (group + own) / bytes * prospect
+			best = append(best, ranked{i, rank})
+		}
+	}
+	slices.SortFunc(best, byFallingRank)
+	if c.scratch, c.cutoff = best, c.cutoff/2; len(best) > maxWishes {
+		best, c.cutoff = best[:maxWishes], best[maxWishes].rank*0.7
+	}
+	if cap(c.scratch) > 8*maxWishes {
+		c.scratch = nil
+	}
+	for _, i := range c.wishes {
+		c.wished.Put(int(i), false)
+	}
+	c.wishes = c.wishes[:0]
+	for _, r := range best {
+		c.wishes = append(c.wishes, r.index)
+		c.wished.Put(int(r.index), true)
+	}
+}

@@ -1,0 +1,59 @@
+package news
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/storage/store"
+)
+
+// Both devices have ages that one clock has bent. The first passes one on that it has corrected, while it waits for word of its oldest.
+func TestACorrectedAgeIsNotCorrectedAgainByANeighbour(t *testing.T) {
+	const bent = 30 * time.Second
+	a, guess := settled(t, 2, catalogOf(10), inChain), store.GuessFor(bent+10*time.Second)
+	first, second := a.devices[0], a.devices[1]
+	savedAt := map[store.Index]time.Duration{3: a.now - 20*time.Second, 4: a.now - 10*time.Second}
+	learn := func(d *device, i store.Index, at time.Duration, g store.Guess) {
+		edit := listing(int(i), 100)
+		edit.SavedAt = at
+		if err := d.AnnounceGuessed(a.now, edit, g); err != nil {
+			t.Fatal(err)
+		}
+	}
+	hearMeasured := func(d *device, i store.Index) {
+		d.takeAge(a.now, i, &notice{Listing: store.Listing{SavedAt: savedAt[i]}, remarks: remarks{guess: store.Measured}})
+	}
+	learn(first, 3, savedAt[3]-bent, guess)
+	learn(first, 4, savedAt[4]-bent, guess)
+	learn(second, 3, savedAt[3]-bent, guess)
+
+	hearMeasured(first, 4)
+	learn(second, 4, first.Store.Entry(4).SavedAt, first.Store.Guess(4))
+	hearMeasured(second, 3)
+	for i, at := range savedAt {
+		if off := second.Store.Entry(i).SavedAt - at; off != 0 {
+			t.Errorf("item %d is too young by %v", i, off)
+		}
+	}
+}
+
+// Each device draws the Guess of a lower bound at random, so that says nothing of which is the better.
+func TestOfTwoLowerBoundsTheLongerHolds(t *testing.T) {
+	for _, draws := range [][2]uint32{{1, 2}, {2, 1}} {
+		a := settled(t, 2, catalogOf(10), inChain)
+		savedAt := a.now - time.Minute
+		for n, d := range a.devices {
+			edit := listing(3, 100)
+			edit.SavedAt = savedAt + time.Duration(n)*30*time.Second
+			if err := d.AnnounceGuessed(a.now, edit, store.BlindGuess(draws[n])); err != nil {
+				t.Fatal(err)
+			}
+		}
+		a.runFor(time.Minute)
+		for n, d := range a.devices {
+			if off := d.Store.Entry(3).SavedAt - savedAt; off.Abs() > time.Second {
+				t.Errorf("with the draws %v, device %d's age is too short by %v", draws, n, off)
+			}
+		}
+	}
+}

@@ -1,0 +1,23 @@
+package news
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/testing/longtest"
+)
+
+func TestADeviceThatHasCopiedACatalogIsSoonNoLongerBehind(t *testing.T) {
+	longtest.Slow(t)
+	catalog := catalogOf(60_000)
+	a := newAir(t, 1, catalog)
+	a.runFor(time.Minute)
+	d := a.start(nil)
+	a.within(time.Minute, "it is behind", d.Behind)
+	a.within(time.Minute, "it is level", d.Level)
+	if notes := len(d.lateness.arrivals); notes > len(catalog)/10 {
+		t.Errorf("it has noted when %d versions came", notes)
+	}
+	a.within(5*time.Second, "it is no longer behind", func() bool { return !d.Behind() })
+	a.converge(0, catalog)
+}

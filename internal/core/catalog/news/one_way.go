@@ -1,0 +1,154 @@
+package news
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/core/peers/link"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+)
+
+// A neighbour that is heard but hears no question may keep its news from an island for as long as it stays.
+// So its doubt has an alarm of its own, which goes as far as any, but never widens: it is only of the lots that the
+// neighbour's tallies leave open, and of the versions below its highest. Nor does it date any gap back.
+
+// oneWayLasts is how long its origin stands by a renewal. A second origin's next one can count two steps later, and then has to cross a link.
+const oneWayLasts = 3 * alarmStep
+
+// oneWayAlarm is that alarm.
+type oneWayAlarm struct {
+	alarm
+	upTo   ceiling
+	clocks map[item.DeviceID]oneWayClock
+}
+
+// ceiling is the highest version that the news behind an alarm can be, and when its origin last said so.
+type ceiling struct {
+	version item.Version
+	at      time.Duration
+}
+
+// raise keeps the highest of those that still stand.
+func (c *ceiling) raise(now time.Duration, to ceiling) {
+	if to.version > c.version && now <= to.at+alarmLasts || to.at > c.at && (to.version == c.version || now > c.at+alarmLasts) {
+		*c = to
+	}
+}
+
+// oneWayWord is that alarm and its all-clear as they travel.
+type oneWayWord struct {
+	raised, cleared *renewals
+	upTo            ceiling
+}
+
+func (n *News) oneWayToTell(now time.Duration) (raised, cleared owners) {
+	raised, cleared = n.oneWay.toTell(now, n.mendedAt)
+	return raised, cleared &^ n.unasked
+}
+
+func (n *News) hasOneWayWord(now time.Duration) bool {
+	raised, cleared := n.oneWayToTell(now)
+	return raised|cleared != 0
+}
+
+func (n *News) writeOneWayWord(now time.Duration, w *wire.Writer) {
+	a := &n.oneWay
+	raised, cleared := n.oneWayToTell(now)
+	a.write(now, w, raised)
+	a.write(now, w, cleared)
+	w.Uint(uint64(a.upTo.version))
+	writeRenewal(now, w, max(a.upTo.at, now-maxRenewalAge))
+}
+
+func readOneWayWord(now time.Duration, r *wire.Reader) *oneWayWord {
+	return &oneWayWord{readRenewals(now, r), readRenewals(now, r), ceiling{item.Version(r.Uint(uint64(item.MaxVersion))), readRenewal(now, r)}}
+}
+
+func (a *oneWayAlarm) take(now time.Duration, word *oneWayWord) {
+	for lot := range word.raised.owners.each {
+		a.alarm.take(now, lot, word.raised.at[lot])
+		a.upTo.raise(now, word.upTo)
+	}
+}
+
+// resumeOneWay follows a pause, which has shown no end of the cause. The alarm then stands as if another had raised it.
+func (n *News) resumeOneWay(now time.Duration) {
+	for lot := range n.beyondAsking.each {
+		if n.oneWay.byLot[lot].renewedAt > now-maxClaim {
+			n.oneWay.alarm.take(now, lot, now)
+		}
+	}
+}
+
+// hearOneWayWord takes a neighbour's alarm, unless that is known to lack old news of this device's, which may be all its cause.
+func (n *News) hearOneWayWord(now time.Duration, from item.DeviceID, theirs *state, word *oneWayWord) {
+	if theirs.mass > n.order.mass || n.lacksTheSame(now, theirs) {
+		if n.oneWay.take(now, word); word.raised.owners != 0 && !n.leadsBeyond(from) {
+			n.oneWay.tellings = 0
+		}
+	}
+}
+
+// mayBeBeyondAsking reports whether an owner's news may have long been on a device that hears no question. One that
+// hears nobody recites what it holds. One that hears others sees no need to, so it may hold that of any lot which its tallies do not clear.
+func (n *News) mayBeBeyondAsking(owner item.DeviceID, v item.Version) bool {
+	return n.beyondAsking.has(owner) && v < n.beyondAskingUpTo || slices.Contains(n.deafAhead, owner)
+}
+
+// spell is a time through which something has been so of a link, but for moments.
+type spell struct{ from, until time.Duration }
+
+func (s *spell) note(now time.Duration, holds bool) (lasts bool) {
+	if now >= s.until {
+		s.from = now
+	}
+	if holds {
+		s.until = now + credibleFor
+	}
+	return now < s.until
+}
+
+// weighOneWay notes the doubt that a neighbour casts which cannot be asked. Its filter can list this device by chance, and
+// a few lost frames can make its link unsteady. So once begun, that doubt lasts until the news has come or the link has faded.
+func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
+	if l == nil {
+		return
+	}
+	lacked, steady := n.oneWayLacked(now, g), n.Links.Steady(l) || n.Links.HeardWell(l)
+	g.steady.note(now, steady)
+	mayBeOneWay := now > g.steady.from+behindAfter && l.HearsAnybody() && !l.Regard().Well
+	takenOver := mayBeOneWay && l.Unheard() && n.takeOverClock(now, g)
+	doubts := g.oneWay.note(now, steady && (l.OneWay() || takenOver || now < g.oneWay.until && lacked > doubtAfter)) && lacked > doubtAfter
+	var alarming owners
+	switch {
+	case !l.HearsAnybody():
+		if doubts && g.richer {
+			n.deafAhead = append(n.deafAhead, g.peer)
+		}
+	case doubts:
+		open := ^g.agreed.since(now - doubtAfter)
+		n.unasked, n.beyondAskingUpTo = n.unasked|open, max(n.beyondAskingUpTo, g.agreed.highestSince(now-doubtAfter))
+		// A link takes up to 20 s to count as steady. Before that it joined no island, however old its gap.
+		if now > min(g.steady.from, g.takenOverFrom)+doubtAfter/2 {
+			alarming = open
+		}
+	}
+	// An alarm that stands may be about this very neighbour, from before a restart or from a mate that no longer hears it.
+	if standing := n.oneWay.standing(now); standing != 0 && mayBeOneWay && g.agreed != nil {
+		g.agreed.clear(n.includedOf(g.agreed.last))
+		alarming |= standing &^ g.agreed.since(now-doubtAfter)
+	}
+	if alarming != 0 {
+		n.oneWay.raise(now, alarming, oneWayLasts)
+		n.oneWay.upTo.raise(now, ceiling{g.agreed.highestSince(now - doubtAfter), now})
+	}
+}
+
+// weighOneWayAlarm follows weighOneWay for all gaps.
+func (n *News) weighOneWayAlarm(now time.Duration) {
+	standing := n.oneWay.standing(now)
+	if n.beyondAsking = n.unasked | standing; standing != 0 {
+		n.beyondAskingUpTo = max(n.beyondAskingUpTo, n.oneWay.upTo.version)
+	}
+}

@@ -1,0 +1,60 @@
+package news
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/model/wire"
+)
+
+// Bug 1449. A row starts on old disks. Only its first hears the device with an edit, whose notices are lost for a while.
+func TestARowThatStartsWaitsForTheNewsThatItsFirstLacks(t *testing.T) {
+	old, edit := catalogOf(20), listing(3, 300)
+	for _, lostFor := range []time.Duration{5 * time.Second, 25 * time.Second} {
+		for seed := range uint64(30) {
+			a := newAir(t, seed, old, old)
+			a.runFor(5 * time.Second)
+			a.announce(0, edit)
+			a.runFor(30 * time.Second)
+			began := a.now
+			a.blocked = func(from, to int, kind wire.Kind) bool {
+				return inChain(from, to, kind) || from == 1 && kind == wire.Notices && a.now < began+lostFor
+			}
+			row := []*device{a.start(old), a.start(old), a.start(old)}
+			a.within(lostFor+15*time.Second, "all are level", func() bool {
+				for n, d := range row {
+					if d.Level() && newest(d.listings())[edit.Name].version != edit.Version {
+						t.Fatalf("seed %d: device %d of the row is level without the edit after %v", seed, n, a.now-began)
+					}
+				}
+				return row[0].Level() && row[1].Level() && row[2].Level()
+			})
+		}
+	}
+}
+
+func TestAStartBehindOneThatIsStuckGoesOnInDoubt(t *testing.T) {
+	for seed := range uint64(30) {
+		a := newAir(t, seed, catalogOf(21), catalogOf(21))
+		a.runFor(30 * time.Second)
+		a.blocked = func(from, to int, kind wire.Kind) bool {
+			return inChain(from, to, kind) || from == 1 && kind == wire.Notices
+		}
+		a.start(catalogOf(20))
+		d := a.start(catalogOf(20))
+		if a.within(50*time.Second, "it may write", d.Level); !d.InDoubt() {
+			t.Fatalf("seed %d: it is level, and in no doubt", seed)
+		}
+	}
+}
+
+func TestAStartBehindOneThatAwaitsDisplacedVersionsWaitsAsLong(t *testing.T) {
+	a := newAir(t, 1, catalogOf(20), catalogOf(20), catalogOf(20))
+	a.blocked, a.devices[0].items.awaits = inChain, true
+	if a.runFor(2 * time.Minute); slices.ContainsFunc(a.devices, (*device).Level) {
+		t.Error("a device would answer without word of a conflict")
+	}
+	a.devices[0].items.awaits = false
+	a.within(5*time.Second, "the last is level", a.devices[2].Level)
+}

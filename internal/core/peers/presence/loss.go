@@ -1,0 +1,62 @@
+package presence
+
+import (
+	"time"
+
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+)
+
+// lossIsNews is how long word of a device that has lost data comes first.
+// Its partners may join its island at any time, and then have a minute.
+const lossIsNews = 30 * time.Minute
+
+// Disk tells a device's disk from an empty one, and from an older copy of itself.
+type Disk struct {
+	ID uint32
+	// Starts counts the starts on this disk, and wraps. 0 is unknown.
+	Starts uint16
+}
+
+func (d Disk) write(w *wire.Writer) {
+	w.Fixed(uint64(d.ID), 4)
+	w.Fixed(uint64(d.Starts), 2)
+}
+
+func readDisk(r *wire.Reader) Disk { return Disk{uint32(r.Fixed(4)), uint16(r.Fixed(2))} }
+
+// noteDisk takes word of a device's disk. A device cannot tell that its own is old,
+// but whoever knew it can: it has started again, and its count has not risen.
+func (d *device) noteDisk(at time.Duration, session uint32, disk Disk) {
+	replaced := d.lastDisk != 0 && d.lastDisk != disk.ID
+	rewound := disk.Starts != 0 && d.starts != 0 && session != d.countedIn && int16(disk.Starts-d.starts) <= 0
+	if replaced || rewound {
+		d.lostAt = max(d.lostAt, at)
+	}
+	if session != d.countedIn && disk.Starts != 0 {
+		if d.sessionAirings = 0; d.countedIn != 0 {
+			d.restartAirings = airings
+		}
+	}
+	if d.disk, d.lastDisk = disk.ID, disk.ID; replaced || disk.Starts != 0 {
+		d.starts, d.countedIn = disk.Starts, session
+	}
+}
+
+// startsNow returns the count of the device's present session, or 0 if no beacon has told it yet.
+func (d *device) startsNow() uint16 {
+	if d.countedIn != d.session {
+		return 0
+	}
+	return d.starts
+}
+
+func (d *device) lostLately(now time.Duration) bool { return d.lostAt > now-lossIsNews }
+
+// Starts returns the count of a device's present session, or 0, and about when it was last found with an empty or old disk.
+func (t *Table) Starts(id item.DeviceID) (count uint16, lostAt time.Duration) {
+	if d := t.byID[id]; d != nil {
+		return d.startsNow(), d.lostAt
+	}
+	return 0, wire.LongAgo
+}

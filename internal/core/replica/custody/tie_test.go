@@ -1,0 +1,55 @@
+package custody
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core/write/writing"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
+)
+
+func TestHoldersThatMeetTellOfTwoBodiesUnderOneNumber(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	number := owner.save("note", "empty")
+	owner.wipeApart(0)
+	tied := owner.id.Seal(item.Commit{Name: "note", Version: number, Line: 1, Mark: 1, Extra: item.Extra("").With(item.TagDrawn, "")}, []byte("2 trapped"))
+	owner.Announce(store.ListingOf(tied, owner.clock()), store.Measured)
+	c.must(owner.Admit(owner.clock(), 0, tied))
+	c.run(10 * time.Second)
+	c.expectHolders(store.Pinned, "2 trapped", 0, 2)
+	owner.kill()
+	c.devices[2].restart()
+	if c.run(time.Minute); c.devices[2].Displaced(tied.Key()) != 0 {
+		t.Error("readers are told of a tie before there is word of one")
+	}
+	backup.island = 0
+	c.run(time.Minute)
+	for _, holder := range c.devices[1:] {
+		if holder.restart(); holder.Displaced(tied.Key()) != number || !holder.Notices.Conflict(tied.Key()) {
+			t.Error("readers are not told that the number has another body")
+		}
+	}
+
+	owner.restart()
+	c.run(2 * time.Minute)
+	if backup.Highest(tied.Key()) <= number || backup.Displaced(tied.Key()) != number {
+		t.Errorf("with the owner back, version %d is on top and %d displaced", backup.Highest(tied.Key()), backup.Displaced(tied.Key()))
+	}
+}
+
+func TestOnlyANumberThatNoClockGaveIsTaggedAsDrawn(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	isDrawn := func() bool { return owner.Shelf.Commit(owner.HeldOf(owner.KeyOf(0))).Extra.Has(item.TagDrawn) }
+	base := owner.save("note", "empty")
+	if isDrawn() {
+		t.Error("a new write is tagged")
+	}
+	c.run(time.Minute)
+	owner.expect(writing.Saved, writing.Request{Name: "note", Body: []byte("2 trapped"), IdempotencyKey: "undated", IfMatch: base, Wait: 5 * time.Second})
+	if !isDrawn() {
+		t.Error("a possible repeat is not tagged")
+	}
+}

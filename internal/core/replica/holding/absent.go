@@ -1,0 +1,117 @@
+package holding
+
+import (
+	"time"
+
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
+)
+
+// fewHolders is the most devices that keep a version at home. If more fall silent at once, they have more likely driven off.
+const fewHolders = 3
+
+// absences knows which owners of the bodies here have gone unheard. That is in the notes, or each start would pass for word of them all.
+type absences struct {
+	*Device
+	shelf    *Shelf
+	unheard  marks // each with the last word of it
+	dropped  marks // of those, the members that fell silent at hand or as their batteries ended, or that left with few others
+	reviewAt time.Duration
+}
+
+func loadAbsences(s *Shelf) *absences {
+	return &absences{Device: s.Device, shelf: s, unheard: loadMarks(s.Store, "unheard/"), dropped: loadMarks(s.Store, "dropped/"), reviewAt: s.Now}
+}
+
+// lastWord counts the start as word only of an owner that was not absent before.
+func (a *absences) lastWord(id item.DeviceID) (last time.Duration, noted bool) {
+	last, _, _, heard := a.Host.Word(id)
+	if !heard {
+		last = a.StartedAt
+	}
+	if !a.unheard.has[mateOf(id)] {
+		return last, false
+	}
+	since := a.unheard.since(mateOf(id))
+	if heard && last > since+toldFor || since > a.Now { // word that is passed on is dated roughly, and device time may have started again
+		return last, false
+	}
+	return since, true
+}
+
+func (a *absences) review() {
+	if a.Now < a.reviewAt {
+		return
+	}
+	a.reviewAt = a.Now + recheckEvery
+	absent := map[VersionID]bool{}
+	for b := range a.Store.Bodies() {
+		id := a.Store.Entry(b.Index).OwnerID
+		if _, judged := absent[mateOf(id)]; !judged {
+			absent[mateOf(id)] = id != a.Self && a.note(id)
+		}
+	}
+	for owner := range a.unheard.has {
+		if !absent[owner] {
+			a.unheard.set(owner, false)
+			a.dropped.set(owner, false)
+		}
+	}
+}
+
+// note records an owner's absence as it begins, and reports whether there is one.
+func (a *absences) note(id item.DeviceID) bool {
+	last, noted := a.lastWord(id)
+	if noted || a.Now < last+hushedFor {
+		return noted
+	}
+	dropped := a.shelf.mates.has[mateOf(id)] && a.shelf.burdens.hasDropped(id)
+	if !dropped && a.Now < last+nearlyInReach {
+		return false
+	}
+	a.unheard.setSince(mateOf(id), last)
+	a.dropped.set(mateOf(id), dropped || a.shelf.mates.has[mateOf(id)] && last > a.StartedAt && a.matesGoneWith(last) <= fewHolders)
+	return true
+}
+
+// matesGoneWith counts the members of whom the last word came at about a time.
+func (a *absences) matesGoneWith(at time.Duration) (count int) {
+	for id := range a.shelf.burdens.told {
+		if last, _ := a.lastWord(id); a.shelf.mates.has[mateOf(id)] && a.Now > last+hushedFor && (last-at).Abs() < nearlyInReach {
+			count++
+		}
+	}
+	return count
+}
+
+// judge reports whether an owner has dropped out of this device's crew, and whether it has been unheard for so long that its disk counts as lost.
+func (a *absences) judge(id item.DeviceID) (dropped, long bool) {
+	last, _ := a.lastWord(id)
+	return a.isDropped(id), a.ranSince(last) > presumedLost
+}
+
+// isDropped is the first half of judge, and quick for all other owners.
+func (a *absences) isDropped(id item.DeviceID) bool {
+	if !a.dropped.has[mateOf(id)] {
+		return false
+	}
+	_, noted := a.lastWord(id)
+	return noted
+}
+
+// Gone reports whether an owner has been revoked, has dropped out, or has long gone unheard.
+func (h *Holder) Gone(now time.Duration, id item.DeviceID) bool {
+	h.Now = now
+	last, _, _, heard := h.Host.Word(id)
+	revokedAt := h.Host.RevokedAt(id)
+	dropped, long := h.spread.ownerless.absences.judge(id)
+	return id != h.Self && (dropped || long || revokedAt > wire.LongAgo && (!heard || last <= revokedAt))
+}
+
+// OwnerMayLack reports whether an item's owner has lately lost its disk, and has not listed the item since. Repairs get the air before its own fetching does.
+func (h *Holder) OwnerMayLack(now time.Duration, i store.Index) bool {
+	owner := h.Store.Entry(i).OwnerID
+	_, lostAt := h.Host.Starts(owner)
+	return owner != h.Self && now < lostAt+waryFor && !h.Host.Lists(owner, i)
+}

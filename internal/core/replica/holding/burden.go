@@ -1,0 +1,265 @@
+package holding
+
+import (
+	"time"
+
+	"example.com/cairn/internal/core/replica/holding/aim"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+)
+
+const (
+	// waryFor is how long a lost disk makes another nearby seem likely.
+	waryFor = 10 * time.Minute
+	// Until then a silence must last hushedFor to count, since most are only lost beacons.
+	hushedFor = 30 * time.Second
+	// toldFor is a little longer than the time between two beacons.
+	toldFor = 10 * time.Second
+	// mostDebt is the air that the repair of one disk may take, but for large versions. A survivor beside two busy senders
+	// that it cannot hear gets a third of the channel.
+	mostDebt = RepairWithin / 3
+	// Beyond crowd neighbours, that debt waits until their crews part.
+	crowd = 64
+	// burdenUnit is the step in which beacons tell a burden.
+	burdenUnit = 100_000
+	// One beacon in slowEvery tells what changes slowly.
+	slowEvery = 4
+	// They tell other sizes in these, up to maxTold of them.
+	atHomeUnit, roomUnit, maxTold = 1000, 10_000, 1 << 30
+)
+
+// burdens knows what the loss of each disk nearby would take to repair, and how likely that is.
+type burdens struct {
+	*Device
+	shelf        *Shelf
+	told         map[item.DeviceID]burden
+	exposed      map[item.DeviceID]int // bytes that only this device and that partner have
+	total        int                   // of those
+	overdrawn    bool                  // by those, see mostDebt
+	atHome       Amount                // versions that it answers for, and that no other crew is known to keep
+	beacons      int                   // sent
+	toldFree     int64                 // the room for repairs that they last told
+	heaviest     int                   // that a neighbour has lately told
+	heaviestAt   time.Duration
+	endsAt       time.Duration                   // this device's, see Holder.EndsAt
+	placedAt     map[item.DeviceID]time.Duration // when each was last overheard to find a holder for a version that is here
+	lowSince     time.Duration                   // when it last counted as sound
+	leaving      func() bool                     // it may soon be switched off, or cannot keep what it is given
+	lostNearbyAt time.Duration                   // when a neighbour or partner was last found to have lost a disk
+	shiftEnds    bool                            // see shift.go
+	reliefFrom   time.Duration                   // those that have started later will outlast it
+}
+
+// burden is what a neighbour's latest beacon said of its disk.
+type burden struct {
+	bytes     int // that its loss would leave on one device
+	exposed   int // of those, on this one
+	overdrawn bool
+	pinned    int           // that it has, less those whose partner is this one
+	shared    int           // those
+	silentAt  time.Duration // when it is overdue, unless it may just have walked away
+
+	atHome     Amount // as in burdens
+	room       int64  // within the backups' share, rounded up; 0 until it has been told
+	free       int64  // for repairs, rounded down
+	roomAbroad int64  // for other crews' versions
+	low        bool
+	leaving    bool          // as in burdens
+	endsAt     time.Duration // if it is low
+	saidAt     time.Duration // when it last told those three, by radio or by a link
+	startedAt  time.Duration // once room has been told
+
+	metAt, heardAt time.Duration // its first and last beacons without a silence between
+	standing       aim.Standing  // Sound until its silence has been judged
+}
+
+func newBurdens(s *Shelf) *burdens {
+	return &burdens{Device: s.Device, shelf: s, told: map[item.DeviceID]burden{}, exposed: map[item.DeviceID]int{}, lostNearbyAt: wire.LongAgo, endsAt: wire.Never, lowSince: s.Now, placedAt: map[item.DeviceID]time.Duration{}}
+}
+
+// AppendBeacon tells how much would have to be sent if this disk were lost, and how much is pinned on it for good.
+// Now and then, and always if either is near its end, it adds its battery's time, how long it has run and its room for backups and repairs, with what would be lost with its crew, and whether it is leaving.
+func (h *Holder) AppendBeacon(w *wire.Writer) {
+	w.Uint(uint64(h.Shelf.burdens.total / burdenUnit))
+	w.Uint(uint64(h.Shelf.boundBytes() / burdenUnit))
+	WriteFlag(w, h.Shelf.burdens.overdrawn)
+	bs, room := h.Shelf.burdens, max(h.Shelf.backupAllowance()-h.Shelf.backupBytes(), 0)
+	shrunk := h.Shelf.roomForRepairs() < bs.toldFree-h.reserve/4 // a beacon that leaves the room out says that it stands
+	if bs.beacons++; bs.beacons%slowEvery == 1 || shrunk || bs.isLow() || bs.leaving() || room < max(h.reserve, h.Shelf.backupAllowance()/2) {
+		bs.writeEnd(w)
+		w.Uint(uint64(bs.atHome.Items))
+		w.Uint(uint64((bs.atHome.Bytes + atHomeUnit - 1) / atHomeUnit))
+		w.Uint(uint64(min(room/roomUnit, maxTold-1) + 1))
+		w.Uint(uint64(min(max(h.Shelf.roomForThirds(true), 0)/roomUnit, maxTold)))
+		w.Uint(uint64(min((h.Now-h.StartedAt)/runningUnit, longestRun)))
+		WriteFlag(w, bs.leaving())
+		bs.toldFree = h.Shelf.roomForRepairs()
+		w.Uint(uint64(min(bs.toldFree/roomUnit, maxTold)))
+	}
+}
+
+// ReadBeacon takes a neighbour's. overdue is when the lack of any further word would be a sign of trouble, or wire.Never.
+func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Duration) {
+	bs := h.Shelf.burdens
+	bytes, pinned := burdenUnit*int(r.Uint(1<<20)), burdenUnit*int(r.Uint(1<<20))
+	was, known := bs.told[from]
+	b := burden{bytes: bytes, overdrawn: ReadFlag(r), exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], shared: h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now, saidAt: h.Now}
+	if b.atHome, b.room, b.free, b.roomAbroad, b.startedAt = was.atHome, was.room, was.free, was.roomAbroad, was.startedAt; r.More() {
+		b.readEnd(r, h.Now)
+		b.atHome, b.room = Amount{int(r.Uint(maxTold)), atHomeUnit * int64(r.Uint(maxTold))}, roomUnit*int64(r.Uint(maxTold))
+		b.roomAbroad, b.startedAt = roomUnit*int64(r.Uint(maxTold)), h.Now-runningUnit*time.Duration(r.Uint(longestRun))
+		b.leaving, b.free = ReadFlag(r), roomUnit*int64(r.Uint(maxTold))
+	}
+	if !r.OK() {
+		return
+	} else if known && h.Now < was.heardAt+hushedFor {
+		b.metAt = was.metAt
+	}
+	h.noteTold(from, b)
+	h.Placer.heedRoom(from, was.free, b.free)
+	if bs.watch(from); bytes >= bs.heaviest || h.Now > bs.heaviestAt+toldFor {
+		bs.heaviest, bs.heaviestAt = bytes, h.Now
+	}
+}
+
+func (h *Holder) noteTold(from item.DeviceID, b burden) {
+	told := h.Shelf.burdens.told
+	if b.low && !told[from].low {
+		h.LookAgain()
+	}
+	SetBounded(told, from, b)
+}
+
+// watch takes note if a device has lost a disk.
+func (bs *burdens) watch(id item.DeviceID) {
+	_, lostAt := bs.Host.Starts(id)
+	bs.lostNearbyAt = max(bs.lostNearbyAt, lostAt)
+}
+
+func (bs *burdens) wary() bool { return bs.Now < bs.lostNearbyAt+waryFor || bs.shiftEnds }
+
+// pinned is what a neighbour last told, with what this device has since given it or taken from it.
+func (bs *burdens) pinned(id item.DeviceID) int {
+	return bs.told[id].pinned + bs.shelf.sharedBytes()[id]
+}
+
+// free is the room for repairs that a neighbour last told, less what this device has since come to share with it.
+func (bs *burdens) free(id item.DeviceID) int64 {
+	b := bs.told[id]
+	return max(b.free-int64(max(bs.shelf.sharedBytes()[id]-b.shared, 0)), 0)
+}
+
+// isLarge reports whether a neighbour has room for twice this device's budget, as a vehicle or a base may.
+func (bs *burdens) isLarge(id item.DeviceID) bool { return bs.told[id].room/2 >= bs.budget }
+
+// air is what a partner's loss would take. Its other partners are taken to have got as far as this device since it last told.
+func (bs *burdens) air(id item.DeviceID) time.Duration {
+	b := bs.told[id]
+	return bs.airtime(int(float64(b.bytes) * min(float64(bs.exposed[id])/float64(max(b.exposed, 1)), 1)))
+}
+
+// silent reports whether a device that stood close by is overdue, and no word of it has come through others either.
+func (bs *burdens) silent(id item.DeviceID) bool {
+	b, known := bs.told[id]
+	if !known || bs.Now <= b.silentAt {
+		return false
+	}
+	last, _, _, _ := bs.Host.Word(id)
+	return last < b.silentAt && bs.Now > last+askLapse && (bs.wary() || bs.Now > last+hushedFor)
+}
+
+// standing says how far a holder can be counted on, by what its beacons have shown.
+func (bs *burdens) standing(id item.DeviceID) aim.Standing {
+	b := bs.told[id]
+	switch {
+	case id == bs.Self && bs.isLow(), b.low && !bs.outlived(id, b.endsAt):
+		return aim.Fading
+	case id != bs.Self && bs.isUnheard(id):
+		return aim.Unheard
+	}
+	standing := bs.silence(id)
+	if standing == aim.Sound && bs.isOfEndingShift(id) {
+		return aim.Fading
+	}
+	return standing
+}
+
+// silence is Sound for a device that is heard, or may have walked away.
+func (bs *burdens) silence(id item.DeviceID) aim.Standing {
+	b := bs.told[id]
+	switch {
+	case !bs.silent(id):
+		return aim.Sound
+	case bs.Now < b.heardAt+hushedFor:
+		return aim.Silent
+	case b.standing == aim.Sound:
+		if b.standing = aim.Silent; bs.fellSilentAlone(b) {
+			b.standing = aim.Missing
+		}
+		bs.told[id] = b
+	}
+	return b.standing
+}
+
+func (bs *burdens) isUnheard(id item.DeviceID) bool {
+	if bs.Now < bs.StartedAt+presumedLost {
+		return false
+	}
+	last, _, _, _ := bs.Host.Word(id)
+	return bs.ranSince(max(last, bs.StartedAt)) > presumedLost
+}
+
+// outlived reports whether there is word of a device from well after its end, so that it has been charged or has started again.
+func (bs *burdens) outlived(id item.DeviceID, endsAt time.Duration) bool {
+	last, _, _, _ := bs.Host.Word(id)
+	return last > endsAt+toldFor
+}
+
+// holder describes a device to package aim.
+func (bs *burdens) holder(id item.DeviceID) aim.Holder {
+	h := aim.Holder{Standing: bs.standing(id)}
+	switch {
+	case h.Standing != aim.Fading:
+	case id == bs.Self:
+		h.Left = bs.left()
+	case bs.told[id].low:
+		h.Left = bs.told[id].endsAt - bs.Now
+	default: // it is of a shift that ends
+		h.Left = LowWithin
+	}
+	return h
+}
+
+// fellSilentAlone reports whether most who stood with a device are still heard. If many go at once, they have more likely gone behind a wall.
+func (bs *burdens) fellSilentAlone(b burden) bool {
+	went, stayed := bs.company(b)
+	return 2*went <= stayed
+}
+
+// hasDropped reports whether a silent device has more likely died than left.
+func (bs *burdens) hasDropped(id item.DeviceID) bool {
+	b := bs.told[id]
+	if !bs.silent(id) {
+		return b.low && b.endsAt < bs.Now && !bs.outlived(id, b.endsAt)
+	}
+	went, _ := bs.company(b)
+	return b.low || went <= fewHolders || bs.fellSilentAlone(b)
+}
+
+// company counts those who fell silent with a device, itself among them, and those who stood with it and are still heard.
+func (bs *burdens) company(b burden) (went, stayed int) {
+	for _, other := range bs.told {
+		if other.metAt <= b.heardAt && other.heardAt > b.heardAt+toldFor {
+			stayed++
+		} else if other.silentAt != wire.Never && (other.heardAt-b.heardAt).Abs() <= toldFor {
+			went++
+		}
+	}
+	return went, stayed
+}
+
+// onTime reports whether a device stands close by, and its next beacon is not yet overdue.
+func (bs *burdens) onTime(id item.DeviceID) bool {
+	b, known := bs.told[id]
+	return known && b.silentAt != wire.Never && bs.Now <= b.silentAt
+}

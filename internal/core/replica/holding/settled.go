@@ -1,0 +1,138 @@
+package holding
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+)
+
+// Only an owner settles a version. Its signature of that is passed on by any device, and asked for by those that lack it.
+// Word without one is believed only until the next revocation.
+
+const (
+	settlingNotes = "settling/"
+	// An earlier build noted there the word that it had kept without proof over a revocation.
+	unconfirmedNotes = "unconfirmed/"
+	// A device asks at doubling intervals, since nobody may have it.
+	soonestSettlingAsk, latestSettlingAsk = 3 * shareDelay, time.Minute
+)
+
+// settlings is the talk about those signatures.
+type settlings struct {
+	owed            []VersionID // unless a neighbour sends them first
+	sendAt          time.Duration
+	askAt, askEvery time.Duration
+	asked           int // so that each gets its turn
+}
+
+func settlingOf(id VersionID) []byte {
+	w := wire.Writer{byte(opSettling)}
+	id.Write(&w)
+	return w
+}
+
+// provesSettling reports whether a signature is the owner's, under a key that is not revoked.
+func (n *notices) provesSettling(id VersionID, proof []byte) bool {
+	i, known := n.Store.Find(id.Key)
+	r := wire.NewReader(proof)
+	signer, key, ok := n.Identity.ReadAttester(&r, settlingOf(id))
+	return ok && !r.More() && known && signer == n.Store.Owner(i) && !n.Host.Flags(&item.Commit{Owner: signer, PublicKey: key})
+}
+
+// settling returns the proof that a version is settled, or nil. An owner signs only what it knows itself.
+func (n *notices) settling(id VersionID) []byte {
+	proof := wire.Writer(n.Store.Note(NoteName(settlingNotes, id)))
+	if i, known := n.Store.Find(id.Key); proof == nil && known && n.Owns(i) && !n.hearsay[id] {
+		n.Identity.Attest(&proof, settlingOf(id))
+		n.Store.SetNote(NoteName(settlingNotes, id), proof)
+	}
+	return proof
+}
+
+func (n *notices) oweSettling(id VersionID) {
+	if s := &n.settlings; n.States[id] == Settled && n.settling(id) != nil && !slices.Contains(s.owed, id) && len(s.owed) < noticesPerPage {
+		s.owed, s.sendAt = append(s.owed, id), min(s.sendAt, n.Now+shareDelay+wire.Between(n.Rand, 0, shareDelay)) // behind its notice
+		n.WakeBy(s.sendAt)
+	}
+}
+
+func (n *notices) askForSettlingsSoon() {
+	s := &n.settlings
+	s.askAt, s.askEvery = min(s.askAt, n.After(soonestSettlingAsk)), soonestSettlingAsk
+}
+
+func (n *notices) stepSettlings() {
+	s := &n.settlings
+	if n.Now >= s.sendAt {
+		for _, id := range s.owed {
+			w := Message(opSettling, Anyone, 0)
+			id.Write(&w)
+			n.broadcast(append(w, n.Store.Note(NoteName(settlingNotes, id))...))
+		}
+		s.owed, s.sendAt = nil, wire.Never
+	}
+	if n.Now >= s.askAt {
+		n.askForSettlings()
+	}
+	n.WakeBy(min(s.sendAt, s.askAt))
+}
+
+func (n *notices) askForSettlings() {
+	var lacking []VersionID
+	for at := range n.shares {
+		for _, id := range n.shares[at].ids {
+			if n.States[id] == Settled && n.hearsay[id] && n.settling(id) == nil {
+				lacking = append(lacking, id)
+			}
+		}
+	}
+	s, w := &n.settlings, Message(opAskSettlings, Anyone, 0)
+	if s.askAt = wire.Never; len(lacking) == 0 {
+		return
+	}
+	for range min(len(lacking), noticesPerPage) {
+		lacking[s.asked%len(lacking)].Write(&w)
+		s.asked++
+	}
+	n.broadcast(w)
+	s.askAt, s.askEvery = n.After(s.askEvery), min(2*s.askEvery, latestSettlingAsk)
+}
+
+func (n *notices) hearAskSettlings(m *Heard) {
+	for m.More() {
+		n.oweSettling(readVersionID(&m.Reader))
+	}
+}
+
+func (n *notices) hearSettling(m *Heard) {
+	id, proof := readVersionID(&m.Reader), m.Rest()
+	switch name := NoteName(settlingNotes, id); {
+	case !m.OK() || n.States[id] == 0:
+	case slices.Equal(proof, n.Store.Note(name)):
+		n.settlings.owed = Without(n.settlings.owed, id)
+	case n.Store.Note(name) == nil && n.provesSettling(id, proof) && n.Store.SetNote(name, proof) == nil:
+		n.oweSettling(id)
+		n.askForSettlingsSoon() // its sender may have more
+	}
+}
+
+// unsettle makes a conflict again of a version that was only said to be settled, unless its owner has signed that.
+func (n *notices) unsettle(id VersionID) {
+	if name := NoteName(settlingNotes, id); !n.provesSettling(id, n.Store.Note(name)) {
+		n.Store.SetNote(name, nil)
+		delete(n.hearsay, id)
+		n.record(id, Kept)
+	}
+}
+
+func (n *notices) dropUnconfirmed() {
+	for name := range n.Store.Notes(unconfirmedNotes) {
+		if id, ok := ParseNoteName(unconfirmedNotes, name); ok && n.States[id] == Settled {
+			n.unsettle(id)
+			n.passOn(n.shareOf(id))
+		}
+		n.Store.SetNote(name, nil)
+	}
+}

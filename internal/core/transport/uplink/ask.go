@@ -1,0 +1,420 @@
+package uplink
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/core/transport/exchange"
+	"example.com/cairn/internal/core/transport/transfer"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
+)
+
+// Class is the rank of a body on a link, the lowest first.
+type Class uint8
+
+// The classes.
+const (
+	Filling Class = iota // it is a chunk, and a base lacks it
+	AtRisk               // a base lacks it
+	Wanted               // it is kept, outdated or likely to be read
+	Awaited              // a read waits for it
+	Urgent
+	Written // it is being saved or repaired by a device with no radio
+)
+
+const (
+	// askLife is how long a want stands.
+	askLife = 30 * time.Second
+	// One that comes to nothing is repeated patientTries times. Then it rests, twice as long each time, and others get its place.
+	patientTries, longestRest = 3, 10 * time.Minute
+	// A far end that leads to an item mostly begins to send it within foundWithin and foundTrips round trips.
+	foundWithin, foundTrips = time.Second, 2
+	// servedRest keeps a body that has come, and was not stored, from being fetched again for the same weak wants.
+	servedRest = time.Minute
+	// maxAsks is how many wants of one class may stand on a link. maxRemembered also counts those that rest.
+	maxAsks, maxRemembered = 128, 8192
+	// leastReads is the worth below which a want goes no further.
+	leastReads = 0.01
+	// A want that has come round a ring has at most half of its worth. echoShare allows for the radio's rounding.
+	// It can come until echoFor after the ask has lapsed.
+	echoShare, echoFor = 0.75, 4 * askLife
+	// missedReads is what an item is still worth once its read has missed, since that is likely to be tried again.
+	missedReads = 1
+	// Wants are looked over every lookEvery, and within lookWithin of a change.
+	lookEvery, lookWithin = time.Second, 50 * time.Millisecond
+	// Those that nobody waits for are passed over for so long for each that there is, up to lookEvery. A base has thousands.
+	restPerWant = time.Millisecond / 2
+)
+
+// Want is an item whose current version is lacking.
+type Want struct {
+	Index    store.Index
+	Class    Class
+	Reads    float32       // that it would save
+	Deadline time.Duration // of a waiting read, if it has not passed
+}
+
+// claim is a want as it travels.
+type claim struct {
+	transfer.Ref
+	of              whole // if it collects a chunk
+	class           Class
+	reads           float32
+	until, deadline time.Duration
+}
+
+func (c *claim) stands(now time.Duration) bool { return now < c.until }
+
+// isWrite is false for a repair. Reservations bound the writes, so they need no place among maxAsks.
+func (c *claim) isWrite(now time.Duration) bool { return c.class == Written && now < c.deadline }
+
+// rank is a claim's class, but for a read that no longer waits.
+func (c *claim) rank(now time.Duration) Class {
+	if c.class == Awaited && now >= c.deadline {
+		return Wanted
+	}
+	return c.class
+}
+
+// covers reports whether a claim makes another needless. Deadlines waver as they are passed on.
+func (c *claim) covers(now time.Duration, other *claim) bool {
+	return c.stands(now) && c.Ref == other.Ref && c.rank(now) >= other.class && max(c.deadline, now)+time.Second/2 >= other.deadline
+}
+
+// ask is a claim of this device's.
+type ask struct {
+	claim
+	madeAt    time.Duration // since when it has stood
+	tries     int           // that have come to nothing
+	restUntil time.Duration
+	unsent    bool
+	met       bool // by another way, though the version may have been evicted since
+	open      bool // it is in that list of its link
+}
+
+// asks are those on one link.
+type asks struct {
+	of       map[item.Key]*ask
+	unsent   []*ask
+	open     []*ask // those that stood at the last look, and those made since
+	sweptAt  time.Duration
+	fedAt    time.Duration    // when a piece last came
+	standing [Written + 1]int // of those, by rank
+}
+
+// asking is the choice of what to ask for, and where.
+type asking struct {
+	lookedAt time.Duration
+	stirred  bool
+	allAt    time.Duration // when a look takes in all wants again
+	wants    []weighed
+	via      []item.DeviceID // by item: the far end that brought the news of its version as that spread, or 0
+	base     base
+}
+
+type weighed struct {
+	Want
+	perByte float32
+}
+
+func (a *asking) learned(i store.Index) {
+	if int(i) < len(a.via) {
+		a.via[i] = 0
+	}
+}
+
+func (a *asking) cameBy(i store.Index, farEnd item.DeviceID) {
+	if missing := int(i) + 1 - len(a.via); missing > 0 {
+		a.via = append(a.via, make([]item.DeviceID, missing)...)
+	}
+	a.via[i] = farEnd
+}
+
+// Stir says that what is wanted may have changed.
+func (u *Uplinks) Stir() { u.asking.stirred = true }
+
+func (a *asking) dueAt() time.Duration {
+	if a.stirred {
+		return a.lookedAt + lookWithin
+	}
+	return a.lookedAt + lookEvery
+}
+
+func (u *Uplinks) stepAsking() time.Duration {
+	a := &u.asking
+	if u.now < a.dueAt() {
+		return a.dueAt()
+	}
+	a.lookedAt, a.stirred = u.now, false
+	for l := range u.working {
+		u.reviewAsks(l)
+		u.reviewRequests(l)
+	}
+	a.wants = a.wants[:0]
+	var rest time.Duration
+	u.Host.Wants(u.now < a.allAt, func(w Want) bool {
+		if rest += restPerWant; w.Reads >= leastReads || u.now < w.Deadline {
+			a.wants = append(a.wants, weighed{w, u.perByte(w.Index, w.Reads)})
+		}
+		return true
+	})
+	if u.now >= a.allAt {
+		a.allAt = u.now + min(rest, lookEvery)
+	}
+	slices.SortFunc(a.wants, func(p, q weighed) int {
+		return cmp.Or(cmp.Compare(q.Class, p.Class), cmp.Compare(q.perByte, p.perByte), cmp.Compare(p.Index, q.Index))
+	})
+	for _, w := range a.wants {
+		u.place(w.Want)
+	}
+	u.fillBase()
+	return a.dueAt()
+}
+
+func (u *Uplinks) perByte(i store.Index, reads float32) float32 { return reads / float32(u.bytesOf(i)) }
+
+func (u *Uplinks) bytesOf(i store.Index) int64 {
+	return int64(transfer.WholeBytes(u.Store.Entry(i)))
+}
+
+func (u *Uplinks) refOf(i store.Index) transfer.Ref {
+	return transfer.Ref{Key: u.Store.Entry(i).Key, Version: u.Store.Entry(i).Version}
+}
+
+// reviewAsks takes back the wants that have been met, and forgets those that are over.
+func (u *Uplinks) reviewAsks(l *link) {
+	as := &l.asks
+	clear(as.standing[:])
+	as.open = slices.DeleteFunc(as.open, func(a *ask) bool {
+		if a.open = a.stands(u.now) && as.of[a.Key] == a; a.open && a.class != Written && (a.met || u.needless(a.Ref)) {
+			a.open = false
+			u.cancel(l, a.Ref)
+		} else if a.open {
+			as.standing[a.rank(u.now)]++ // so reads that have missed keep no others out
+		}
+		return !a.open
+	})
+	if u.now >= as.sweptAt+lookEvery {
+		as.sweptAt = u.now
+		maps.DeleteFunc(as.of, func(_ item.Key, a *ask) bool { return u.now > max(a.until+echoFor, a.restUntil+askLife) })
+	}
+}
+
+func (u *Uplinks) needless(ref transfer.Ref) bool {
+	i, known := u.Store.Find(ref.Key)
+	return !known || u.Store.Entry(i).Version != ref.Version || u.Transfers.Has(ref)
+}
+
+func (u *Uplinks) cancel(l *link, ref transfer.Ref) {
+	if a := l.asks.of[ref.Key]; a != nil && a.Ref == ref {
+		a.until, a.tries, a.restUntil = wire.LongAgo, 0, u.now
+	}
+	var w wire.Writer
+	writeRef(&w, ref)
+	l.post(kindCancel, w)
+}
+
+// place asks for an item where it is likely to be. It reports false if a link that should be asked has no place for it.
+func (u *Uplinks) place(w Want) (placed bool) {
+	c := claim{Ref: u.refOf(w.Index), class: w.Class, reads: w.Reads, until: w.Deadline, deadline: w.Deadline}
+	if w.Class == Awaited {
+		c.reads = max(c.reads, missedReads)
+	}
+	if c.reads >= leastReads {
+		c.until = max(c.until, u.now+askLife)
+	}
+	if !c.stands(u.now) || u.Transfers.Has(c.Ref) || !u.fits(u.bytesOf(w.Index)) {
+		return true
+	}
+	likely := u.sources(w, &c)
+	placed = true
+	for l := range u.working {
+		// A far end that wants it as much is seeking it already, and this may be only the echo of its want.
+		theirs := u.requestOf(l.id, c.Key)
+		if (len(likely) == 0 || slices.Contains(likely, l)) && (theirs == nil || !theirs.covers(u.now, &c) || theirs.reads < w.Reads) {
+			placed = u.askOn(l, c) && placed
+		}
+	}
+	return placed
+}
+
+// sources returns the links on which to ask, or none for all. Each far end that is asked searches its site by radio,
+// so the others are left alone until one that leads to the owner has failed, or keeps a read waiting.
+func (u *Uplinks) sources(w Want, c *claim) (likely []*link) {
+	if p := u.partialOf(c.Ref); p != nil && u.find(p.from) != nil {
+		return []*link{u.find(p.from)}
+	}
+	failed := func(l *link) bool {
+		return l.asks.inVain(u.now, c.Ref) || c.class >= Awaited && l.idlesOn(u.now, c.Ref)
+	}
+	untried := func(l *link) bool { return l != nil && u.requestOf(l.id, c.Key) == nil && !failed(l) }
+	if via := u.asking.via; int(w.Index) < len(via) && untried(u.to(via[w.Index])) {
+		return []*link{u.to(via[w.Index])}
+	}
+	owner := u.Store.Entry(w.Index).OwnerID
+	for l := range u.working {
+		switch {
+		case l.id != owner && !l.told.LeadsTo(owner):
+		case failed(l):
+			return nil
+		default:
+			likely = append(likely, l)
+		}
+	}
+	if !slices.ContainsFunc(likely, untried) {
+		return nil
+	}
+	return likely
+}
+
+// inVain reports whether a version has been asked for as long as it was wanted, and has not come.
+func (as *asks) inVain(now time.Duration, ref transfer.Ref) bool {
+	a := as.of[ref.Key]
+	return a != nil && a.Ref == ref && (a.tries > 0 || a.until > wire.LongAgo && (!a.stands(now) || a.rank(now) < a.class))
+}
+
+// idlesOn reports whether a link has had the time to bring a version that it is asked for, and brings nothing at all.
+func (l *link) idlesOn(now time.Duration, ref transfer.Ref) bool {
+	a := l.asks.of[ref.Key]
+	return a != nil && a.Ref == ref && a.stands(now) && now > max(a.madeAt, l.asks.fedAt)+foundWithin+foundTrips*l.roundTrip
+}
+
+// rests reports whether an ask that has come to nothing is not to be made again yet.
+// Nobody tells when a holder is back, so what is kept rests for long only to leave its place to others.
+func (as *asks) rests(now time.Duration, a *ask, c *claim) bool {
+	if c.reads >= exchange.LeastKeptReads && as.standing[c.class] < maxAsks/2 && now >= a.until+askLife {
+		return false
+	}
+	return now < a.restUntil && c.reads <= 4*a.reads
+}
+
+func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
+	as := &l.asks
+	a := as.of[c.Key]
+	if a != nil && a.Ref != c.Ref {
+		a = nil
+	}
+	switch p := u.partialOf(c.Ref); {
+	case a == nil:
+	case a.covers(u.now, &c) && c.reads <= 4*max(a.reads, leastReads):
+		return true
+	case c.class <= Wanted && (as.rests(u.now, a, &c) || p != nil && p.from == l.ID):
+		return true
+	case c.class <= Wanted && as.inVain(u.now, c.Ref) && u.now > as.fedAt+askLife && c.reads < a.reads*echoShare && u.now < a.until+echoFor:
+		return true // an idle link has not brought it for more, and this may be that want come round a ring
+	}
+	if as.standing[c.class] >= maxAsks && !c.isWrite(u.now) || a == nil && len(as.of) >= maxRemembered && c.class <= Wanted {
+		return false
+	}
+	if as.inVain(u.now, c.Ref) && !a.stands(u.now) {
+		if u.now > as.fedAt+askLife { // or it may only have waited its turn
+			a.tries++
+		}
+	} else if a == nil {
+		if a = new(ask); as.of == nil {
+			as.of = map[item.Key]*ask{}
+		}
+		as.of[c.Key] = a
+	}
+	if !a.stands(u.now) {
+		a.madeAt = u.now
+	}
+	if a.claim, a.restUntil, a.met = c, c.until, false; a.tries >= patientTries {
+		a.restUntil += min(askLife<<min(a.tries-patientTries, 8), longestRest)
+	}
+	if !a.open {
+		a.open, as.open = true, append(as.open, a)
+	}
+	if as.standing[c.class]++; !a.unsent {
+		a.unsent, as.unsent = true, append(as.unsent, a)
+	}
+	return true
+}
+
+// Collect fetches a version that a far end has offered for keeping, and that the catalog may not know yet. A write passes the repairs.
+func (u *Uplinks) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID, write bool) {
+	c := claim{Ref: ref, class: Written, until: now + askLife}
+	if write {
+		c.deadline = c.until
+	}
+	if l := u.to(from); l != nil {
+		u.now = now
+		u.askOn(l, c)
+	}
+}
+
+// Collecting reports whether Collect is fetching a version.
+func (u *Uplinks) Collecting(ref transfer.Ref) bool {
+	return slices.ContainsFunc(u.open, func(l *link) bool {
+		a := l.asks.of[ref.Key]
+		return a != nil && a.Ref == ref && a.class == Written && a.until > wire.LongAgo
+	})
+}
+
+// Abandon ends Collect.
+func (u *Uplinks) Abandon(key item.Key) {
+	for _, l := range u.open {
+		if a := l.asks.of[key]; a != nil && u.Collecting(a.Ref) {
+			u.cancel(l, a.Ref)
+		}
+	}
+}
+
+// Expects reports whether an item is likelier to come by a link, this device's or a neighbour's, than by radio: it is arriving, or its owner is not known to be near.
+func (u *Uplinks) Expects(i store.Index) bool {
+	return u.Arriving(i) || !u.Presence.Near(u.Store.Entry(i).OwnerID) && (u.Working() || u.Host.BesideLink())
+}
+
+// Promises is Expects for the neighbours, who then stop seeking the item by radio. So it holds only until a link has let them down.
+func (u *Uplinks) Promises(i store.Index) bool {
+	ref := u.refOf(i)
+	return u.Expects(i) && (u.Arriving(i) || !slices.ContainsFunc(u.open, func(l *link) bool {
+		return l.requests.of[ref.Key] != nil || l.asks.inVain(u.now, ref)
+	}))
+}
+
+// tellWants sends the wants of at least some class.
+func (u *Uplinks) tellWants(l *link, d *draft, least Class) {
+	l.asks.unsent = slices.DeleteFunc(l.asks.unsent, func(a *ask) bool {
+		if a.stands(u.now) && (a.class < least || d.room() <= 0) {
+			return false
+		}
+		if a.unsent = false; a.stands(u.now) {
+			u.tellWant(d, a)
+		}
+		return true
+	})
+}
+
+func (u *Uplinks) tellWant(d *draft, a *ask) {
+	var w wire.Writer
+	writeRef(&w, a.Ref)
+	w.Byte(byte(a.class))
+	w.Fixed(uint64(math.Float32bits(a.reads)>>16), 2)
+	w.Age(a.until-u.now, timeUnit)
+	w.Age(a.deadline-u.now, timeUnit)
+	u.writeChunk(&w, a.claim)
+	w.Fixed(uint64(u.Transfers.BaseFor(a.Ref)), 2)
+	if p := u.partialOf(a.Ref); p != nil {
+		w.Fixed(uint64(p.sum), 4)
+		w.Uint(uint64(len(p.data)))
+	}
+	d.add(kindWant, w)
+	u.Count("link_wants", 1)
+}
+
+const timeUnit = 100 * time.Millisecond
+
+func writeRef(w *wire.Writer, ref transfer.Ref) {
+	w.Fixed(uint64(ref.Key), 8)
+	w.Version(uint64(ref.Version))
+}
+
+func readRef(r *wire.Reader) transfer.Ref {
+	return transfer.Ref{Key: item.Key(r.Fixed(8)), Version: item.Version(r.Version())}
+}

@@ -1,0 +1,202 @@
+package uplink
+
+import (
+	"time"
+
+	"example.com/cairn/internal/model/wire"
+)
+
+// MaxPacketBytes is the most that a driver need take as one packet.
+const MaxPacketBytes = 64 << 10
+
+// kind says what a message is. A packet has the pipe's header, and then any number of messages, each with its kind and length.
+type kind byte
+
+const (
+	kindHello      kind = iota + 1 // hello.go
+	kindRevocation                 // a later list than the hello's
+	kindStanding                   // news.go
+	kindNotices
+	kindName // the keys of items whose whole notices are needed
+	kindSums // compare.go
+	kindList
+	kindLacked
+	kindTurnEnd
+	kindWords   // of other devices
+	kindCustody // custody.go
+	kindWant    // ask.go
+	kindCancel
+	kindPiece    // serve.go
+	kindOverlaps // twins.go
+	kindAgain    // filling.go
+	kindListPart // long_list.go
+	kindListHad
+	kindSpans // forgotten.go
+)
+
+const (
+	maxErrands = 4096
+	wordsEvery = 2 * time.Second
+)
+
+// draft is a packet that is being filled.
+type draft struct {
+	wire.Writer
+	limit int
+	cargo
+}
+
+func (d *draft) add(k kind, payload []byte) {
+	d.Byte(byte(k))
+	d.Bytes(payload)
+}
+
+// room is negative once a message has passed the limit, which one may.
+func (d *draft) room() int { return d.limit - len(d.Writer) }
+
+func (l *link) post(k kind, payload []byte) {
+	l.errands = append(l.errands, errand{k, payload})
+}
+
+// send fills as many packets as the link takes now, and returns when to look again.
+func (u *Uplinks) send(l *link) time.Duration {
+	for u.now >= l.sendAt() {
+		d := draft{limit: l.packetBytes()}
+		if u.fill(l, &d); len(d.Writer) == 0 && u.now < l.ackAt {
+			return min(l.ackAt, l.standing.dueAt(l))
+		}
+		packet := l.seal(u.now, d.Writer, d.cargo)
+		u.Count("link_sent_bytes", costOf(len(packet)))
+		u.packets = append(u.packets, Packet{To: l.ID, Bytes: packet})
+	}
+	return l.sendAt()
+}
+
+// fill takes the messages in their order of rank. Only the short ones go while the path is full.
+func (u *Uplinks) fill(l *link, d *draft) {
+	for ; len(l.errands) > 0 && d.room() > 0; l.errands = l.errands[1:] {
+		d.add(l.errands[0].kind, l.errands[0].payload)
+	}
+	listing := l.tellList(d)
+	if !listing {
+		u.tellLetters(l, d, false)
+	}
+	if u.now >= l.standing.dueAt(l) {
+		if u.tellStanding(l, d); l.far != nil {
+			u.tellOverlaps(d)
+		}
+	}
+	if l.far == nil || len(l.errands) > 0 || listing {
+		return
+	}
+	u.servePushed(l, d)
+	if u.tellWants(l, d, Written); l.full() { // a few bytes, for a body that comes the other way
+		return
+	}
+	before := len(d.Writer)
+	u.tellNews(l, d, urgentNews)
+	before += u.serveNotes(l, d)
+	u.tellDue(l, d)
+	u.tellWants(l, d, Awaited)
+	u.serve(l, d, Awaited)
+	u.tellNews(l, d, ages)
+	u.tellWords(l, d)
+	u.tellWants(l, d, Filling)
+	u.serve(l, d, Filling)
+	u.settleLead(l, d, len(d.Writer)-before)
+}
+
+func (u *Uplinks) tellWords(l *link, d *draft) {
+	if u.now < l.wordsAt || d.room() <= 0 {
+		return
+	}
+	var w wire.Writer
+	if done := u.Presence.AppendAfar(u.now, &w, l.told, d.room()); done {
+		l.wordsAt = u.now + wordsEvery
+	}
+	if len(w) > 0 {
+		d.add(kindWords, w)
+	}
+}
+
+// Hear takes a packet. It neither keeps nor changes it.
+func (u *Uplinks) Hear(now time.Duration, from ID, packet []byte) {
+	l := u.find(from)
+	if u.now = now; l == nil || !u.admits(l) {
+		return
+	}
+	u.Count("link_received_bytes", costOf(len(packet)))
+	r := wire.NewReader(packet)
+	sentAt := l.open(now, &r)
+	for r.More() && u.find(from) == l {
+		k, payload := kind(r.Byte()), wire.NewReader(r.Bytes(MaxPacketBytes))
+		if u.begin(l); r.OK() {
+			u.take(l, sentAt, k, &payload)
+		}
+		if !payload.OK() {
+			r.Fail()
+		}
+	}
+	switch {
+	case u.find(from) != l:
+	case !r.OK():
+		u.refuse(l, "the far end has sent something that makes no sense")
+	case len(l.errands) > maxErrands:
+		u.refuse(l, "the far end asks for more than the link can answer")
+	case u.begin(l):
+		u.noteRun(l.id, l.greeting.session, sentAt)
+		u.Presence.HeardAfar(sentAt, l.Peer.Device, l.greeting.session, l.greeting.disk)
+	}
+	u.judgeRuns()
+}
+
+func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
+	switch {
+	case k == kindHello && l.backlog == nil:
+		u.hearHello(l, r)
+		return
+	case l.backlog == nil:
+		r.Fail()
+		return
+	case k == kindRevocation:
+		u.hearRevocation(l, r)
+		return
+	case k == kindListHad:
+		l.greeting.list.hearHad(r)
+		return
+	case k == kindListPart:
+		u.hearListPart(l, r)
+		return
+	case l.far == nil && k == kindStanding:
+		return // it serves only to time the round trip
+	case l.far == nil: // the far end has timed a quick one, and this end only slow ones
+		u.end(l, End{Reason: tooSlow})
+		return
+	}
+	switch k {
+	case kindStanding:
+		u.hearStanding(l, sentAt, r)
+	case kindNotices:
+		u.hearNotices(l, sentAt, r)
+	case kindSpans:
+		u.hearSpans(l, r)
+	case kindName:
+		u.hearNames(l, r)
+	case kindSums, kindList, kindLacked, kindTurnEnd, kindAgain:
+		u.hearComparison(l, k, r)
+	case kindWords:
+		u.Presence.ReadAfar(sentAt, l.id, r, l.told, u.noteRun)
+	case kindOverlaps:
+		u.hearOverlaps(sentAt, r)
+	case kindCustody:
+		u.hearLetter(l, sentAt, r)
+	case kindWant:
+		u.hearWant(l, sentAt, r)
+	case kindCancel:
+		l.requests.remove(readRef(r))
+	case kindPiece:
+		u.hearPiece(l, r)
+	default:
+		r.Fail()
+	}
+}

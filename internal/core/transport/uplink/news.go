@@ -1,0 +1,373 @@
+package uplink
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/core/catalog/news"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
+)
+
+const (
+	// standingEvery is how often each end says how far behind it is. It does so every alarmEvery while there is more to say.
+	standingEvery, alarmEvery = 4 * time.Second, time.Second
+	// A far end that has been owed news for heedWithin may be in doubt for just that, and its alarm may echo for echoesFor after.
+	heedWithin, echoesFor = 10 * time.Second, 30 * time.Second
+	// nearDoubt is when news is so late that the far end must not learn of it some seconds later still.
+	nearDoubt = 35 * time.Second
+	// levelWithin is how long a starting device waits for a far end that is starting too.
+	levelWithin = 10 * time.Second
+	// surveyEvery is how often guessed ages are shown to a far end that has fewer.
+	surveyEvery = 10 * time.Second
+	// maxListedOwn notices take the slowest link about 25 s, which a start has left before it may go on in doubt.
+	maxListedOwn = 500
+	// longestOwed is as good as any longer time.
+	longestOwed = 24 * time.Hour
+)
+
+// lane is one queue of a backlog.
+type lane uint8
+
+const (
+	untold     lane = iota // in none
+	ages                   // of versions that the far end has. They outdate no copy, and so have no deadline
+	dueNews                // versions that it lacks
+	ownNews                // those of them that are its own. It writes nothing before it has these
+	urgentNews             // fresh hazards
+	lanes
+)
+
+// pending is an item whose notice a far end is owed.
+type pending struct {
+	index store.Index
+	place
+	since  time.Duration // when it entered the island, or wire.LongAgo if a comparison has found it
+	number uint64        // in the order of adding
+}
+
+// place is where an item is in a backlog.
+type place struct {
+	lane  lane
+	named bool // its notice is to have its name
+}
+
+// backlog is what one far end has yet to be told. It outlasts a connection, though not a restart of either end.
+type backlog struct {
+	peer      identity.Peer
+	session   uint32 // the far end's run
+	dialled   bool   // by this device. Two that dial each other have two links, and neither can take the other's place
+	token     uint64
+	compared  bool          // once it is, the far end has all of the catalog but this
+	ownListed bool          // the same holds for its own items
+	downAt    time.Duration // when its link was last heard, if that is down
+	compare   comparison
+	filling   filling
+
+	places []place // by item
+	queues [lanes]queue
+	added  uint64
+	toldTo time.Duration // the since of the last notice that was sent
+	counts [lanes]int    // an entry of a queue counts only while its item's place is that lane
+}
+
+// replaces reports whether an earlier backlog is of no more use.
+func (b *backlog) replaces(old *backlog) bool {
+	return old.peer == b.peer && (old.dialled == b.dialled || old.session != b.session)
+}
+
+func (b *backlog) placeOf(i store.Index) place {
+	if int(i) < len(b.places) {
+		return b.places[i]
+	}
+	return place{}
+}
+
+func (b *backlog) move(i store.Index, to place) {
+	if missing := int(i) + 1 - len(b.places); missing > 0 {
+		b.places = append(b.places, make([]place, missing)...)
+	}
+	b.counts[b.places[i].lane]--
+	b.counts[to.lane]++
+	b.places[i] = to
+}
+
+// raise reports whether an item has to join a queue to be in at least such a lane.
+func (b *backlog) raise(p pending) bool {
+	was := b.placeOf(p.index)
+	b.move(p.index, place{max(was.lane, p.lane), was.named || p.named})
+	return p.lane > was.lane
+}
+
+func (b *backlog) add(since time.Duration, i store.Index, to place) {
+	if b.added++; !b.compared {
+		since = wire.LongAgo // the far end may have lacked an earlier version
+	}
+	if p := (pending{i, to, since, b.added}); b.raise(p) {
+		b.queues[to.lane].add(p)
+	}
+}
+
+// putBack takes the notices of a packet that may not have arrived.
+func (b *backlog) putBack(told []pending) {
+	for _, p := range told {
+		b.raise(p)
+		p.place = b.placeOf(p.index)
+		b.queues[p.lane].add(p)
+	}
+}
+
+// head returns the next of a lane, or nil.
+func (b *backlog) head(l lane) *pending {
+	for q := &b.queues[l]; len(*q) > 0; q.dropFirst() {
+		if p := &(*q)[0]; b.placeOf(p.index).lane == l {
+			return p
+		}
+	}
+	b.queues[l] = nil
+	return nil
+}
+
+// oldest returns the first to have come of the news that may outdate a copy, or nil.
+func (b *backlog) oldest() (oldest *pending) {
+	for _, l := range []lane{dueNews, ownNews, urgentNews} {
+		if p := b.head(l); p != nil && (oldest == nil || p.since < oldest.since) {
+			oldest = p
+		}
+	}
+	return oldest
+}
+
+// owedFor returns how long the far end has been owed such news.
+func (b *backlog) owedFor(now time.Duration) time.Duration {
+	switch p := b.oldest(); {
+	case !b.compared:
+		return longestOwed
+	case p != nil:
+		return max(min(now-p.since, longestOwed), time.Millisecond)
+	}
+	return 0
+}
+
+// waited returns how long a notice has been in the island, or 0 if that is not known.
+func (p *pending) waited(now time.Duration) time.Duration {
+	if p.since == wire.LongAgo {
+		return 0
+	}
+	return now - p.since
+}
+
+func (b *backlog) size() int {
+	return b.counts[ages] + b.counts[dueNews] + b.counts[ownNews] + b.counts[urgentNews]
+}
+
+// owesOwn reports whether the far end may have yet to be told of one of its own items.
+func (b *backlog) owesOwn() bool {
+	return !b.compared && !b.ownListed || b.counts[ownNews]+b.counts[urgentNews] > 0
+}
+
+// listOwn adds all of the far end's own items without waiting for the comparison, unless that is the quicker way.
+func (u *Uplinks) listOwn(b *backlog) {
+	if b.compared || b.ownListed {
+		return
+	}
+	var own []store.Index
+	for i := range store.Index(u.Store.Len()) {
+		if u.Store.Entry(i).Version > 0 && !u.Store.IsChunk(i) && u.Store.Owner(i) == b.peer.Device {
+			own = append(own, i)
+		}
+	}
+	if b.ownListed = len(own) <= maxListedOwn; b.ownListed {
+		for _, i := range own {
+			b.add(u.now, i, place{ownNews, true})
+		}
+	}
+}
+
+// addDue adds a version that the far end lacks.
+func (u *Uplinks) addDue(b *backlog, since time.Duration, i store.Index, to place) {
+	if u.Store.Owner(i) == b.peer.Device {
+		to.lane = max(to.lane, ownNews)
+	}
+	b.add(since, i, to)
+}
+
+// Learned follows up a rise in the catalog, by a version that has been in the island since a time.
+func (u *Uplinks) Learned(now, since time.Duration, i store.Index, urgent bool) {
+	if len(u.open)+len(u.resting) == 0 {
+		return
+	}
+	u.now = now
+	to := place{dueNews, u.News.Unfamiliar(i)}
+	if urgent {
+		to = place{urgentNews, true}
+	}
+	for _, l := range u.open {
+		if e := u.Store.Entry(i); l.heardSpans[e.OwnerID].has(e.Version) {
+			l.backlog.add(since, i, place{max(to.lane, ownNews), to.named})
+		} else if l.backlog != nil {
+			u.addDue(l.backlog, since, i, to)
+		}
+	}
+	for _, b := range u.resting {
+		u.addDue(b, since, i, to)
+	}
+	u.asking.learned(i)
+	u.asking.base.learned(i, u.roomFor(i))
+	u.Stir()
+}
+
+func (u *Uplinks) tellNews(l *link, d *draft, from lane) {
+	var notices news.Notices
+	for b := l.backlog; len(notices.Writer) < d.room(); {
+		p := b.head(from)
+		if p == nil {
+			break
+		}
+		p.place = b.placeOf(p.index)
+		u.News.AppendAfar(u.now, &notices, p.index, p.named, p.waited(u.now))
+		d.told, b.toldTo = append(d.told, *p), p.since
+		b.move(p.index, place{})
+		u.Count("link_notices", 1)
+	}
+	if len(notices.Writer) > 0 {
+		d.add(kindNotices, notices.Writer)
+	}
+}
+
+func (u *Uplinks) hearNotices(l *link, sentAt time.Duration, r *wire.Reader) {
+	var unnamed wire.Writer
+	u.News.HearAfar(u.now, sentAt, l.blur(u.now), l.far, r, func(key item.Key, i store.Index, heard news.Heard) {
+		switch heard {
+		case news.Unnamed:
+			unnamed.Fixed(uint64(key), 8)
+		case news.Outdated:
+			u.addDue(l.backlog, u.now, i, place{lane: dueNews})
+		case news.Misdated:
+			l.backlog.add(u.now, i, place{lane: ages})
+		case news.Fresh:
+			if u.Store.Entry(i).SavedAt > u.StartedAt { // older news comes from whoever connects first, even from a dead end
+				u.asking.cameBy(i, l.id)
+			}
+			l.backlog.filling.repeated = 0
+			l.backlog.move(i, place{})
+		case news.Known:
+			l.backlog.filling.repeated++
+			l.backlog.move(i, place{})
+		}
+	})
+	if len(unnamed) > 0 {
+		l.post(kindName, unnamed)
+	}
+}
+
+func (u *Uplinks) hearNames(l *link, r *wire.Reader) {
+	for r.More() {
+		if i, known := u.Store.Find(item.Key(r.Fixed(8))); known && u.Store.Entry(i).Version != 0 {
+			u.addDue(l.backlog, l.backlog.toldTo, i, place{dueNews, true}) // it keeps its turn
+		}
+	}
+}
+
+// standing is what the two ends tell each other of their backlogs.
+type standing struct {
+	toldAt   time.Duration
+	toldOwed bool // the last one said that the far end was owed news
+	alarmed  bool
+	heedFrom time.Duration // when the far end's alarm can no longer be about news that it was owed
+	surveyAt time.Duration
+	toCome   int // notices, as the far end last said
+}
+
+// A standing says whether some of the far end's own items may be among the news, and whether it names the oldest of that news.
+// With the first comes the sum of those items' versions, so that a far end which has them all need not wait for the comparison.
+// A starting device that has another sum, and is still kept waiting, wants those items told first.
+const owesOwnFlag, witnessFlag, wantsOwnFlag = 1, 2, 4
+
+func (s *standing) dueAt(l *link) time.Duration {
+	switch {
+	case l.far == nil && l.backlog == nil:
+		return l.heardAt + stallAfter + time.Millisecond
+	case s.toldOwed && l.backlog.owedFor(s.toldAt) == 0: // a starting device waits for this
+		return s.toldAt
+	case l.far == nil || s.alarmed:
+		return max(s.toldAt, l.openedAt) + alarmEvery
+	}
+	return s.toldAt + standingEvery
+}
+
+// Tick has an alarm told without delay, and so the news that a starting device waits for. It is called about once a second.
+func (u *Uplinks) Tick(now time.Duration) {
+	u.reviewBase()
+	u.reviewCallers(now)
+	u.tellSpans(now)
+	for l := range u.working {
+		p := l.backlog.oldest()
+		l.standing.alarmed = u.News.Alarmed(now) || u.News.Lacking(now, l.far) || p != nil && p.waited(now) > nearDoubt || now < l.openedAt+levelWithin
+	}
+}
+
+func (u *Uplinks) tellStanding(l *link, d *draft) {
+	owed := l.backlog.owedFor(u.now)
+	l.standing.toldAt, l.standing.toldOwed = u.now, owed > standingEvery
+	var flags uint64
+	if l.backlog.owesOwn() {
+		flags |= owesOwnFlag
+	}
+	if l.far != nil && l.far.OwesOwn && !u.News.Level() && u.now > u.News.StartedAt()+levelWithin {
+		flags |= wantsOwnFlag
+	}
+	oldest := l.backlog.oldest()
+	if oldest != nil && oldest.waited(u.now) > standingEvery {
+		flags |= witnessFlag
+	}
+	var w wire.Writer
+	w.Age(owed, time.Millisecond)
+	w.Uint(uint64(l.backlog.size()))
+	if w.Uint(flags); flags&owesOwnFlag != 0 {
+		w.Fixed(uint64(u.Store.Sum(l.id)), 4)
+	}
+	if flags&witnessFlag != 0 {
+		u.News.AppendWitness(&w, oldest.index, oldest.waited(u.now))
+	}
+	u.News.AppendState(u.now, &w, l.far)
+	d.add(kindStanding, w)
+}
+
+func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
+	owed, s := r.Age(time.Millisecond), &l.standing
+	s.toCome = int(r.Uint(math.MaxInt32))
+	flags := r.Uint(owesOwnFlag | witnessFlag | wantsOwnFlag)
+	l.far.OwesOwn = flags&owesOwnFlag != 0 && uint32(r.Fixed(4)) != u.Store.Sum(u.Identity.DeviceID)
+	u.News.HearWitness(sentAt, l.far, r, flags&witnessFlag != 0)
+	if l.backlog.owedFor(u.now) >= heedWithin {
+		s.heedFrom = u.now + echoesFor
+	}
+	theirs := u.News.HearState(u.now, sentAt, l.far, r, owed, u.now >= s.heedFrom)
+	if !r.OK() {
+		return
+	}
+	if u.reviewFilling(l, owed); flags&wantsOwnFlag != 0 {
+		u.listOwn(l.backlog)
+	}
+	if theirs.Settled || u.now > l.openedAt+levelWithin {
+		u.News.LevelWith(u.now, sentAt, l.far)
+	}
+	if theirs.Surer && u.now >= s.surveyAt {
+		s.surveyAt = u.now + surveyEvery
+		for _, i := range u.News.GuessedAges() {
+			l.backlog.add(u.now, i, place{lane: ages})
+		}
+	}
+}
+
+// Behind reports whether a far end has long had names that have not arrived.
+func (u *Uplinks) Behind() bool {
+	return slices.ContainsFunc(u.open, func(l *link) bool { return l.standing.toCome > fewToCome })
+}
+
+// fewToCome is as many as may just be on their way.
+const fewToCome = 100

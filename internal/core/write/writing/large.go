@@ -1,0 +1,124 @@
+package writing
+
+import (
+	"slices"
+
+	"example.com/cairn/internal/core/replica/chunks"
+	"example.com/cairn/internal/core/replica/holding"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
+)
+
+// A large write is its list, here as everywhere. Its chunks are in the store before it begins, and it holds them there.
+
+// Bytes returns the size of the body that a request writes.
+func (r *Request) Bytes() int { return max(r.LargeBytes, len(r.Body)) }
+
+// List returns that of a large request.
+func (r *Request) List() item.List {
+	if r.LargeBytes == 0 {
+		return item.List{}
+	}
+	list, _ := item.ParseList(r.Body, r.LargeBytes) // the caller has made it
+	return list
+}
+
+// Parts returns the chunks of an owner's request, or none if it is not large.
+func (r *Request) Parts(owner string) []chunks.Part {
+	if r.LargeBytes == 0 {
+		return nil
+	}
+	return chunks.PartsOf(owner, item.KeyOf(owner, r.Name), r.List(), 0, r.LargeBytes)
+}
+
+func (wr *Writer) claimChunks(w *write) {
+	if w.LargeBytes > 0 {
+		w.claim = wr.Chunks.Claim(w.Parts(wr.Identity.Device), chunks.Pinned)
+	}
+}
+
+func (w *write) parts() []chunks.Part {
+	if w.claim == nil {
+		return nil
+	}
+	return w.claim.Parts
+}
+
+// freshBytes returns what those of a write's chunks take that the held version does not share.
+func (wr *Writer) freshBytes(w *write) int {
+	fresh := slices.Clone(w.parts())
+	if held := wr.HeldOf(w.key); held.Version != 0 && len(fresh) > 0 {
+		shared := wr.Chunks.PartsOfBody(held)
+		fresh = slices.DeleteFunc(fresh, func(p chunks.Part) bool { return slices.Contains(shared, p) })
+	}
+	return wr.Chunks.Count(fresh).Stored
+}
+
+// hasSeen reports whether this disk has a version's body, or had it when it signed it. A write descends from no other,
+// since that lets every holder erase it.
+func (wr *Writer) hasSeen(b store.Body) bool {
+	return !wr.Chunks.Lacks(b) || wr.receipts.byVersion[holding.VersionID{Key: wr.KeyOf(b.Index), Version: b.Version}] != nil
+}
+
+// hasChunks reports whether all of a write's chunks are synced and verified. If the disk has lost one, the write cannot go on.
+func (wr *Writer) hasChunks(w *write) bool {
+	switch wr.Chunks.VerifyParts(w.parts(), chunks.ThisRun, store.Awaited) {
+	case chunks.Verified:
+		return wr.Chunks.Synced(w.parts())
+	case chunks.Present:
+		wr.WakeBy(wr.Now + holding.UrgentRetry)
+		return false
+	}
+	wr.stopPlacing(w)
+	wr.withdrawBody(w)
+	w.sealed = nil
+	wr.putOff(w, Result{Outcome: NotSaved, Reason: NoRoom, Cause: "This device's disk has lost a part of the body; send it again."})
+	return false
+}
+
+// awaitOwnChunks leaves a write unconfirmed whose keeper has it, until a chunk that this disk has lost is back. It holds up no later write.
+func (wr *Writer) awaitOwnChunks(w *write) {
+	if queue := wr.queues[w.key]; slices.Index(queue, w) < len(queue)-1 {
+		wr.finish(w, Result{Outcome: Unconfirmed, Reason: Superseded})
+		return
+	}
+	w.notBefore = wr.Now + holding.ReviewEvery
+}
+
+// awaitsKeeper holds back a large write that only the news has shown to be stored, until its keeper has said so too.
+// Otherwise its repair would begin, and might send it all again. No client's time runs out over this.
+func (wr *Writer) awaitsKeeper(w *write) bool {
+	hurried := slices.ContainsFunc(w.waiters, func(by waiter) bool { return by.deadline < wr.Now+ampleTime })
+	return w.LargeBytes > 0 && w.placement != nil && !hurried && wr.placer.AskIfStored(w.placement)
+}
+
+// mayPlace leaves half of the places to small writes.
+func (wr *Writer) mayPlace(w *write) bool {
+	return wr.placing() < maxPlacedAtOnce && (w.LargeBytes == 0 || wr.placingLarge() < maxPlacedAtOnce/2) && !wr.awaitsCompany(w)
+}
+
+func (wr *Writer) placingLarge() (count int) {
+	for _, w := range wr.writes {
+		if w.LargeBytes > 0 && w.takesAir() {
+			count++
+		}
+	}
+	return count
+}
+
+// Upload is a large write that is on its way to a second device.
+type Upload struct {
+	Name  string
+	Key   item.Key
+	Bytes int
+}
+
+// Uploads lists those.
+func (wr *Writer) Uploads() (uploads []Upload) {
+	for _, w := range wr.writes {
+		if w.LargeBytes > 0 && w.placement != nil {
+			uploads = append(uploads, Upload{w.Name, w.key, w.LargeBytes})
+		}
+	}
+	return uploads
+}

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/model/item"
+)
+
+func noise(seed byte, size int) string {
+	body := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(body)
+	return string(body)
+}
+
+func TestALargeBodyIsReadWholeOrInRangesOfOneVersion(t *testing.T) {
+	t.Parallel()
+	adaEnd, boEnd := newCable()
+	adaEnd.plugged.Store(true)
+	ada, _ := runDevice(t, "ada", adaEnd)
+	bo, _ := runDevice(t, "bo", boEnd)
+	first, second := noise(1, 400_000), noise(2, 300_000)
+	saved := ada.want(201, "PUT /v1/items/me/map?wait=2m", first, "Content-Type: application/vnd.pmtiles", "Idempotency-Key: k", "Cairn-Repeat-After-Ms: 0", "Cairn-Preview: /9j/4AAQ")
+	if again := ada.want(201, "PUT /v1/items/me/map?wait=2m", first, "Content-Type: application/vnd.pmtiles", "Idempotency-Key: k"); again.Body.String() != saved.Body.String() {
+		t.Errorf("a repeat without the preview got %s after %s", again.Body, saved.Body)
+	}
+	ada.want(400, "PUT /v1/items/me/map", first, "Cairn-Preview: bm8gSlBFRw==")
+	if got := bo.want(200, "GET /v1/items/ada/map?wait=2m&min=0&preview=ok", ""); got.Body.String() != "\xff\xd8\xff\xe0\x00\x10" || got.Header().Get("Content-Type") != "image/jpeg" {
+		t.Errorf("a preview of %d bytes with %v", got.Body.Len(), got.Header())
+	}
+	got := bo.want(200, "GET /v1/items/ada/map?wait=2m&min=0", "")
+	if got.Body.String() != first || got.Header().Get("Content-Type") != "application/vnd.pmtiles" || got.Header().Get("Accept-Ranges") != "bytes" {
+		t.Fatalf("read %d bytes with %v", got.Body.Len(), got.Header())
+	}
+	tag := got.Header().Get("ETag")
+	for ranges, want := range map[string]string{"0-126": first[:127], "30000-299999": first[30_000:300_000], "399990-": first[399_990:], "-5": first[399_995:], "399999-900000": first[399_999:]} {
+		if got := bo.want(206, "GET /v1/items/ada/map", "", "Range: bytes="+ranges, "If-Range: "+tag); got.Body.String() != want {
+			t.Errorf("%s: %d bytes as %s", ranges, got.Body.Len(), got.Header().Get("Content-Range"))
+		}
+	}
+	if got := bo.want(416, "GET /v1/items/ada/map", "", "Range: bytes=400000-"); got.Header().Get("Content-Range") != "bytes */400000" {
+		t.Error(got.Header())
+	}
+	if items := decode[schema.Listing](bo.want(200, "GET /v1/items", "")).Items; len(items) != 1 || items[0].Bytes != len(first) {
+		t.Errorf("listed %+v", items)
+	}
+
+	ada.want(200, "PUT /v1/items/me/map?wait=2m", second)
+	if got := ada.want(200, "GET /v1/items/me/map", "", "Range: bytes=100-199", "If-Range: "+tag); got.Body.String() != second {
+		t.Errorf("a range of an old version was answered with %d bytes", got.Body.Len())
+	}
+	ada.want(204, "GET /v1/items/me/map?preview=ok", "")
+	if moving := decode[schema.Transfers](ada.want(200, "GET /v1/transfers", "")).Transfers; len(moving) != 0 {
+		t.Errorf("still moving: %+v", moving)
+	}
+}
+
+func TestAnUploadThatIsTooLargeOrCutOffSavesNothing(t *testing.T) {
+	t.Parallel()
+	r := loneDevice(t)
+	broken := iotest.ErrReader(errors.New("the cable was pulled"))
+	for _, c := range []struct {
+		stated, status int
+		body           io.Reader
+	}{
+		{item.MaxLargeBytes + 1, 413, broken}, // to read it would be a 400
+		{900_000, 400, io.MultiReader(strings.NewReader(noise(1, 600_000)), broken)},
+		{900_000, 400, io.MultiReader(strings.NewReader(noise(1, 600_000)), iotest.ErrReader(io.ErrUnexpectedEOF))},
+	} {
+		request, answer := httptest.NewRequest("PUT", "http://"+schema.DefaultAddress+"/v1/items/me/photo?queue=ok&wait=0", c.body), httptest.NewRecorder()
+		request.ContentLength = int64(c.stated)
+		if r.server.ServeHTTP(answer, request); answer.Code != c.status {
+			t.Errorf("status %d, want %d: %s", answer.Code, c.status, answer.Body)
+		}
+	}
+	if queued := decode[schema.Outbox](r.want(200, "GET /v1/outbox", "")).Writes; len(queued) != 0 {
+		t.Errorf("queued %+v", queued)
+	}
+}

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/cairn/internal/apps/cot"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/model/item"
+)
+
+// eventStanding is what package cot says of an item, as it does for TAK clients.
+type eventStanding struct {
+	cot.Word
+	overruled bool // it has been edited or deleted since, in another item, or it has lapsed
+	disputed  bool // another device says otherwise, and neither had seen the other's word
+}
+
+func (s *Server) isOverruled(l core.Listed) bool { return s.standingOf(l).overruled }
+
+// describeEvent marks a TAK event that another disagrees with, and returns how much older it is than its item.
+func (s *Server) describeEvent(own map[string]any, l core.Listed) time.Duration {
+	standing := s.standingOf(l)
+	if standing.disputed {
+		own["cairn_disputed"] = true
+	}
+	return standing.Waited
+}
+
+// standingOf returns the zero value for an item that is no TAK event.
+func (s *Server) standingOf(l core.Listed) (standing eventStanding) {
+	if !isEvent(l) {
+		return standing
+	}
+	others := slices.DeleteFunc(s.eventsBeside(l.Name), func(other core.Listed) bool { return other.Owner == l.Owner && other.Name == l.Name })
+	words := each(append(others, l), func(l core.Listed) cot.Word { return s.wordOf(l, len(others) > 0) })
+	shown, own := cot.OnMap(words), words[len(others)]
+	isPlacedEnding := own.Kind == cot.Ending && l.Place.Known // as a program's is
+	return eventStanding{own, isPlacedEnding || !slices.ContainsFunc(shown, own.Is) || own.HasLapsed(l.Age, l.AgeAtLeast), len(shown) > 1}
+}
+
+// eventsBeside lists the items that are named for the same subject, and the deletions that have kept their types.
+func (s *Server) eventsBeside(name string) []core.Listed {
+	forAll := schema.EventForAll(name)
+	return s.listPages(core.Query{Prefix: forAll, WithDeleted: true}, func(l core.Listed) bool {
+		return isEvent(l) && schema.EventForAll(l.Name) == forAll && (!l.Deleted || item.MediaType(l.Type) != "")
+	}).Items
+}
+
+func isEvent(l core.Listed) bool {
+	return strings.HasPrefix(l.Name, cot.Prefix) || strings.HasPrefix(item.MediaType(l.Type), schema.EventType+";t=")
+}
+
+// wordOf reads a body that is here, unless the catalog says enough.
+func (s *Server) wordOf(l core.Listed, hasRivals bool) cot.Word {
+	word := cot.Listed(l.Owner, l.Name, item.MediaType(l.Type), l.Bytes, uint64(l.Version)).Aged(l.Age + item.SameAsOf(l.Type).Earlier)
+	if l.Deleted {
+		return word.Removed()
+	}
+	if (hasRivals || !word.IsDescribed()) && l.Held == l.Version && l.Bytes <= cot.MaxStoredBytes {
+		got := s.readWhole(context.Background(), core.ReadRequest{Owner: l.Owner, Name: l.Name, Min: l.Version, HasFloor: true})
+		if e, err := cot.Parse(got.body); err == nil && got.Sealed.Version == l.Version {
+			return word.With(e)
+		}
+	}
+	return word
+}

@@ -1,0 +1,247 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/device/nap"
+	"example.com/cairn/internal/device/tunnel"
+	"example.com/cairn/internal/model/identity"
+)
+
+const (
+	// A link is dialled again after redialPause, or refusedPause if one end would not have the other. Each try costs some kilobytes.
+	redialPause, refusedPause = time.Second, 30 * time.Second
+	// maxQueuedPackets is more than the core leaves unacknowledged.
+	maxQueuedPackets = 4096
+	// maxCallers also counts those that have yet to prove who they are.
+	maxCallers = 8 * core.MaxUplinks
+)
+
+// Links says how a device is joined to others over IP.
+type Links struct {
+	Listener      net.Listener // nil for none
+	Dial          []string     // HOST:PORT of each
+	BitsPerSecond int          // the limit of each, or 0
+	Log           io.Writer    // is told when one comes up or goes down
+}
+
+// LinkStatus is the core's status of a link, with what only the driver knows.
+type LinkStatus struct {
+	core.UplinkStatus
+	Address string // as it is dialled, or whence it came
+	Dialled bool
+}
+
+// links is the driver's side of them. The device's mutex guards it.
+type links struct {
+	open      map[core.UplinkID]*connection
+	dialled   []*LinkStatus // as each was when it was last down
+	strangers uint64        // callers that have not proved to be of this incident
+}
+
+type connection struct {
+	*tunnel.Conn
+	dialled *LinkStatus // nil if it came in
+	packets chan []byte
+	ended   error // why the core has closed it
+	refused bool  // by either end
+	greeted bool  // a packet has been sent or heard
+}
+
+// Link keeps the device's links up until ctx ends, and closes the listener.
+func (d *Device) Link(ctx context.Context, config Links) error {
+	endpoint, err := tunnel.New(d.identity)
+	if err != nil {
+		return err
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	d.do(func(core.Clock) {
+		d.links.open = map[core.UplinkID]*connection{}
+		for _, address := range config.Dial {
+			state := &LinkStatus{Address: address, Dialled: true, UplinkStatus: core.UplinkStatus{Problem: "it has not answered yet"}}
+			d.links.dialled = append(d.links.dialled, state)
+			workers.Go(func() { d.keepDialling(ctx, config, endpoint, state) })
+		}
+	})
+	if config.Listener == nil {
+		return nil
+	}
+	listener := netutil.LimitListener(config.Listener, maxCallers)
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for ctx.Err() == nil {
+		raw, err := listener.Accept()
+		if err != nil { // such as a lack of descriptors, which must not stop the device
+			nap.For(ctx, redialPause)
+			continue
+		}
+		workers.Go(func() {
+			if conn, err := d.shake(ctx, raw, endpoint.Accept); err == nil {
+				d.converse(ctx, config, &connection{Conn: conn})
+			} else {
+				d.do(func(core.Clock) { d.links.strangers++ })
+			}
+		})
+	}
+	return nil
+}
+
+func (d *Device) keepDialling(ctx context.Context, config Links, endpoint *tunnel.Endpoint, state *LinkStatus) {
+	for ctx.Err() == nil {
+		c, wait := &connection{dialled: state}, redialPause
+		raw, err := tunnel.Dial(ctx, state.Address)
+		if err == nil {
+			c.Conn, err = d.shake(ctx, raw, endpoint.Call)
+		}
+		if err == nil {
+			paidAt := time.Now().Add(core.RedialAfter)
+			err = d.converse(ctx, config, c)
+			wait = max(wait, time.Until(paidAt))
+		}
+		if c.refused || errors.Is(err, identity.ErrStranger) {
+			wait = refusedPause
+		}
+		d.do(func(core.Clock) { state.Problem = err.Error() })
+		nap.For(ctx, wait)
+	}
+}
+
+// shake lets a start wait for a handshake, which can take many seconds over a slow path. If that succeeds, converse ends the wait.
+func (d *Device) shake(ctx context.Context, raw net.Conn, side func(context.Context, net.Conn) (*tunnel.Conn, error)) (*tunnel.Conn, error) {
+	d.do(func(core.Clock) { d.core.Shaking(1) })
+	conn, err := side(ctx, raw)
+	if err != nil {
+		d.do(func(core.Clock) { d.core.Shaking(-1) })
+	}
+	return conn, err
+}
+
+// converse serves a connection until it ends, and returns why it did.
+func (d *Device) converse(ctx context.Context, config Links, c *connection) (err error) {
+	defer context.AfterFunc(ctx, c.Close)()
+	var id core.UplinkID
+	c.packets = make(chan []byte, maxQueuedPackets)
+	d.do(func(clock core.Clock) {
+		d.lastID++
+		id = core.UplinkID(d.lastID)
+		if d.links.open[id] = c; c.dialled != nil {
+			c.dialled.Device = c.Peer.Device
+		}
+		d.core.Shaking(-1)
+		d.core.Connect(clock, core.Connection{ID: id, Peer: c.Peer, Dialled: c.dialled != nil, BitsPerSecond: config.BitsPerSecond})
+	})
+	go func() {
+		for packet := range c.packets {
+			if c.Write(packet) != nil {
+				c.Close()
+			}
+		}
+	}()
+	heard := false
+	for packet, failure := c.Read(); ; packet, failure = c.Read() {
+		if err = failure; err != nil {
+			break
+		}
+		if len(packet) == 0 && !heard { // see turnAway
+			d.do(func(core.Clock) { c.refused = true })
+			break
+		}
+		if !heard {
+			fmt.Fprintf(config.Log, "Linked to %q at %s\n", c.Peer.Device, c.Address())
+		}
+		heard = true
+		d.do(func(clock core.Clock) { c.greeted = true; d.core.Receive(clock, id, packet) })
+	}
+	if c.Close(); errors.Is(err, io.EOF) && heard {
+		err = errors.New("the far end has hung up")
+	} else if !heard {
+		err = errors.New("the far end has hung up at once, as it does on a revoked device, or on a build of another format")
+	}
+	d.do(func(clock core.Clock) {
+		d.core.Disconnect(clock, id)
+		delete(d.links.open, id)
+		close(c.packets)
+		err = cmp.Or(c.ended, err)
+	})
+	if heard && ctx.Err() == nil {
+		fmt.Fprintf(config.Log, "The link to %q is down: %v\n", c.Peer.Device, err)
+	}
+	return err
+}
+
+// send never waits, since it is called under the lock.
+func (ls *links) send(packets []core.Packet) {
+	for _, p := range packets {
+		switch c := ls.open[p.To]; {
+		case c == nil:
+		case p.End != nil:
+			c.ended, c.refused = errors.New(p.End.Reason), p.End.Refused
+			if c.refused && !c.greeted {
+				c.turnAway()
+			} else {
+				c.Close()
+			}
+		case len(c.packets) == cap(c.packets):
+			c.Close()
+		default:
+			c.greeted = true
+			c.packets <- p.Bytes
+		}
+	}
+}
+
+// turnAway sends an empty packet in place of the hello, and lets the far end hang up. To that one, a mere
+// close is like a broken path, which it must dial again at once.
+func (c *connection) turnAway() {
+	c.packets <- nil
+	time.AfterFunc(core.RedialWithin, c.Close)
+}
+
+// describe adds addresses to the core's links, and those that are dialled in vain.
+func (ls *links) describe(known []core.UplinkStatus) (all []LinkStatus) {
+	down := slices.Clone(ls.dialled)
+	for _, status := range known {
+		link, c := LinkStatus{UplinkStatus: status}, ls.open[status.ID]
+		at := slices.IndexFunc(down, func(s *LinkStatus) bool {
+			return c != nil && c.dialled == s || c == nil && s.Device == status.Device
+		})
+		if at >= 0 {
+			if link.Address, link.Dialled = down[at].Address, true; c == nil {
+				link.Problem = down[at].Problem
+			}
+			down = slices.Delete(down, at, at+1)
+		} else if c != nil {
+			link.Address = c.Address()
+		} else {
+			link.Problem = "it has not dialled again"
+		}
+		all = append(all, link)
+	}
+	for _, s := range down {
+		all = append(all, *s)
+	}
+	return all
+}
+
+func linkRisks(all []LinkStatus) (risks []string) {
+	for _, l := range all {
+		switch name := cmp.Or(l.Device, l.Address); {
+		case !l.Working:
+			risks = append(risks, fmt.Sprintf("The link to %s is down, so news of that site may be old: %s.", name, cmp.Or(l.Problem, "it is being set up")))
+		case l.Behind > 0:
+			risks = append(risks, fmt.Sprintf("The link to %s is %.0f s behind. From 40 s on, items that its news may be about are served only with older=ok.", name, l.Behind.Seconds()))
+		}
+	}
+	return risks
+}

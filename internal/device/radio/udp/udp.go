@@ -1,0 +1,220 @@
+// Package udp carries frames on a real network interface, as link-local IPv6
+// multicast. That needs no address plan and no routing.
+package udp
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/cairn/internal/device/radio"
+	"example.com/cairn/internal/model/item"
+)
+
+const (
+	maxHeardFrames = 1024 // waiting for the node; more are lost
+	lookEvery      = time.Second
+)
+
+// ErrUnfit means that the interface is missing, or of a kind that cannot carry frames.
+var ErrUnfit = errors.New("the interface cannot be used")
+
+// Radio is a radio.Radio on one interface.
+type Radio struct {
+	name          string
+	bitsPerSecond int
+	queue         chan []byte // with the frame on the air, radio.QueueFrames
+	ready         chan struct{}
+	closed        chan struct{}
+	workers       sync.WaitGroup
+	socket        atomic.Pointer[socket]
+	changes       *os.File // of any interface
+
+	mu        sync.Mutex
+	pending   radio.Input
+	traffic   traffic
+	hopLimits hopLimitsHeard
+	problems  []string
+}
+
+// Open starts to hear on the named interface, which may be down or not set up for now. It never sends faster than bitsPerSecond.
+func Open(name string, bitsPerSecond int) (*Radio, error) {
+	iface, err := net.InterfaceByName(name)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %q (%w); \"ip link\" lists them", ErrUnfit, name, err)
+	}
+	r := newRadio(name, bitsPerSecond)
+	if r.changes, err = subscribe(); err != nil {
+		return nil, err
+	}
+	if err := r.attach(iface); err != nil {
+		return nil, errors.Join(err, r.changes.Close())
+	}
+	r.workers.Go(r.watch)
+	r.workers.Go(func() { r.transmit(func(frame []byte) error { return r.socket.Load().broadcast(frame) }) })
+	return r, nil
+}
+
+func newRadio(name string, bitsPerSecond int) *Radio {
+	return &Radio{
+		name: name, bitsPerSecond: bitsPerSecond, traffic: traffic{rate: bitsPerSecond}, hopLimits: hopLimitsHeard{},
+		queue: make(chan []byte, radio.QueueFrames-1), ready: make(chan struct{}, 1), closed: make(chan struct{}),
+	}
+}
+
+func (r *Radio) attach(iface *net.Interface) error {
+	s, err := openSocket(iface)
+	if err != nil {
+		return err
+	}
+	if old := r.socket.Swap(s); old != nil {
+		old.close()
+	}
+	r.workers.Go(func() { s.hear(r.heard) })
+	return nil
+}
+
+// watch looks at the interface after each change and each second, until Close. That can block while a driver
+// is busy, so Problems only reads what it found.
+func (r *Radio) watch() {
+	defer func() { r.socket.Load().close() }()
+	for d := (diagnosis{name: r.name}); ; {
+		state := readInterface(r.name)
+		if state.Interface != nil && state.Index != r.socket.Load().interfaceIndex {
+			// An adapter that was unplugged comes back as a new interface of the same name.
+			state.unusable = r.attach(state.Interface)
+		}
+		r.mu.Lock()
+		r.problems = d.look(time.Now(), state, r.traffic)
+		r.mu.Unlock()
+		closed := r.changes.SetReadDeadline(time.Now().Add(lookEvery))
+		if closed != nil {
+			return
+		}
+		r.changes.Read(make([]byte, 1)) // any message or error is a reason to look
+	}
+}
+
+// transmit broadcasts the queue until Close. The kernel gets one frame at a time, so that the rest wait where the
+// node can count them. A frame has left once the kernel has released it, but never faster than the bit rate allows.
+func (r *Radio) transmit(broadcast func([]byte) error) {
+	gauge := newGauge(r.bitsPerSecond)
+	var free time.Time // when the last frame was off the air; zero after an empty queue
+	for {
+		var frame []byte
+		select {
+		case <-r.closed:
+			return
+		case frame = <-r.queue:
+		}
+		began := time.Now()
+		r.mu.Lock()
+		heardBefore, rate := r.traffic.heard, r.traffic.rate
+		r.traffic.heldSince = began
+		r.mu.Unlock()
+
+		err := broadcast(frame)
+		d := departure{at: began, bytes: len(frame), took: time.Since(began), followed: !free.IsZero()}
+		if !d.followed {
+			free = began
+		}
+		// Counting from the last frame's end keeps late timers from lowering the rate,
+		// and the floor keeps a stall from being made up in a burst.
+		least := airtime(len(frame), r.bitsPerSecond)
+		if free = free.Add(least); time.Since(free) > least {
+			free = time.Now()
+		}
+		time.Sleep(time.Until(free))
+		if len(r.queue) == 0 {
+			free = time.Time{}
+		}
+		r.update(func() {
+			r.pending.Left++
+			r.traffic.noteSend(err)
+			if d.overtaken = r.traffic.heard != heardBefore; err == nil && gauge.note(d) != rate {
+				r.pending.Rate, r.traffic.rate = gauge.rate, gauge.rate
+			}
+		})
+	}
+}
+
+// update changes what waits for Receive, and wakes it.
+func (r *Radio) update(change func()) {
+	r.mu.Lock()
+	change()
+	r.mu.Unlock()
+	select {
+	case r.ready <- struct{}{}:
+	default:
+	}
+}
+
+func (r *Radio) heard(a arrival) {
+	r.update(func() {
+		r.traffic.noteArrival(len(a.frame), r.hopLimits.missed(a))
+		if a.waited > radio.MaxFrameWait {
+			r.pending.Late++
+			return
+		}
+		if len(r.pending.Frames) == 0 {
+			r.pending.At = radio.Uptime() - max(a.waited, 0)
+		}
+		if len(r.pending.Frames) < maxHeardFrames {
+			r.pending.Frames = append(r.pending.Frames, slices.Clone(a.frame))
+		}
+	})
+}
+
+// Fix passes a position on to the node with its next input.
+func (r *Radio) Fix(place item.Place) {
+	r.update(func() { r.pending.HasFix, r.pending.Fix = true, place })
+}
+
+// Receive waits for something to happen, and returns all that has.
+func (r *Radio) Receive() (*radio.Input, error) {
+	select {
+	case <-r.closed:
+		return nil, net.ErrClosed
+	case <-r.ready:
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	in := r.pending
+	r.pending = radio.Input{}
+	if len(in.Frames) == 0 {
+		in.At = radio.Uptime()
+	}
+	return &in, nil
+}
+
+// Send queues the frames that there is room for.
+func (r *Radio) Send(out *radio.Output) error {
+	for _, frame := range out.Frames {
+		select {
+		case r.queue <- frame.Bytes:
+		default:
+			r.update(func() { r.pending.Left++ })
+		}
+	}
+	return nil
+}
+
+// Problems says what was wrong with the interface at the last look.
+func (r *Radio) Problems() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.problems
+}
+
+// Close stops the radio. It must be called once.
+func (r *Radio) Close() error {
+	close(r.closed)
+	r.changes.Close()
+	r.workers.Wait()
+	return nil
+}

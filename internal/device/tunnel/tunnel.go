@@ -1,0 +1,112 @@
+// Package tunnel connects two devices of an incident over TCP. Each proves who it is with TLS 1.3, and then they trade packets.
+// Whether a device has been revoked is for the core to say, since that can change while it is connected.
+package tunnel
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/model/identity"
+)
+
+const (
+	// connectWithin allows for a name to be looked up over a slow path. A new try finds a path that has come back sooner than a longer wait would.
+	connectWithin   = 6 * time.Second
+	handshakeWithin = 15 * time.Second
+	protocol        = "cairn-link"
+)
+
+// Endpoint is one device's side of all its connections.
+type Endpoint struct {
+	identity *identity.Identity
+	config   *tls.Config
+}
+
+// New prepares a device's certificate.
+func New(id *identity.Identity) (*Endpoint, error) {
+	certificate, err := id.TLSCertificate()
+	if err != nil {
+		return nil, fmt.Errorf("making the link's certificate: %w", err)
+	}
+	return &Endpoint{id, &tls.Config{
+		Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13, NextProtos: []string{protocol},
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		// The incident's signature takes the place of an authority's, of host names and of dates.
+		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, err := id.PeerOf(state.PeerCertificates[0])
+			return err
+		},
+	}}, nil
+}
+
+// Conn is a connection to another device. One goroutine may read while another writes.
+type Conn struct {
+	Peer identity.Peer
+	tls  *tls.Conn
+}
+
+// Dial connects to HOST:PORT, for Call.
+func Dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: connectWithin, KeepAlive: -1} // the core keeps a link alive, and knows what that costs
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// Call checks a connection that has been dialled. If another incident's device or program has answered, the error wraps identity.ErrStranger.
+func (e *Endpoint) Call(ctx context.Context, raw net.Conn) (*Conn, error) {
+	return e.shake(ctx, tls.Client(raw, e.config))
+}
+
+// Accept checks a connection that has come in. It closes any that fails.
+func (e *Endpoint) Accept(ctx context.Context, raw net.Conn) (*Conn, error) {
+	return e.shake(ctx, tls.Server(raw, e.config))
+}
+
+func (e *Endpoint) shake(ctx context.Context, conn *tls.Conn) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeWithin)
+	defer cancel()
+	c := &Conn{tls: conn}
+	err := conn.HandshakeContext(ctx)
+	if err == nil {
+		c.Peer, err = e.identity.PeerOf(conn.ConnectionState().PeerCertificates[0])
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Address is the far end's.
+func (c *Conn) Address() string { return c.tls.RemoteAddr().String() }
+
+// Write sends a packet after its length.
+func (c *Conn) Write(packet []byte) error {
+	_, err := c.tls.Write(append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(packet)), uint32(len(packet))), packet...))
+	return err
+}
+
+// Read waits for the next packet.
+func (c *Conn) Read() ([]byte, error) {
+	var head [4]byte
+	if _, err := io.ReadFull(c.tls, head[:]); err != nil {
+		return nil, err
+	}
+	length := binary.BigEndian.Uint32(head[:])
+	if length > core.MaxPacketBytes {
+		return nil, errors.New("the far end has sent a packet that is too long")
+	}
+	packet := make([]byte, length)
+	_, err := io.ReadFull(c.tls, packet)
+	return packet, err
+}
+
+// Close never waits, even for a path that is dead. It makes Read and Write fail.
+func (c *Conn) Close() { _ = c.tls.NetConn().Close() } // a second Close fails, and does no harm
