@@ -30,16 +30,20 @@ type traffic struct {
 	heard, accepted, refused      uint64
 	largeHeard, largeMissed, gaps uint64    // gaps are the frames that told of missed ones
 	refusal                       error     // the latest
-	heldSince                     time.Time // when the kernel took the frame that it still has, or zero
+	heldSince                     time.Time // when the kernel took the first of the frames that it has not released, or zero
 	rate                          int
 }
 
 func (t *traffic) noteSend(err error) {
-	if t.heldSince = (time.Time{}); err == nil {
+	switch err {
+	case errHeld:
+		return
+	case nil:
 		t.accepted++
-	} else {
+	default:
 		t.refused, t.refusal = t.refused+1, err
 	}
+	t.heldSince = time.Time{}
 }
 
 func (t *traffic) noteArrival(frameBytes, largeMissed int) {
@@ -89,7 +93,7 @@ func (d *diagnosis) look(now time.Time, state interfaceState, t traffic) (proble
 
 	switch {
 	case !t.heldSince.IsZero() && now.Sub(t.heldSince) > stalledAfter:
-		say("has held one frame for %.0f s without sending it: the channel is never free, or the driver has stalled.", now.Sub(t.heldSince).Seconds())
+		say("has held one frame for %.0f s without sending it: the channel is never free, a program is scanning for networks, or the driver has stalled.", now.Sub(t.heldSince).Seconds())
 	case dropped >= fewestFrames && dropped*droppedShare >= sent+dropped:
 		say("dropped %d of the last %d packets in its driver.", dropped, sent+dropped)
 	case refused >= fewestFrames:
@@ -148,7 +152,7 @@ func (s *interfaceState) outage() string {
 	case s.Flags&net.FlagUp == 0:
 		return "is down."
 	case s.Flags&net.FlagRunning == 0 && s.dormant:
-		return "is dormant, as a network manager left it. Set its mode to default, and take it down and up."
+		return "is dormant, as a wpa_supplicant or a network manager holds it or has left it. Stop any that runs on it, set its mode to default, and take it down and up."
 	case s.Flags&net.FlagRunning == 0 && s.wireless:
 		return "has no carrier: it is in no ad hoc network. See \"systemctl status cairn-radio@*\"."
 	case s.Flags&net.FlagRunning == 0:

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -33,11 +35,18 @@ const (
 // configured, and no router forwards it.
 var everyone = netip.AddrPortFrom(netip.IPv6LinkLocalAllNodes(), Port)
 
+// errHeld means that the kernel still has the frame, which may yet be sent.
+var errHeld = errors.New("the kernel holds the frame")
+
 // socket broadcasts and hears on one interface. Errors of sending pile up where they were made, so hearing has its own.
 type socket struct {
-	in, out        *net.UDPConn
-	interfaceIndex int
-	large          largeCount
+	iface *net.Interface
+	in    *net.UDPConn
+	large largeCount
+
+	mu     sync.Mutex
+	out    *net.UDPConn // nil until the next frame needs one
+	closed bool
 }
 
 func openSocket(iface *net.Interface) (*socket, error) {
@@ -53,19 +62,38 @@ func openSocket(iface *net.Interface) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	out, err := bind(iface, 0, func(fd int) error {
-		return errors.Join(
-			unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_MULTICAST_LOOP, 0),
-			unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_TCLASS, trafficClass),
-			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY, priority),
-			// Without this, a frame that the interface's queue drops counts as sent.
-			unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVERR, 1),
-		)
-	})
-	if err != nil {
-		return nil, errors.Join(err, in.Close())
+	return &socket{iface: iface, in: in}, nil
+}
+
+// sender returns a socket that has no frame in the kernel.
+func (s *socket) sender() (out *net.UDPConn, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return nil, net.ErrClosed
 	}
-	return &socket{in: in, out: out, interfaceIndex: iface.Index}, nil
+	if s.out == nil {
+		s.out, err = bind(s.iface, 0, func(fd int) error {
+			return errors.Join(
+				unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_MULTICAST_LOOP, 0),
+				unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_TCLASS, trafficClass),
+				unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY, priority),
+				// Without this, a frame that the interface's queue drops counts as sent.
+				unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVERR, 1),
+			)
+		})
+	}
+	return s.out, err
+}
+
+// dropSender leaves a held frame to the kernel. Its bytes stay charged to the old socket, and so hold up no later frame.
+func (s *socket) dropSender() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.out != nil {
+		s.out.Close()
+		s.out = nil
+	}
 }
 
 func bind(iface *net.Interface, port int, configure func(fd int) error) (*net.UDPConn, error) {
@@ -81,27 +109,39 @@ func bind(iface *net.Interface, port int, configure func(fd int) error) (*net.UD
 }
 
 func (s *socket) close() {
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
 	s.in.Close()
-	s.out.Close()
+	s.dropSender()
 }
 
 // broadcast returns once the kernel has released the frame, which a Wi-Fi driver does when it has been on the air.
-func (s *socket) broadcast(frame []byte) error {
-	raw, err := s.out.SyscallConn()
+// If that takes longer than patience, it returns errHeld.
+func (s *socket) broadcast(frame []byte, patience time.Duration) error {
+	out, err := s.sender()
 	if err != nil {
 		return err
 	}
+	raw, err := out.SyscallConn()
+	if err := errors.Join(err, out.SetWriteDeadline(time.Now().Add(patience))); err != nil {
+		return err
+	}
 	control := ipv6.ControlMessage{HopLimit: s.large.hopLimit(len(frame))}
-	if _, _, err := s.out.WriteMsgUDPAddrPort(frame, control.Marshal(), everyone); err != nil {
+	if _, _, err := out.WriteMsgUDPAddrPort(frame, control.Marshal(), everyone); err != nil {
 		return err
 	}
 	// Each release signals that the socket is writable, and Go's poller reports every such signal.
-	closed := raw.Write(func(fd uintptr) (done bool) {
+	ended := raw.Write(func(fd uintptr) (done bool) {
 		var charged int
 		charged, err = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 		return err != nil || charged <= 1 // some kernels keep one byte charged while they signal
 	})
-	return errors.Join(closed, err)
+	if errors.Is(ended, os.ErrDeadlineExceeded) {
+		s.dropSender()
+		return errHeld
+	}
+	return errors.Join(ended, err)
 }
 
 // arrival is a frame that was heard. Its bytes are reused for the next.

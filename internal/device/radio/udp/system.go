@@ -32,7 +32,7 @@ func readInterface(name string) (s interfaceState) {
 	for _, path := range switches {
 		s.wireless, s.hardBlocked, s.softBlocked = true, isSet(path+"/hard"), isSet(path+"/soft")
 	}
-	s.dormant = isSet("/sys/class/net/"+name+"/link_mode") && isSet("/sys/class/net/"+name+"/carrier")
+	s.dormant = firstWord("/sys/class/net/"+name+"/operstate") == "dormant" && isSet("/sys/class/net/"+name+"/carrier")
 	s.ipv6Off = isSet("/proc/sys/net/ipv6/conf/" + name + "/disable_ipv6")
 	for _, row := range readRows("/proc/net/if_inet6") {
 		if len(row) == 6 && row[5] == name && strings.HasPrefix(row[0], "fe80") {
@@ -76,10 +76,14 @@ func readRows(path string) (rows [][]string) {
 	return rows
 }
 
-func isSet(path string) bool {
-	rows := readRows(path)
-	return len(rows) > 0 && rows[0][0] == "1"
+func firstWord(path string) string {
+	if rows := readRows(path); len(rows) > 0 {
+		return rows[0][0]
+	}
+	return ""
 }
+
+func isSet(path string) bool { return firstWord(path) == "1" }
 
 func number(text string, base int) uint64 {
 	n, _ := strconv.ParseUint(text, base, 64)

@@ -3,6 +3,7 @@
 package udp
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -19,6 +20,10 @@ import (
 const (
 	maxHeardFrames = 1024 // waiting for the node; more are lost
 	lookEvery      = time.Second
+	// firstPatience is how long the kernel may hold a frame before the next is sent after it. Linux releases a multicast
+	// frame that it has held through a Wi-Fi scan only when another follows. The wait doubles, up to stalledAfter, while
+	// frames go on being held, so that they do not pile up in front of a channel that is only very busy.
+	firstPatience = 500 * time.Millisecond
 )
 
 // ErrUnfit means that the interface is missing, or of a kind that cannot carry frames.
@@ -56,7 +61,9 @@ func Open(name string, bitsPerSecond int) (*Radio, error) {
 		return nil, errors.Join(err, r.changes.Close())
 	}
 	r.workers.Go(r.watch)
-	r.workers.Go(func() { r.transmit(func(frame []byte) error { return r.socket.Load().broadcast(frame) }) })
+	r.workers.Go(func() {
+		r.transmit(func(frame []byte, patience time.Duration) error { return r.socket.Load().broadcast(frame, patience) })
+	})
 	return r, nil
 }
 
@@ -85,7 +92,7 @@ func (r *Radio) watch() {
 	defer func() { r.socket.Load().close() }()
 	for d := (diagnosis{name: r.name}); ; {
 		state := readInterface(r.name)
-		if state.Interface != nil && state.Index != r.socket.Load().interfaceIndex {
+		if state.Interface != nil && state.Index != r.socket.Load().iface.Index {
 			// An adapter that was unplugged comes back as a new interface of the same name.
 			state.unusable = r.attach(state.Interface)
 		}
@@ -101,9 +108,10 @@ func (r *Radio) watch() {
 }
 
 // transmit broadcasts the queue until Close. The kernel gets one frame at a time, so that the rest wait where the
-// node can count them. A frame has left once the kernel has released it, but never faster than the bit rate allows.
-func (r *Radio) transmit(broadcast func([]byte) error) {
-	gauge := newGauge(r.bitsPerSecond)
+// node can count them. A frame has left once the kernel has released it or held it too long, but never faster
+// than the bit rate allows.
+func (r *Radio) transmit(broadcast func(frame []byte, patience time.Duration) error) {
+	gauge, patience := newGauge(r.bitsPerSecond), firstPatience
 	var free time.Time // when the last frame was off the air; zero after an empty queue
 	for {
 		var frame []byte
@@ -115,10 +123,13 @@ func (r *Radio) transmit(broadcast func([]byte) error) {
 		began := time.Now()
 		r.mu.Lock()
 		heardBefore, rate := r.traffic.heard, r.traffic.rate
-		r.traffic.heldSince = began
+		r.traffic.heldSince = cmp.Or(r.traffic.heldSince, began)
 		r.mu.Unlock()
 
-		err := broadcast(frame)
+		err := broadcast(frame, patience)
+		if patience = min(2*patience, stalledAfter); err != errHeld {
+			patience = firstPatience
+		}
 		d := departure{at: began, bytes: len(frame), took: time.Since(began), followed: !free.IsZero()}
 		if !d.followed {
 			free = began
