@@ -13,6 +13,7 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/device/node"
+	"example.com/cairn/internal/device/tunnel"
 )
 
 type linkOptions struct {
@@ -56,7 +57,7 @@ func (o *linkOptions) check() error {
 func (o *linkOptions) open(device *node.Device, log io.Writer) (serve func(context.Context) error, err error) {
 	links := node.Links{Dial: o.dial, BitsPerSecond: o.bitsPerSecond, Log: log}
 	if o.listen != "" {
-		if links.Listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", o.listen); err != nil {
+		if links.Listener, err = tunnel.Listen(o.listen); err != nil {
 			return nil, fmt.Errorf("--link-listen: %w", err)
 		}
 	}

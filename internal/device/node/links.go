@@ -98,18 +98,22 @@ func (d *Device) Link(ctx context.Context, config Links) error {
 }
 
 func (d *Device) keepDialling(ctx context.Context, config Links, endpoint *tunnel.Endpoint, state *LinkStatus) {
-	for ctx.Err() == nil {
-		c, wait := &connection{dialled: state}, redialPause
-		raw, err := tunnel.Dial(ctx, state.Address)
+	for farEnd, hungUp := tunnel.NewFarEnd(state.Address), false; ctx.Err() == nil; {
+		c := &connection{dialled: state}
+		raw, err := farEnd.Dial(ctx, hungUp)
+		answered := err == nil || errors.Is(err, tunnel.ErrHungUp)
 		if err == nil {
 			c.Conn, err = d.shake(ctx, raw, endpoint.Call)
 		}
-		if err == nil {
-			paidAt := time.Now().Add(core.RedialAfter)
-			err = d.converse(ctx, config, c)
-			wait = max(wait, time.Until(paidAt))
+		paidAt := time.Now()
+		if answered { // a handshake that fails costs its bytes too
+			paidAt = paidAt.Add(core.RedialAfter)
 		}
-		if c.refused || errors.Is(err, identity.ErrStranger) {
+		if err == nil {
+			err = d.converse(ctx, config, c)
+		}
+		wait := max(redialPause, time.Until(paidAt))
+		if hungUp = errors.Is(err, tunnel.ErrHungUp); c.refused || errors.Is(err, identity.ErrStranger) {
 			wait = refusedPause
 		}
 		d.do(func(core.Clock) { state.Problem = err.Error() })

@@ -177,6 +177,29 @@ func TestARevokedVanDoesNotKeepDialling(t *testing.T) { // bug 1280
 	}
 }
 
+func TestAFarEndThatIsDownBehindAForwarderCostsFewHandshakes(t *testing.T) { // bug 1624
+	t.Parallel()
+	incident, listener := must(identity.NewIncident("flood", rand.Reader)), must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	base, van := runWith(t, incident, "base", nil), runWith(t, incident, "van", nil)
+	dial(t, van, listener.Addr().String())
+	const calls = 4
+	began, handshakes := time.Now(), 0
+	for range calls {
+		caller := must(listener.Accept())
+		must(0, caller.SetReadDeadline(time.Now().Add(20*time.Millisecond)))
+		if n, _ := caller.Read(make([]byte, 1)); n > 0 {
+			handshakes++
+		}
+		caller.Close()
+	}
+	if took := time.Since(began); handshakes > 1 || took < (calls-1)*core.RedialAfter {
+		t.Errorf("%d calls in %v began %d handshakes", calls, took, handshakes)
+	}
+	awaitProblem(t, van, "port forwarder")
+	until(t, func(ctx context.Context) error { return base.Link(ctx, Links{Listener: listener, Log: io.Discard}) })
+	save(t, van, "gas leak")
+}
+
 func TestAStartWaitsForASlowHandshake(t *testing.T) {
 	t.Parallel()
 	incident, listener := must(identity.NewIncident("flood", rand.Reader)), must(net.Listen("tcp", "127.0.0.1:0"))

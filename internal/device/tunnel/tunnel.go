@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"example.com/cairn/internal/core"
@@ -17,11 +18,15 @@ import (
 )
 
 const (
-	// connectWithin allows for a name to be looked up over a slow path. A new try finds a path that has come back sooner than a longer wait would.
-	connectWithin   = 6 * time.Second
-	handshakeWithin = 15 * time.Second
+	// handshakeWithin allows for the slowest path that a link uses, at the lowest rate, and for TCP to repeat two lost packets there.
+	handshakeWithin = 30 * time.Second
 	protocol        = "cairn-link"
 )
+
+// ErrHungUp means that a call was answered, and ended before the far end had proved who it is.
+var ErrHungUp = errors.New("the call was answered and ended at once, as by a port forwarder whose node is not running")
+
+var errStalled = errors.New("the call was answered, but the handshake stalled: the far end has frozen, or the path has failed or has an MTU below 1280")
 
 // Endpoint is one device's side of all its connections.
 type Endpoint struct {
@@ -53,12 +58,6 @@ type Conn struct {
 	tls  *tls.Conn
 }
 
-// Dial connects to HOST:PORT, for Call.
-func Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectWithin, KeepAlive: -1} // the core keeps a link alive, and knows what that costs
-	return dialer.DialContext(ctx, "tcp", address)
-}
-
 // Call checks a connection that has been dialled. If another incident's device or program has answered, the error wraps identity.ErrStranger.
 func (e *Endpoint) Call(ctx context.Context, raw net.Conn) (*Conn, error) {
 	return e.shake(ctx, tls.Client(raw, e.config))
@@ -79,9 +78,20 @@ func (e *Endpoint) shake(ctx context.Context, conn *tls.Conn) (*Conn, error) {
 	}
 	if err != nil {
 		c.Close()
-		return nil, err
+		return nil, explain(err)
 	}
 	return c, nil
+}
+
+// explain puts the failure of a handshake in a person's words.
+func explain(err error) error {
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return errStalled
+	case errors.Is(err, io.EOF), errors.Is(err, syscall.ECONNRESET), errors.Is(err, syscall.EPIPE):
+		return ErrHungUp
+	}
+	return err
 }
 
 // Address is the far end's.

@@ -27,7 +27,7 @@ func call(t *testing.T, caller, called *Endpoint) (dialled, accepted *Conn, err 
 	defer listener.Close()
 	done := make(chan *Conn)
 	go func() {
-		conn, _ := caller.Call(t.Context(), must(Dial(t.Context(), listener.Addr().String())))
+		conn, _ := caller.Call(t.Context(), must(NewFarEnd(listener.Addr().String()).Dial(t.Context(), false)))
 		done <- conn
 	}()
 	accepted, err = called.Accept(t.Context(), must(listener.Accept()))

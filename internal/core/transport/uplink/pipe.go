@@ -25,7 +25,7 @@ const (
 	minFill, maxFill                  = 250, 16_000
 
 	// The rate counts what TLS and the driver add to a packet, and what TCP and IP add to each segment.
-	recordOverhead, segmentOverhead, segmentBytes = 26, 52, 1400
+	recordOverhead, segmentOverhead, segmentBytes = 26, 52, 1208
 	// It also counts what each end has sent to set up TCP and TLS, and TCP's answer to each segment that comes.
 	handshakeBytes = 2600
 )
