@@ -13,18 +13,18 @@ import (
 	"example.com/cairn/internal/testing/longtest"
 )
 
-// TestAHandheldRejoinsByItself boots Debian under emulation, with its own kernel, systemd, NetworkManager
+// TestAHandheldRejoinsByItself boots Debian under emulation, with its Linux 6.12, systemd, NetworkManager
 // and Wi-Fi stack. Only the radios are simulated. testdata/handheld.sh has the story.
 func TestAHandheldRejoinsByItself(t *testing.T) {
 	longtest.Only(t, "needs root, Debian's packages, mmdebstrap and qemu-system-x86")
 	t.Parallel()
-	const packages = "linux-image-amd64,systemd-sysv,udev,dbus,iw,iproute2,rfkill,network-manager,wpasupplicant"
+	const packages = "linux-image-6.12-amd64,systemd-sysv,udev,dbus,iw,iproute2,rfkill,network-manager,wpasupplicant"
 	const unit = "[Unit]\nAfter=NetworkManager.service\n[Service]\nExecStart=/root/handheld.sh\nStandardOutput=file:/dev/ttyS0\n"
 	work := t.TempDir()
 	root := filepath.Join(work, "root")
 	output(t, ".", "./release.sh", work)
 	output(t, work, "mmdebstrap", "--variant=essential", "--architectures=amd64", "--include="+packages, "bookworm", root)
-	output(t, ".", "cp", "testdata/handheld.sh", root+"/root")
+	output(t, ".", "cp", "testdata/handheld.sh", "testdata/crowd.pl", root+"/root")
 	output(t, work, "cp", onlyFile(t, work, "*_amd64.deb"), root+"/root/cairn.deb")
 	if err := os.WriteFile(root+"/etc/systemd/system/handheld.service", []byte(unit), 0o644); err != nil {
 		t.Fatal(err)

@@ -118,7 +118,7 @@ func (n *Node) OneWayRisks() (risks []string) {
 	}
 	if slices.Sort(deaf); len(deaf) > 0 {
 		risks = append(risks, fmt.Sprintf("The radio works one way only: this device hears %s, but is not heard in return. "+
-			"Check the firewall there, and the antennas and transmit power at both ends.", strings.Join(deaf, ", ")))
+			"Status there may name the cause, such as a firewall or a crowd. If not, check the antennas and transmit power at both ends.", strings.Join(deaf, ", ")))
 	}
 	return risks
 }

@@ -19,8 +19,12 @@ says() { "${@:2}" | grep -F "$1"; }
 is() { [[ $(systemctl show --value -p "$2" "$1") == "$3" ]]; }
 joined() { says 'Joined IBSS 02:63:61:69:72:6e' iw dev wlan0 link; }
 saves() { echo "$1" | cairn put "$1"; }
+blames_no_interface() { [[ $(cairn status) == *neighbours* && $(cairn status) != *Interface* ]]; }
 works() {
 	eventually joined
+	shares "$1"
+}
+shares() {
 	eventually saves "$1"
 	eventually says "$1" bob cairn get "ada/$1"
 	echo "PASSED: $1"
@@ -41,7 +45,8 @@ start_bob() {
 	ip netns add bob
 	bob ip link set lo up
 	plug_in
-	bob /usr/libexec/cairn/stay-joined wlan1 &
+	ip netns exec bob /usr/libexec/cairn/stay-joined wlan1 &
+	bob_joins=$!
 	bob cairn node --identity bob.id --data bob --interface wlan1 &
 }
 
@@ -81,8 +86,21 @@ first_boot() {
 	says '5.5 Mbit/s' cairn status
 	says unmanaged nmcli device show wlan0
 
+	# Bug 1626: some drivers would send any other priority as voice.
+	[[ $(ss -uanp --tos | grep '"cairn"' | grep -o 'tclass:0x1 class_id:[0-9a-fx]*') == 'tclass:0x1 class_id:0' ]]
+
+	# Bug 1612. Any other packet would release a frame that the scan has held, so Linux itself must send none.
+	echo 0 >/proc/sys/net/ipv6/conf/wlan0/router_solicitations
 	ip link set wlan0 down
 	works link-down
+	head -c 250000 /dev/urandom | cairn put photo --queue >/dev/null 2>&1 &
+	iw dev wlan0 scan >/dev/null
+	works scan
+
+	ip link set wlan0 state dormant
+	eventually says wpa_supplicant cairn status
+	ip link set wlan0 down
+	works supplicant
 
 	systemctl stop cairn-radio@wlan0
 	sleep_and_wake
@@ -127,6 +145,40 @@ first_boot() {
 	systemctl reboot
 }
 
+# Bug 1625.
+in_a_crowd() {
+	bob iw dev wlan1 interface add crowd type monitor
+	bob ip link set crowd up
+	bob timeout 130 perl crowd.pl "$(bob cat /sys/class/net/crowd/ifindex)" &
+	eventually says 'knows 128 stations' cairn status
+	bob iw dev crowd del
+	echo "PASSED: crowd"
+}
+
+# Both radios become an 802.11s mesh, and ada's is put under batman-adv and a bridge, as on a mesh router.
+beneath_a_mesh() {
+	local join='ip link set $0 down; iw dev $0 set type mp; ip link set $0 up; iw dev $0 mesh join mesh freq 2412 mcast-rate 2 mesh_fwding=$1'
+	systemctl stop cairn-radio@wlan0
+	kill "$bob_joins"
+	bob sh -ec "$join" wlan1 0
+	sh -ec "$join" wlan0 1
+	ip link add bat0 up type batadv
+	ip link set wlan0 master bat0
+	ip link add lan up type bridge
+	ip link set bat0 master lan
+	cairn enroll cyd --incident incident --out cyd.id
+	cairn node --identity cyd.id --data cyd --interface lan --listen 127.0.0.1:7450 &
+	eventually says 'beneath it: --interface wlan0' cairn status --node http://127.0.0.1:7450
+	kill $!
+	eventually says 'Set mesh_fwding to 0' cairn status
+	iw dev wlan0 set mesh_param mesh_fwding=0 mesh_max_peer_links=1
+	eventually says 'Raise mesh_max_peer_links' cairn status
+	iw dev wlan0 set mesh_param mesh_max_peer_links=32
+	eventually blames_no_interface
+	shares beneath-a-mesh
+	systemctl start cairn-radio@wlan0
+}
+
 # The unit is made as docs/sites.md says.
 serve_as_base() {
 	dpkg --install cairn.deb
@@ -148,6 +200,8 @@ serve_as_base() {
 second_boot() {
 	start_bob
 	works reboot
+	in_a_crowd
+	beneath_a_mesh
 	dpkg --remove cairn
 	is cairn@wlan0 ActiveState inactive
 	is cairn-radio@wlan0 ActiveState inactive

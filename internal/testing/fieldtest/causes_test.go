@@ -44,6 +44,7 @@ func TestStatusAndRequestsNameWhatCutsADeviceOff(t *testing.T) {
 			"ip -n $AIR address add fe80::ff:fe00:1/64 dev air nodad;" + down + "ip link set radio0 address 02:00:00:00:00:01;" + up,
 			down + "ip link set radio0 address 02:00:00:00:00:02;" + up, "duplicate",
 		},
+		"in a bridge":     {"ip link add lan up type bridge; ip link set radio0 master lan", "ip link delete lan", "port of the bridge lan"},
 		"small MTU":       {"ip link set radio0 mtu 1280", "ip link set radio0 mtu 1500", "MTU of 1280"},
 		"firewall out":    {firewall("output"), "nft flush ruleset", "a firewall refuses them"},
 		"firewall in":     {firewall("input"), "nft flush ruleset", "a firewall drops them"},

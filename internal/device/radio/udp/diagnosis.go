@@ -69,9 +69,7 @@ type diagnosis struct {
 
 // look returns a sentence for each cause.
 func (d *diagnosis) look(now time.Time, state interfaceState, t traffic) (problems []string) {
-	say := func(format string, args ...any) {
-		problems = append(problems, "Interface "+d.name+" "+fmt.Sprintf(format, args...))
-	}
+	say := func(format string, args ...any) { problems = append(problems, blame(d.name, format, args...)) }
 	if state.Interface != nil && state.MTU < neededMTU {
 		say("has an MTU of %d and a full frame needs %d, so large items are lost. Set it to 1500.", state.MTU, neededMTU)
 	}
@@ -80,6 +78,7 @@ func (d *diagnosis) look(now time.Time, state interfaceState, t traffic) (proble
 		d.looks = nil // it explains the frames that were lost meanwhile
 		return problems
 	}
+	problems = append(problems, state.problems(d.name)...)
 	if len(d.looks) > 0 && d.looks[0].Index != state.Index {
 		d.looks = nil
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -26,10 +27,17 @@ const (
 	neededMTU   = radio.MaxFrameBytes + headerBytes
 	// Frames carry the rare ECN mark ECT(1), as the kernel counts such packets before any firewall sees them.
 	trafficClass = 1
-	// priority puts frames ahead of other programs' packets in the interface's queue, which holds only one frame at a time.
-	// It is the highest that needs no privilege, and does not change how Wi-Fi contends for the air.
-	priority = 6
 )
+
+// priorityOn puts frames ahead of other programs' packets in the interface's queue, which holds only one frame at a time.
+// 6 is the highest that needs no privilege. But some Wi-Fi drivers send that as voice, whose short backoff makes a crew's
+// frames collide, so on Wi-Fi they rely on a fair queue. Most drivers have one, and packaging/stay-joined gives one to the rest.
+func priorityOn(iface *net.Interface) int {
+	if slices.ContainsFunc(withLower(iface.Name), isWiFi) {
+		return 0
+	}
+	return 6
+}
 
 // everyone is the all-nodes group. Every IPv6 interface is in it without being
 // configured, and no router forwards it.
@@ -77,7 +85,7 @@ func (s *socket) sender() (out *net.UDPConn, err error) {
 			return errors.Join(
 				unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_MULTICAST_LOOP, 0),
 				unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_TCLASS, trafficClass),
-				unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY, priority),
+				unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY, priorityOn(s.iface)),
 				// Without this, a frame that the interface's queue drops counts as sent.
 				unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVERR, 1),
 			)

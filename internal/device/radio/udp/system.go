@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// interfaces has a folder for each.
+const interfaces = "/sys/class/net/"
+
 // interfaceState is what Linux says of an interface. What cannot be read is zero, and is blamed for nothing.
 type interfaceState struct {
 	*net.Interface       // nil if there is none of that name
@@ -20,6 +23,8 @@ type interfaceState struct {
 	dormant, ipv6Off                   bool
 	addressFlags                       []uint64 // of each link-local address
 
+	stack
+
 	sent, dropped   uint64 // packets of all programs, on their way out
 	marked, stopped uint64 // on their way in: those with the frames' traffic class, and those that had a route but reached no protocol
 }
@@ -28,11 +33,11 @@ func readInterface(name string) (s interfaceState) {
 	if s.Interface, s.unusable = net.InterfaceByName(name); s.unusable != nil {
 		return s
 	}
-	switches, _ := filepath.Glob("/sys/class/net/" + name + "/phy80211/rfkill*")
+	switches, _ := filepath.Glob(interfaces + name + "/phy80211/rfkill*")
 	for _, path := range switches {
 		s.wireless, s.hardBlocked, s.softBlocked = true, isSet(path+"/hard"), isSet(path+"/soft")
 	}
-	s.dormant = firstWord("/sys/class/net/"+name+"/operstate") == "dormant" && isSet("/sys/class/net/"+name+"/carrier")
+	s.dormant = firstWord(interfaces+name+"/operstate") == "dormant" && isSet(interfaces+name+"/carrier")
 	s.ipv6Off = isSet("/proc/sys/net/ipv6/conf/" + name + "/disable_ipv6")
 	for _, row := range readRows("/proc/net/if_inet6") {
 		if len(row) == 6 && row[5] == name && strings.HasPrefix(row[0], "fe80") {

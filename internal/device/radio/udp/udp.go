@@ -20,6 +20,7 @@ import (
 const (
 	maxHeardFrames = 1024 // waiting for the node; more are lost
 	lookEvery      = time.Second
+	readStackEvery = 5 * time.Second // a driver may ask its firmware about each station
 	// firstPatience is how long the kernel may hold a frame before the next is sent after it. Linux releases a multicast
 	// frame that it has held through a Wi-Fi scan only when another follows. The wait doubles, up to stalledAfter, while
 	// frames go on being held, so that they do not pile up in front of a channel that is only very busy.
@@ -90,8 +91,14 @@ func (r *Radio) attach(iface *net.Interface) error {
 // is busy, so Problems only reads what it found.
 func (r *Radio) watch() {
 	defer func() { r.socket.Load().close() }()
+	var stacked stack
+	var stackedAt time.Time
 	for d := (diagnosis{name: r.name}); ; {
 		state := readInterface(r.name)
+		if time.Since(stackedAt) >= readStackEvery {
+			stacked, stackedAt = readStack(r.name), time.Now()
+		}
+		state.stack = stacked
 		if state.Interface != nil && state.Index != r.socket.Load().iface.Index {
 			// An adapter that was unplugged comes back as a new interface of the same name.
 			state.unusable = r.attach(state.Interface)
