@@ -1,5 +1,5 @@
 #!/bin/sh
-# Builds a release archive and a .deb for each platform, into dist or the folder given.
+# Builds a release archive, a .deb and OpenWrt's packages for each platform, into dist or the folder given.
 # The same commit and Go version give the same bytes. Needs Go, git, GNU tar and dpkg-deb.
 set -eu
 umask 022
@@ -34,13 +34,20 @@ manual() {
 	GOARCH=$arch licences >"$1/third-party-licences.txt"
 }
 
+# pack ARCHIVE FOLDER NAME...
+pack() {
+	packed=$1
+	shift
+	tar --sort=name --owner=0 --group=0 --numeric-owner --mtime="@$SOURCE_DATE_EPOCH" -czf "$packed" -C "$@"
+}
+
 archive() {
 	name=cairn_${version}_linux_$arch
 	install -D "$program" "$work/$name/cairn"
 	install -D -m 644 -t "$work/$name/packaging" packaging/*.service packaging/cairn.1
 	install -t "$work/$name/packaging" packaging/stay-joined
 	manual "$work/$name"
-	tar -C "$work" --sort=name --owner=0 --group=0 --numeric-owner --mtime="@$SOURCE_DATE_EPOCH" -czf "$out/$name.tar.gz" "$name"
+	pack "$out/$name.tar.gz" "$work" "$name"
 }
 
 debian_changelog() {
@@ -69,6 +76,27 @@ deb() {
 	dpkg-deb --root-owner-group -Zxz -z1 --build "$tree" "$out/cairn_${version}_$arch.deb" >/dev/null
 }
 
+# opkg takes a package only under its own name for the processor, so each of those gets the same files.
+ipk() {
+	tree=$work/ipk-$arch
+	install -D "$program" "$tree/data/usr/bin/cairn"
+	install -D packaging/openwrt/cairn.init "$tree/data/etc/init.d/cairn"
+	install -D -m 644 packaging/openwrt/cairn.config "$tree/data/etc/config/cairn"
+	install -D -m 644 packaging/openwrt/cairn.nft "$tree/data/usr/share/nftables.d/chain-pre/input/50-cairn.nft"
+	GOARCH=$arch licences | install -D -m 644 /dev/stdin "$tree/data/usr/share/doc/cairn/third-party-licences.txt"
+	# A firmware upgrade keeps only the files that are listed.
+	printf '/etc/cairn/\n' | install -D -m 644 /dev/stdin "$tree/data/lib/upgrade/keep.d/cairn"
+	install -D -t "$tree/control" packaging/openwrt/postinst packaging/openwrt/prerm
+	echo /etc/config/cairn >"$tree/control/conffiles"
+	echo 2.0 >"$tree/debian-binary"
+	pack "$tree/data.tar.gz" "$tree/data" .
+	for processor; do
+		printf 'Version: %s\nArchitecture: %s\n' "$debian_version" "$processor" | cat packaging/openwrt/control - >"$tree/control/control"
+		pack "$tree/control.tar.gz" "$tree/control" .
+		pack "$out/cairn_${version}_$processor.ipk" "$tree" ./debian-binary ./data.tar.gz ./control.tar.gz
+	done
+}
+
 for arch in amd64 arm64; do
 	echo "Building linux/$arch" >&2
 	program=$work/cairn-$arch
@@ -78,6 +106,10 @@ for arch in amd64 arm64; do
 	debian_version=$(echo "$version" | tr - '~')
 	archive
 	deb
+	case $arch in
+	amd64) ipk x86_64 ;;
+	arm64) ipk aarch64_generic aarch64_cortex-a53 aarch64_cortex-a72 aarch64_cortex-a76 ;;
+	esac
 done
 cd "$out"
 sha256sum cairn_"$version"_* | tee SHA256SUMS

@@ -63,6 +63,7 @@ func TestReleaseRunsTheDemo(t *testing.T) {
 			if complaints, err := run(t, root, "lintian", "--fail-on", "error,warning", onlyFile(t, dist, "*_"+arch+".deb")); err != nil {
 				t.Error(complaints, err)
 			}
+			output(t, root, "cmp", program, unpackIPK(t, dist, map[string]string{"amd64": "x86_64", "arm64": "aarch64_cortex-a72"}[arch]))
 			file, err := elf.Open(program)
 			if err != nil || file.Machine != machines[arch] || file.Section(".interp") != nil {
 				t.Fatalf("%s is no static program for %s: %v", program, arch, err)
@@ -74,6 +75,18 @@ func TestReleaseRunsTheDemo(t *testing.T) {
 			}
 		})
 	}
+}
+
+// unpackIPK returns the program in OpenWrt's package for a processor.
+func unpackIPK(t *testing.T, dist, processor string) string {
+	root := t.TempDir()
+	for _, archive := range []string{onlyFile(t, dist, "*_"+processor+".ipk"), "control.tar.gz", "data.tar.gz"} {
+		output(t, root, "tar", "-xzf", archive)
+	}
+	output(t, root, "grep", "-x", "Architecture: "+processor, "control")
+	output(t, root, "test", "-x", "postinst", "-a", "-x", "etc/init.d/cairn", "-a", "-s", "etc/config/cairn")
+	onlyFile(t, root, "usr/share/nftables.d/chain-pre/input/*.nft")
+	return onlyFile(t, root, "usr/bin/cairn")
 }
 
 // emulator returns a command that runs another processor's program, and those that it starts.
