@@ -6,8 +6,10 @@ import "example.com/cairn/internal/model/wire"
 // A live twin is no neighbour, but it may be the only way for news.
 func (n *Node) hearTwin(h wire.Header, messages []byte) {
 	live := n.presence.HearOwnName(n.now, h, messages, &n.radio.out)
-	for kind, payload := range wire.Messages(messages) {
-		switch r := wire.NewReader(payload); {
+	for m := range wire.AllMessages(messages) {
+		kind, payload, r := m.Kind, m.Payload, wire.NewReader(m.Payload)
+		switch {
+		case m.TooNew():
 		case kind == wire.Level && (live || n.news.AnswersStart(payload)):
 			n.news.HearLevel(n.now, n.self, &r)
 		case !live:
@@ -15,6 +17,9 @@ func (n *Node) hearTwin(h wire.Header, messages []byte) {
 			n.news.HearNotices(n.now, n.now, n.self, &r)
 		default:
 			n.news.Hear(n.now, n.self, kind, &r)
+		}
+		if live && (m.TooNew() || r.TooNew()) {
+			n.hearTooNew(h)
 		}
 	}
 }

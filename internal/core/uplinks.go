@@ -197,8 +197,12 @@ func (n uplinkHost) WithholdsBackup(ref transfer.Ref, of item.Key) bool {
 	return n.withholdsBackup(ref, of)
 }
 
-func (n uplinkHost) HearCustody(from item.DeviceID, message []byte, heldUp, blur time.Duration) {
+func (n uplinkHost) HearCustody(from item.DeviceID, message []byte, heldUp, blur time.Duration) (tooNew bool) {
+	if holding.Broadcast(message).TooNew() {
+		return true
+	}
 	n.presence.Seek(n.now, holding.Broadcast(message).Origin())
 	n.radio.awaited = n.keeper.Hear(n.now, from, holding.Broadcast(message).HeldUp(heldUp, blur)) || n.radio.awaited
 	n.carryOut()
+	return false
 }

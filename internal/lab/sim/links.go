@@ -126,6 +126,9 @@ func (s *Sim) post(d *device) {
 			if c.id != packet.To {
 				return
 			}
+			if s.Rewrite != nil && packet.Bytes != nil {
+				packet.Bytes = s.Rewrite(d.index, packet.Bytes)
+			}
 			bytes := district.OnPath(len(packet.Bytes))
 			p.Carried[side] += bytes
 			p.freeAt[side] = max(p.freeAt[side], s.Now()) + time.Duration(bytes)*8*time.Second/time.Duration(p.BitsPerS)

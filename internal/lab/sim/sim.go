@@ -48,6 +48,8 @@ type Sim struct {
 	// Drop, if set, loses the frames for which it returns true. With more than
 	// one worker, it is called for several receivers at once.
 	Drop func(frame medium.Delivery, to int) bool
+	// Rewrite, if set, gives the packet that arrives in place of one that a device has sent on a link.
+	Rewrite func(from int, packet []byte) []byte
 	// OnSend, if set, sees every frame that a node hands to its radio.
 	OnSend func(from int, frame core.Frame)
 	// OnHear, if set, sees every frame that a node is given. It is called as Drop is.

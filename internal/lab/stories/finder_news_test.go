@@ -77,7 +77,7 @@ func TestTrueNewsThatOnlyTheRevokedDeviceHasToldOutlastsARevocation(t *testing.T
 func inventOwners(first, count int) (notices wire.Writer) {
 	const described = 1
 	for n := range count {
-		notices.Raw([]byte{described, 0})
+		notices.Raw([]byte{1 + described, 0})
 		notices.String(fmt.Sprint(first + n))
 		notices.Raw([]byte{0, 1, 'x', 0, 0, 0}) // its name, and no type or place
 		notices.Int(1)

@@ -20,7 +20,7 @@ func (s story) deleteAtTheTop(v *speaker, finder *identity.Identity) {
 	}
 	const deletionForm = 2
 	var notice wire.Writer
-	notice.Uint(deletionForm)
+	notice.Uint(1 + deletionForm)
 	notice.Bytes(deletion(sort.Search(int(item.MaxVersion), func(below int) bool { return s.Identities[backup].Verify(deletion(below)) == nil })).Bytes)
 	notice.Age(0, time.Second)
 	s.MayBreak("whole/never-written", "the deletion is forged with the owner's key").AtLeast(1)

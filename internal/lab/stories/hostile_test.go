@@ -137,7 +137,7 @@ func TestADeviceWithTheKeyCannotDeleteAnothersItem(t *testing.T) {
 	announceDeletion := func(signer *identity.Identity) {
 		const deletionForm = 2
 		var notice wire.Writer
-		notice.Uint(deletionForm)
+		notice.Uint(1 + deletionForm)
 		notice.Bytes(signer.Seal(item.Commit{Name: s.Items[note].Name, Version: item.Version(write.Version + 1), Type: district.ContentType, Deleted: true}, nil).Bytes)
 		notice.Age(0, time.Second)
 		v.say(wire.Notices, notice)

@@ -12,7 +12,7 @@ import (
 // A later release adds to a message by sending one of a new kind beside it, and to custody's talk by a new op.
 func TestWhatALaterReleaseAddsToFramesIsSkipped(t *testing.T) {
 	t.Parallel()
-	const newKind, newOp = 250, 250
+	const newKind, newOp = 120, 120
 	var addition wire.Writer
 	addition.Byte(newKind)
 	addition.String("a field")

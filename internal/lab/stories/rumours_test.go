@@ -18,7 +18,7 @@ func (s story) spreadRumour(v *speaker, version item.Version) { s.spreadRumourWi
 func (s story) spreadRumourWith(v *speaker, version item.Version, hallmark item.Hallmark, age time.Duration) {
 	const size, formBits, labelled, ageUnit = 5000, 2, 3, 50 * time.Millisecond
 	var notice wire.Writer
-	notice.Uint(size<<formBits | labelled)
+	notice.Uint(1 + (size<<formBits | labelled))
 	notice.Fixed(uint64(item.KeyOf(s.Owner(note), s.Items[note].Name)), 8)
 	notice.Raw([]byte{0, 0, 0}) // no type and no place
 	notice.Int(int64(version))

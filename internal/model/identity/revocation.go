@@ -108,6 +108,10 @@ func (id *Identity) ParseList(signed []byte) (List, error) {
 	}
 	l, r := List{Bytes: bytes.Clone(signed)}, wire.NewReader(signed[:end])
 	for copy(l.radioKeyDigest[:], r.Raw(len(l.radioKeyDigest))); r.More(); {
+		// A list is taken even if its further fields are too new, since to refuse it would keep a lost device trusted.
+		if r.SkipFurther(); !r.More() {
+			break
+		}
 		entry := Revoked{Device: r.String(item.MaxOwnerBytes), Generation: int(r.Uint(math.MaxInt32))}
 		copy(entry.successor[:], r.Raw(len(entry.successor)))
 		l.Revoked = append(l.Revoked, entry)

@@ -2,14 +2,19 @@ package identity
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
 )
 
 func TestNoByteOfAListCanChange(t *testing.T) {
@@ -25,6 +30,19 @@ func TestNoByteOfAListCanChange(t *testing.T) {
 	}
 	if _, err := reader.ParseRevocation(revocation.Bytes, reader.RadioKey[:]); err == nil {
 		t.Error("the list goes with the old radio key")
+	}
+}
+
+func TestAListIsTakenAndPassedOnWhateverALaterReleaseAddsToIt(t *testing.T) {
+	incident := must(NewIncident("flood", rand.Reader))
+	reader, list := must(incident.Enroll("a", rand.Reader)), must(incident.Revoke("b", "c")).List
+	var further wire.Writer
+	further.Further(field.List("").With(120, "later").With(field.Must|120, ""))
+	digest, entries := list.Bytes[:len(list.radioKeyDigest)], list.Bytes[len(list.radioKeyDigest):len(list.Bytes)-ed25519.SignatureSize]
+	body := slices.Concat(digest, further, entries, further)
+	later := append(body, ed25519.Sign(incident.key, listed(body))...)
+	if got := must(reader.ParseList(later)); !slices.Equal(got.Revoked, list.Revoked) || !bytes.Equal(got.Bytes, later) {
+		t.Errorf("it revokes %v", got.Revoked)
 	}
 }
 

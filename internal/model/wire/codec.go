@@ -42,8 +42,8 @@ func (w *Writer) String(s string) {
 // Reader takes fields in the order that a Writer appended them. After the first
 // bad field every later one is zero and OK is false, so one check at the end does.
 type Reader struct {
-	rest []byte
-	bad  bool
+	rest        []byte
+	bad, tooNew bool
 }
 
 // NewReader reads from b. Slices that it returns point into b.

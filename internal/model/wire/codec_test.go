@@ -10,16 +10,16 @@ import (
 )
 
 // field writes one value, and reports whether a Reader gives it back.
-type field struct {
+type coded struct {
 	write func(*Writer)
 	read  func(*Reader) bool
 }
 
-var anyField = rapid.Custom(func(t *rapid.T) field {
+var anyField = rapid.Custom(func(t *rapid.T) coded {
 	u, b := rapid.Uint64().Draw(t, "number"), rapid.SliceOfN(rapid.Byte(), 0, 300).Draw(t, "bytes")
 	width := rapid.IntRange(1, 8).Draw(t, "width")
 	low, version := u&(math.MaxUint64>>(64-8*width)), u%(1<<53)
-	return rapid.SampledFrom([]field{
+	return rapid.SampledFrom([]coded{
 		{func(w *Writer) { w.Byte(byte(u)) }, func(r *Reader) bool { return r.Byte() == byte(u) }},
 		{func(w *Writer) { w.Fixed(u, width) }, func(r *Reader) bool { return r.Fixed(width) == low }},
 		{func(w *Writer) { w.Uint(u) }, func(r *Reader) bool { return r.Uint(u) == u }},
@@ -50,7 +50,7 @@ func TestFieldsComeBackAndACutIsNoticed(t *testing.T) {
 }
 
 func TestAFieldBeyondItsLimitFailsAllThatFollow(t *testing.T) {
-	for name, f := range map[string]field{
+	for name, f := range map[string]coded{
 		"number":  {func(w *Writer) { w.Uint(11) }, func(r *Reader) bool { return r.Uint(10) == 0 }},
 		"bytes":   {func(w *Writer) { w.String("abc") }, func(r *Reader) bool { return r.String(2) == "" }},
 		"version": {func(w *Writer) { w.Version(1 << 53) }, func(r *Reader) bool { return r.Version() == 0 }},

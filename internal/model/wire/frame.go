@@ -5,16 +5,18 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
-	"iter"
 	"time"
 
 	"example.com/cairn/internal/model/item"
 )
 
+// Release counts Cairn's releases. Devices tell it so that people know which to upgrade.
+const Release = 6
+
 const (
 	// frameFormat parts builds that cannot share the air. A fleet is not upgraded in one moment, so
-	// it stays: a release adds to frames as Kind says. Any build can tell which format it hears.
-	frameFormat = 13
+	// it stays: a release only adds kinds and further fields. Any build can tell which format it hears.
+	frameFormat = 14
 	// Format is the same for links over IP, which carry the same notices and bodies.
 	Format      = frameFormat
 	headerBytes = 1 + 4 + 8 // format, then the nonce: sender and counter
@@ -92,11 +94,8 @@ func (c *Cipher) Seal(now time.Duration, messages []byte) []byte {
 
 func loneRevocation(messages []byte) (payload []byte, ok bool) {
 	r := NewReader(messages)
-	if Kind(r.Byte()) != Revocation {
-		return nil, false
-	}
-	payload = r.Bytes(MaxMessageBytes)
-	return payload, r.OK() && !r.More()
+	m := r.Message(MaxMessageBytes)
+	return m.Payload, m.Kind == Revocation && !m.TooNew() && r.OK() && !r.More()
 }
 
 // OpenLobby decrypts a frame that has a Revocation message into buf. Revoked devices can make such frames too.
@@ -160,16 +159,4 @@ func (c *Cipher) Open(buf *[MaxFrameBytes]byte, frame []byte) (h Header, message
 		Stamp:   time.Duration(r.Fixed(stampBytes)) * StampUnit,
 	}
 	return h, r.Rest(), true
-}
-
-// Messages yields the messages of an opened frame, up to the first that is cut short.
-func Messages(packed []byte) iter.Seq2[Kind, []byte] {
-	return func(yield func(Kind, []byte) bool) {
-		for r := NewReader(packed); r.More(); {
-			kind, payload := Kind(r.Byte()), r.Bytes(MaxMessageBytes)
-			if !r.OK() || !yield(kind, payload) {
-				return
-			}
-		}
-	}
 }

@@ -8,9 +8,8 @@ const (
 	messageOverhead = 1 + 2 // kind, length
 )
 
-// Kind says which mechanism a message belongs to. Within a format of
-// frames, numbers are only appended, and a device skips a kind that it does not know.
-// A new field goes in a message of a new kind, right after the one that it adds to.
+// Kind says which mechanism a message belongs to. Numbers are only appended,
+// and a device skips a kind that it does not know, unless that has the bit field.Must.
 type Kind byte
 
 // The kinds of message.

@@ -1,5 +1,7 @@
 package wire
 
+import "example.com/cairn/internal/model/wire/field"
+
 // Outbox packs messages into as few frames as their order allows, because every
 // frame costs about as much air as 250 bytes.
 type Outbox struct {
@@ -13,12 +15,15 @@ type Outbox struct {
 }
 
 // Add appends a message of at most MaxMessageBytes.
-func (o *Outbox) Add(kind Kind, payload []byte) {
-	if len(o.packed)+len(payload) > MaxMessageBytes {
+func (o *Outbox) Add(kind Kind, payload []byte) { o.AddWith(kind, payload, "") }
+
+// AddWith is Add for a message with further fields. Those count towards its size.
+func (o *Outbox) AddWith(kind Kind, payload []byte, fields field.List) {
+	var further Writer
+	if further.Further(fields); len(o.packed)+len(further)+len(payload) > MaxMessageBytes {
 		o.Flush()
 	}
-	o.packed.Byte(byte(kind))
-	o.packed.Bytes(payload)
+	o.packed.Message(Message{kind, payload, fields})
 	if len(payload) >= o.mainBytes {
 		o.main, o.mainBytes = kind, len(payload)
 	}

@@ -56,15 +56,15 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 func (n *News) writeWaited(w *wire.Writer, last *notice, now time.Duration, i store.Index, f form, waited time.Duration) {
 	e, proof := n.Store.Entry(i), n.Store.Proof(i)
 	if e.Packed > 0 { // a signed notice has no size, so this costs the others nothing
-		w.Uint(uint64(e.Packed)<<formBits | uint64(signed))
+		writeHead(w, e.Packed, signed)
 	}
 	if proof != nil {
-		w.Uint(uint64(signed))
+		writeHead(w, 0, signed)
 		w.Bytes(proof)
 		writeAge(w, last, now-e.SavedAt, remarks{n.Store.Guess(i), waited, n.Store.Blur(i, e.Version)})
 		return
 	}
-	if w.Uint(uint64(e.Size)<<formBits | uint64(f)); f == described {
+	if writeHead(w, e.Size, f); f == described {
 		writeText(w, &last.Owner, n.Store.Owner(i))
 		writeText(w, &last.Name, n.Store.Name(i))
 	} else {
@@ -80,6 +80,18 @@ func (n *News) writeWaited(w *wire.Writer, last *notice, now time.Duration, i st
 	last.Version = e.Version
 	w.Fixed(uint64(e.Hallmark), item.HallmarkBytes)
 	writeAge(w, last, now-e.SavedAt, remarks{n.Store.Guess(i), waited, n.Store.Blur(i, e.Version)})
+}
+
+// writeHead never begins with a zero, so further fields can stand in front of a notice.
+func writeHead(w *wire.Writer, size int32, f form) { w.Uint(1 + (uint64(size)<<formBits | uint64(f))) }
+
+func readHead(r *wire.Reader) (size int, f form) {
+	head := r.Uint(1 + (item.MaxLargeBytes<<formBits | uint64(labelled)))
+	if head == 0 {
+		r.Fail()
+		return 0, bare
+	}
+	return int((head - 1) >> formBits), form((head - 1) % (1 << formBits))
 }
 
 // writeAge marks with an odd number an age whose remarks are not the last notice's.
@@ -113,12 +125,12 @@ func readAge(r *wire.Reader, last *notice) time.Duration {
 
 // readNotice takes the notice after the last one.
 func readNotice(r *wire.Reader, last *notice, now time.Duration) (v notice) {
-	const maxHead = item.MaxLargeBytes<<formBits | uint64(labelled)
-	head := r.Uint(maxHead)
-	if form(head%(1<<formBits)) == signed && head>>formBits > 0 {
-		v.Packed, head = int(head>>formBits), r.Uint(maxHead)
+	r.Further()
+	if v.Size, v.form = readHead(r); v.form == signed && v.Size > 0 {
+		v.Packed = v.Size
+		v.Size, v.form = readHead(r)
 	}
-	switch v.form, v.Size = form(head%(1<<formBits)), int(head>>formBits); v.form {
+	switch v.form {
 	case signed:
 		if c, _, err := item.ParseHead(r.Bytes(item.MaxHeadBytes)); err == nil {
 			v.Proof, v.key, v.Version = c, c.Key(), c.Version

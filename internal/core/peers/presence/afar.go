@@ -51,6 +51,7 @@ func (t *Table) AppendAfar(now time.Duration, w *wire.Writer, told Told, bytes i
 		w.Fixed(uint64(d.id), 4)
 		w.Fixed(uint64(d.session), 4)
 		Disk{d.disk, d.startsNow()}.write(w)
+		w.Further(releaseField(d.releaseNow()))
 		w.Age(now-d.heardAt+wordUnit, wordUnit) // rounded up, or it would grow younger as it goes round
 		if d.lostLately(now) {
 			w.Age(now-d.lostAt+2*wordUnit, wordUnit)
@@ -66,7 +67,7 @@ func (t *Table) AppendAfar(now time.Duration, w *wire.Writer, told Told, bytes i
 func (t *Table) ReadAfar(sentAt time.Duration, from item.DeviceID, r *wire.Reader, told Told, heard func(id item.DeviceID, session uint32, at time.Duration)) {
 	for r.More() {
 		id, session, disk := item.DeviceID(r.Fixed(4)), uint32(r.Fixed(4)), readDisk(r)
-		heardAt, lostAgo := sentAt-r.Age(wordUnit), r.Age(wordUnit)
+		fields, heardAt, lostAgo := r.Further(), sentAt-r.Age(wordUnit), r.Age(wordUnit)
 		sighting := ReadSighting(r, heardAt)
 		if !r.OK() {
 			return
@@ -85,6 +86,7 @@ func (t *Table) ReadAfar(sentAt time.Duration, from item.DeviceID, r *wire.Reade
 			d.noteTeller(teller{from, int32(heardAt / wordUnit)})
 			t.takeAfar(d, heardAt, lostAt, session, disk)
 		}
+		d.takeFields(session, fields)
 	}
 }
 

@@ -30,7 +30,7 @@ func (t *Table) AppendBeacon(now time.Duration, own Vouching, w *wire.Writer, cr
 	t.disk.write(w)
 	own.write(w)
 	t.ownSighting().Write(w, now)
-	if t.beacons++; t.beacons < nameEvery/2 || t.beacons%nameEvery == 0 {
+	if t.beacons++; t.introduces() {
 		w.String(t.name)
 	} else {
 		w.String("")
@@ -50,9 +50,12 @@ func (t *Table) AppendBeacon(now time.Duration, own Vouching, w *wire.Writer, cr
 		}
 	}
 	for _, d := range append(losses, others...) {
-		d.air(now, w)
+		d.air(now, w, t.introduces() || d.releaseNow() != wire.Release) // one that differs is what people must know of
 	}
 }
+
+// introduces reports whether the present beacon is one of the few that tell what seldom changes.
+func (t *Table) introduces() bool { return t.beacons < nameEvery/2 || t.beacons%nameEvery == 0 }
 
 // unaired is how much fresher word of a device is than what the neighbours have been told.
 // A loss of which they have not been told comes before all that, the latest first.
@@ -81,7 +84,7 @@ func keepLeastAired(kept []*device, d *device, limit int) []*device {
 }
 
 // air writes word of a device.
-func (d *device) air(now time.Duration, w *wire.Writer) {
+func (d *device) air(now time.Duration, w *wire.Writer, withRelease bool) {
 	sighting := d.sighting
 	if d.unaired() < worthAiring { // a mere repeat
 		sighting.placed = false
@@ -94,7 +97,10 @@ func (d *device) air(now time.Duration, w *wire.Writer) {
 	w.Fixed(uint64(d.id), 4)
 	w.Fixed(uint64(d.session), 4)
 	Disk{d.disk, d.startsNow()}.write(w)
-	// Rounding up keeps word from growing younger as it goes round.
+	if withRelease {
+		w.Further(releaseField(d.releaseNow()))
+	}
+	// Rounding up keeps word from growing younger as it goes round. So the age is never zero.
 	w.Age(now-d.heardAt+wordUnit, wordUnit)
 	if d.check.at == wire.LongAgo {
 		w.Uint(0)
@@ -151,7 +157,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 	}
 	for r.More() {
 		id, session, disk := item.DeviceID(r.Fixed(4)), uint32(r.Fixed(4)), readDisk(r)
-		heardAt := now - r.Age(wordUnit)
+		fields, heardAt := r.Further(), now-r.Age(wordUnit)
 		checked := noCheck
 		if unchecked := r.Age(wordUnit); unchecked > 0 {
 			checked = check{readVouching(r), heardAt - unchecked + wordUnit}
@@ -181,7 +187,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 			d.heardAt, d.session = max(heardAt, d.heardAt), session
 			d.noteDisk(lostAt, session, disk)
 		}
-		if told && session == d.session {
+		if d.takeFields(session, fields); told && session == d.session {
 			d.restartAirings = 0
 		}
 		t.noteRun(now, from, d, session, heardAt)

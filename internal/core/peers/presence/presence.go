@@ -22,6 +22,8 @@ type device struct {
 	lastDisk      uint32 // disk, also while that of a new session is not yet known
 	countedIn     uint32 // the session that had the count of starts
 	starts        uint16 // see Disk
+	release       uint16 // of Cairn, or 0
+	releaseIn     uint32 // the session that ran it
 
 	lossAirings    uint8 // of a later loss than airedLoss
 	sessionAirings uint8 // since the session was first counted

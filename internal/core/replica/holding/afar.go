@@ -27,6 +27,17 @@ func (b Broadcast) Origin() item.DeviceID {
 	return 0
 }
 
+// TooNew reports whether a message, or the one that it relays, has something that must be understood and is not.
+func (b Broadcast) TooNew() bool {
+	m := ReadHead(0, b)
+	if m.Op == OpRelay {
+		readDevices(&m.Reader)
+		readDevices(&m.Reader)
+		m = ReadHead(0, m.Bytes(maxRoutedBytes))
+	}
+	return m.TooNew()
+}
+
 // Subject is the same for a message and for a later one that makes it needless. A bulletin is about the notices of displaced versions.
 func (b Broadcast) Subject() (subject string, bulletin bool) {
 	m := ReadHead(0, b)

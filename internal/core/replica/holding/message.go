@@ -6,6 +6,7 @@ import (
 	"example.com/cairn/internal/model/history"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -63,7 +64,12 @@ type Heard struct {
 
 func ReadHead(from item.DeviceID, payload []byte) Heard {
 	m := Heard{Reader: wire.NewReader(payload), From: from, via: from}
-	m.Op, m.To, m.Token = Op(m.Byte()), item.DeviceID(m.Fixed(4)), m.Fixed(8)
+	m.Further() // here, and not in the frame, so that they pass relays and links with the message
+	op := Op(m.Byte())
+	if op&field.Must != 0 {
+		m.FailTooNew()
+	}
+	m.Op, m.To, m.Token = op, item.DeviceID(m.Fixed(4)), m.Fixed(8)
 	return m
 }
 

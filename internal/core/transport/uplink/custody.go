@@ -172,6 +172,8 @@ func (u *Uplinks) tellDue(l *link, d *draft) {
 
 func (u *Uplinks) hearLetter(l *link, sentAt time.Duration, r *wire.Reader) {
 	if heldUp := u.now - sentAt + r.Age(time.Millisecond); r.OK() {
-		u.Host.HearCustody(l.id, r.Raw(min(r.Len(), wire.MaxMessageBytes)), heldUp, l.blur(u.now))
+		if tooNew := u.Host.HearCustody(l.id, r.Raw(min(r.Len(), wire.MaxMessageBytes)), heldUp, l.blur(u.now)); tooNew {
+			r.FailTooNew()
+		}
 	}
 }

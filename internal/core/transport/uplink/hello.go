@@ -10,9 +10,10 @@ import (
 	"example.com/cairn/internal/core/catalog/revoke"
 	"example.com/cairn/internal/core/peers/presence"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
 )
 
-// The dialler says hello, and the other end answers. A hello has the format, the rate, the sender's run and disk, the token of the connection
+// The dialler says hello, and the other end answers. A hello has the format, further fields, the rate, the sender's run and disk, the token of the connection
 // to go on from, how far its comparison had come, and the list of revoked devices. So each end has the other's list before it hears anything else.
 
 const tooSlow = "a round trip takes over 2.5 s, which is too long to tell ages by"
@@ -21,6 +22,7 @@ const tooSlow = "a round trip takes over 2.5 s, which is too long to tell ages b
 type greeting struct {
 	session     uint32
 	disk        presence.Disk
+	fields      field.List
 	resume, new uint64 // the dialler's tokens: of the backlog that it has, and for a fresh one
 	revokedKeys int    // that the far end is known to know of
 
@@ -98,7 +100,8 @@ func (u *Uplinks) sayHello(l *link) {
 	}
 	var w wire.Writer
 	w.Byte(wire.Format)
-	w.Uint(uint64(l.bitsPerSecond))
+	w.Further(presence.OwnFields()) // after the format, which a build of any other must be able to read
+	w.Uint(1 + uint64(l.bitsPerSecond))
 	w.Fixed(uint64(u.Session), 4)
 	u.Presence.AppendDisk(&w)
 	w.Fixed(g.resume, 8)
@@ -125,7 +128,8 @@ func (u *Uplinks) hearHello(l *link, r *wire.Reader) {
 		return
 	}
 	g := &l.greeting
-	l.limit(int(r.Uint(math.MaxInt32)))
+	g.fields = r.Further()
+	l.limit(int(max(r.Uint(1+math.MaxInt32), 1) - 1))
 	g.session, g.disk = uint32(r.Fixed(4)), presence.ReadDisk(r)
 	resume, fresh := r.Fixed(8), r.Fixed(8)
 	var arrived uint64

@@ -9,7 +9,7 @@ import (
 // MaxPacketBytes is the most that a driver need take as one packet.
 const MaxPacketBytes = 64 << 10
 
-// kind says what a message is. A packet has the pipe's header, and then any number of messages, each with its kind and length.
+// kind says what a message is. A packet has the pipe's header, and then any number of messages, as in a frame.
 type kind byte
 
 const (
@@ -32,6 +32,7 @@ const (
 	kindListPart // long_list.go
 	kindListHad
 	kindSpans // forgotten.go
+	kinds     // this and any higher are a later release's
 )
 
 const (
@@ -47,8 +48,7 @@ type draft struct {
 }
 
 func (d *draft) add(k kind, payload []byte) {
-	d.Byte(byte(k))
-	d.Bytes(payload)
+	d.Message(wire.Message{Kind: wire.Kind(k), Payload: payload})
 }
 
 // room is negative once a message has passed the limit, which one may.
@@ -129,16 +129,21 @@ func (u *Uplinks) Hear(now time.Duration, from ID, packet []byte) {
 	r := wire.NewReader(packet)
 	sentAt := l.open(now, &r)
 	for r.More() && u.find(from) == l {
-		k, payload := kind(r.Byte()), wire.NewReader(r.Bytes(MaxPacketBytes))
-		if u.begin(l); r.OK() {
+		m := r.Message(MaxPacketBytes)
+		k, payload := kind(m.Kind), wire.NewReader(m.Payload)
+		if u.begin(l); r.OK() && !m.TooNew() && k < kinds {
 			u.take(l, sentAt, k, &payload)
 		}
-		if !payload.OK() {
+		if m.TooNew() || payload.TooNew() {
+			r.FailTooNew()
+		} else if !payload.OK() {
 			r.Fail()
 		}
 	}
 	switch {
 	case u.find(from) != l:
+	case r.TooNew(): // the packet goes unacknowledged, so the far end still owes its news
+		u.refuse(l, "the far end has sent something that only a later release can use; upgrade Cairn on this device")
 	case !r.OK():
 		u.refuse(l, "the far end has sent something that makes no sense")
 	case len(l.errands) > maxErrands:
@@ -146,6 +151,7 @@ func (u *Uplinks) Hear(now time.Duration, from ID, packet []byte) {
 	case u.begin(l):
 		u.noteRun(l.id, l.greeting.session, sentAt)
 		u.Presence.HeardAfar(sentAt, l.Peer.Device, l.greeting.session, l.greeting.disk)
+		u.Presence.HearFields(l.id, l.greeting.session, l.greeting.fields)
 	}
 	u.judgeRuns()
 }

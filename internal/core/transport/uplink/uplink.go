@@ -76,7 +76,7 @@ type Host interface {
 	// WithholdsBackup is Withholds towards a device that is to keep the version. For a chunk, of is the key of its whole.
 	WithholdsBackup(ref transfer.Ref, of item.Key) bool
 	// HearCustody takes a far end's message about backups, which has been on its way for so long, give or take the blur.
-	HearCustody(from item.DeviceID, message []byte, heldUp, blur time.Duration)
+	HearCustody(from item.DeviceID, message []byte, heldUp, blur time.Duration) (tooNew bool)
 }
 
 // Config joins the links to the rest of a device.
