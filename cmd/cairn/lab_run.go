@@ -67,6 +67,7 @@ func (r *liveRun) addFlags(command *cobra.Command, written string) {
 	flags := command.Flags()
 	flags.StringVar(&r.Out, "out", "", "write "+written+" to the folder `DIR`")
 	flags.StringVar(&r.Data, "data", "", "keep the devices' data folders in `DIR` (default: data, inside --out)")
+	flags.StringVar(&r.Mixed, "mixed", "", "run every second device on the build `BINARY`")
 	flags.BoolVar(&r.showMap, "map", false, "serve the live map, and print its URL")
 	r.addDistrictFlags(flags)
 	cobra.CheckErr(command.MarkFlagRequired("out"))

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"example.com/cairn/internal/model/wire"
 )
 
 func init() {
@@ -22,9 +24,11 @@ func init() {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if asJSON {
-				return printJSON(cmd.OutOrStdout(), map[string]string{"version": version, "go": runtime.Version(), "platform": platform})
+				return printJSON(cmd.OutOrStdout(), map[string]any{
+					"version": version, "go": runtime.Version(), "platform": platform, "release": wire.Release, "frame_format": wire.Format,
+				})
 			}
-			_, err := fmt.Fprintln(cmd.OutOrStdout(), "cairn", version, runtime.Version(), platform)
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), "cairn", version, runtime.Version(), platform, "release", wire.Release)
 			return err
 		},
 	}

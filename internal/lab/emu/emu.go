@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 
@@ -27,6 +28,7 @@ import (
 type Config struct {
 	Scenario *scenario.Scenario
 	Program  string // the cairn binary
+	Mixed    string // another build of it for every second device, if not empty
 	Policy   string
 	Plain    bool
 	MayStop  bool // an early end does not make the run void
@@ -63,6 +65,11 @@ func (c *Config) Check() error {
 	for _, f := range c.Scenario.Faults {
 		if f.Kind.SimOnly() {
 			return fmt.Errorf("the fault %s needs a fake disk or air: play this scenario with `cairn lab sim`", f.Kind)
+		}
+	}
+	if c.Mixed != "" {
+		if _, err := exec.LookPath(c.Mixed); err != nil {
+			return fmt.Errorf("--mixed needs a built cairn: %w", err)
 		}
 	}
 	switch {

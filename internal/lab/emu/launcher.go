@@ -62,7 +62,11 @@ func (l *launcher) close() error {
 
 func (l *launcher) command(d *device) *exec.Cmd {
 	c := l.part.Config
-	command := exec.Command(c.Program, "node", "--identity", d.identityFile(), "--data", d.data(),
+	program := c.Program
+	if c.Mixed != "" && d.number%2 == 1 {
+		program = c.Mixed
+	}
+	command := exec.Command(program, "node", "--identity", d.identityFile(), "--data", d.data(),
 		"--listen", d.port.Address(), "--lab-radio", l.listener.Addr().String(),
 		"--battery=", "--policy", c.Policy, "--plain="+strconv.FormatBool(c.Plain),
 		"--copy-budget", fmt.Sprint(c.Scenario.Device(d.number).CopyBudgetBytes), "--bit-rate", fmt.Sprint(c.Scenario.Radio.BitsPerS))
