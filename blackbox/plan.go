@@ -46,8 +46,8 @@ type plan struct {
 	booked       [][]span // each device's episodes
 }
 
-// makePlan lays out harbor or the sites, and adds faults, writes and a calm ending.
-func makePlan(c Config, folder string) (*plan, error) {
+// newPlan has a run's times, and nothing in them yet.
+func newPlan(c Config) *plan {
 	devices := c.Crews * devicesPerCrew
 	if c.sites {
 		devices = base + 1
@@ -64,6 +64,12 @@ func makePlan(c Config, folder string) (*plan, error) {
 	p.stop = p.loadAt + c.Load.Milliseconds()
 	p.CalmAt = p.stop + gatherTime
 	p.AuditAt = p.CalmAt + calmTime
+	return p
+}
+
+// makePlan lays out harbor or the sites, and adds faults, writes and a calm ending.
+func makePlan(c Config, folder string) (*plan, error) {
+	p := newPlan(c)
 	layOut, strike := p.layOutHarbor, p.addEpisodes
 	if c.sites {
 		layOut, strike = p.layOutSites, p.addSites
@@ -76,6 +82,11 @@ func makePlan(c Config, folder string) (*plan, error) {
 	p.addNotes()
 	strike()
 	p.addChasers()
+	if c.Written {
+		if err := p.writeItemsFirst(folder); err != nil {
+			return nil, err
+		}
+	}
 	slices.SortStableFunc(p.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 	slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return p, cmp.Or(p.writeTracks(filepath.Join(folder, movementFile)), p.writeFaults(folder))
@@ -141,16 +152,7 @@ func (p *plan) readItems(folder string) error {
 }
 
 func (p *plan) readOps(folder string) error {
-	file, err := os.Open(filepath.Join(folder, "ops.csv.gz"))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	rows, err := gzip.NewReader(file)
-	if err != nil {
-		return err
-	}
-	return eachRow(rows, func(row []string, number func(int) int) {
+	return eachZippedRow(filepath.Join(folder, "ops.csv.gz"), func(row []string, number func(int) int) {
 		at := Millis(number(0)) - skipped
 		switch {
 		case at < p.loadAt || at >= p.stop:
@@ -160,6 +162,19 @@ func (p *plan) readOps(folder string) error {
 			p.mixedWrite(at, number(4), number(5))
 		}
 	})
+}
+
+func eachZippedRow(path string, visit func(row []string, number func(int) int)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	table, err := gzip.NewReader(file)
+	if err != nil {
+		return err
+	}
+	return eachRow(table, visit)
 }
 
 // eachRow visits a table's rows after its header. number gives a column as an integer.

@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"iter"
 	"math"
 	"slices"
 )
@@ -58,9 +59,14 @@ func (c *checker) lostWithCrew(s *story, v *version) bool {
 		return false
 	}
 	life := span{v.write.began, wipes[next] + faultLag}
-	crew := c.mayHaveHeard(s.Owner, life)
+	var crew []int
+	for device := range c.mayHaveHeard(s.Owner, life) {
+		if !slices.Contains(c.lives[device].wipes, wipes[next]) {
+			return false
+		}
+		crew = append(crew, device)
+	}
 	return len(crew) >= 2 &&
-		!slices.ContainsFunc(crew, func(device int) bool { return !slices.Contains(c.lives[device].wipes, wipes[next]) }) &&
 		!slices.ContainsFunc(v.shown, func(by showing) bool { return by.to > life.to || !slices.Contains(crew, by.device) }) &&
 		!slices.ContainsFunc(v.write.tries, func(x *Exchange) bool { return x.Version == v.number && x.End > life.to }) &&
 		!slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.Version == v.number && h.to > life.to }) &&
@@ -79,7 +85,7 @@ func (c *checker) gaveWayToLost(s *story, v *version) bool {
 				holders = append(holders, device)
 			}
 		}
-		crew := c.mayHaveHeard(s.Owner, span{next.write.began, next.first.End})
+		crew := slices.Collect(c.mayHaveHeard(s.Owner, span{next.write.began, next.first.End}))
 		if len(holders) >= 2 && !slices.ContainsFunc(holders, func(device int) bool { return !slices.Contains(crew, device) }) {
 			return true
 		}
@@ -89,7 +95,8 @@ func (c *checker) gaveWayToLost(s *story, v *version) bool {
 
 // mayHaveHeard gives a device and all that its word can have reached during a span, through any others.
 // It errs towards more: it takes twice the radio's range, and knows of no fault.
-func (c *checker) mayHaveHeard(from int, during span) []int {
+// They come one by one, since finding all of a district takes seconds and the second mostly settles the question.
+func (c *checker) mayHaveHeard(from int, during span) iter.Seq[int] {
 	reaches := func(a, b int) bool {
 		for at := during.from; at < during.to+second; at += second {
 			if p, q := placeAt(c.Tracks[a], at), placeAt(c.Tracks[b], at); math.Hypot(p.X-q.X, p.Y-q.Y) < 2*c.RangeM {
@@ -98,15 +105,16 @@ func (c *checker) mayHaveHeard(from int, during span) []int {
 		}
 		return slices.Contains(c.Links, [2]int{a, b}) || slices.Contains(c.Links, [2]int{b, a})
 	}
-	heard := []int{from}
-	for i := 0; i < len(heard); i++ {
-		for device := range c.Devices {
-			if !slices.Contains(heard, device) && reaches(heard[i], device) {
-				heard = append(heard, device)
+	return func(yield func(int) bool) {
+		heard := []int{from}
+		for i := 0; i < len(heard) && yield(heard[i]); i++ {
+			for device := range c.Devices {
+				if !slices.Contains(heard, device) && reaches(heard[i], device) {
+					heard = append(heard, device)
+				}
 			}
 		}
 	}
-	return heard
 }
 
 // pinned reports whether a device may have had a version as its own or a backup at some time during a span.

@@ -26,6 +26,7 @@ type Config struct {
 	Load        time.Duration // of requests and faults, before the calm
 	BudgetBytes int64
 	District    bool // the whole district has the writes and faults of 64 devices, instead of every 64 having them
+	Written     bool // harbor's items are written through the product first, instead of being laid on two disks by the lab
 
 	drill, sites bool
 }

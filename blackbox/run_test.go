@@ -22,6 +22,7 @@ var (
 	seeds    = flag.String("seed", "", "`seeds` of the scenario, the faults and the requests, played side by side; by default each plan has its own")
 	budget   = flag.Int64("budget", 10_000_000, "each device's copy budget in bytes, small so that a short run evicts; harbor has 50000000")
 	district = flag.Bool("district", false, "give the whole district the writes and faults of 64 devices; with 40 crews that is harbor's own load")
+	written  = flag.Bool("written", false, "write harbor's items through the product before the load, instead of laying each on two disks")
 	out      = flag.String("out", "", "keep the scenario, the logs and record.jsonl.gz in this new `folder`; with several plans, in one below it for each")
 	binary   = flag.String("cairn", "", "run this built `binary` instead of building one")
 	large    = flag.Bool("large", false, "play the plans of 640 devices, which need the machine to themselves")
@@ -55,7 +56,7 @@ func TestPromises(t *testing.T) {
 	}
 	list := strings.Split(cmp.Or(*seeds, "1,2,3"), ",")
 	for _, text := range list {
-		c := Config{Binary: *binary, Folder: *out, Crews: *crews, Seed: parseSeed(t, text), Load: *load, BudgetBytes: *budget, District: *district}
+		c := Config{Binary: *binary, Folder: *out, Crews: *crews, Seed: parseSeed(t, text), Load: *load, BudgetBytes: *budget, District: *district, Written: *written}
 		if len(list) > 1 {
 			c.Folder = below(*out, text)
 		}
@@ -103,6 +104,31 @@ func TestInVirtualTime(t *testing.T) {
 	t.Run("overload", func(t *testing.T) {
 		simulate(knownbug.Always(t, 42, "^broken: (survives/(version-lost|late-repair|displaced-lost)|converged/(not-erased|still-serving)),"), overload(t))
 	})
+}
+
+// TestWrittenItemsAreNotLost has the faults of the overload plan, whose repairs no channel could carry in time.
+// It demands that no saved version is lost all the same, and takes no excuse.
+func TestWrittenItemsAreNotLost(t *testing.T) {
+	if !*large {
+		t.Skip("takes 20 minutes of 8 cores; add -args -large")
+	}
+	c := overload(t)
+	c.Written = true
+	s, err := Simulate(prepared(t, c))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if t.Logf("%s\nexcused: %v", s.Output, s.Excused); s.Reads == 0 || s.Writes == 0 || s.Violations == nil || s.Excused == nil {
+		t.Error("nothing was played or judged")
+	}
+	if s.UnsavedFirst > 1000 { // a twentieth of the items
+		t.Errorf("%d writes were not saved before the first fault, which leaves too little to lose", s.UnsavedFirst)
+	}
+	for _, rule := range []string{"survives/version-lost", "survives/displaced-lost"} {
+		if n := s.Violations[rule] + s.Excused[rule]; n > 0 {
+			t.Errorf("%s, %d times", rule, n)
+		}
+	}
 }
 
 func simulate(t testing.TB, c Config) {

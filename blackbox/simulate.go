@@ -16,6 +16,8 @@ import (
 type Simulated struct {
 	Reads, Writes int
 	Violations    map[string]int `json:"violations_by_rule"` // nil if nothing was judged
+	Excused       map[string]int `json:"excused_by_rule"`
+	UnsavedFirst  int            `json:"-"` // writes that were not saved, of those before the first fault
 	Output        string         `json:"-"`
 }
 
@@ -36,7 +38,11 @@ func Simulate(c Config) (s Simulated, err error) {
 		return s, fmt.Errorf("lab sim: %w\n%s", cmp.Or(exit, err), said)
 	}
 	s.Output = string(said)
-	err = json.Unmarshal(report, &s)
+	err = errors.Join(json.Unmarshal(report, &s), eachZippedRow(filepath.Join(out, "history.csv.gz"), func(row []string, number func(int) int) {
+		if row[0] == "write" && Millis(number(4)) < p.Faults[0].At && row[6] != "saved" {
+			s.UnsavedFirst++
+		}
+	}))
 	return s, err
 }
 

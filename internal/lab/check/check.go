@@ -71,15 +71,16 @@ func (c *Checker) Result() Result {
 	}
 	c.judgeRoom(&broken, &excused)
 	c.judgeRepairs(&broken, &excused)
-	r := Result{ByPromise: map[Promise]int{}, ByRule: map[string]int{}, Details: broken.earliest(), ExcusedDetails: excused.earliest()}
+	r := Result{ByPromise: map[Promise]int{}, ByRule: map[string]int{}, ExcusedByRule: map[string]int{}, Details: broken.earliest(), ExcusedDetails: excused.earliest()}
 	for _, p := range Promises {
 		r.ByPromise[p] = 0
 	}
 	for rule, n := range broken.count {
 		r.count(rule, n)
 	}
-	for _, n := range excused.count {
+	for rule, n := range excused.count {
 		r.Excused += n
+		r.ExcusedByRule[rule.String()] = n
 	}
 	return r
 }

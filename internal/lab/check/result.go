@@ -55,6 +55,7 @@ type Result struct {
 	ByRule         map[string]int  `json:"violations_by_rule"` // as PROMISE/RULE
 	Details        []Finding       `json:"violation_details"`
 	Excused        int             `json:"excused"`
+	ExcusedByRule  map[string]int  `json:"excused_by_rule"`
 	ExcusedDetails []Finding       `json:"excused_details"`
 }
 
