@@ -11,6 +11,7 @@ import (
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/disk/fake"
 )
 
@@ -44,6 +45,7 @@ type device struct {
 	identity   *identity.Identity
 	disk       *fake.Disk
 	card       card
+	spoilt     map[item.Key]item.Key // chunks that were damaged, and whose they are
 	starts     int
 	doomed     bool  // its power is set to fail
 	refusal    error // of its last start

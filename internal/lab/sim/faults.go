@@ -190,8 +190,13 @@ func (s *Sim) Spoil(device int, name string, lose bool) {
 	bodies, _ := store.BodyFiles(folder)
 	var items []int
 	for _, body := range bodies {
-		if i, ok := s.ItemOf(body.Key); ok && (body.Name == name || folder.Locate(body.Name).File == name) {
+		if body.Name != name && folder.Locate(body.Name).File != name {
+			continue
+		}
+		if i, ok := s.ItemOf(body.Key); ok {
 			items = append(items, i)
+		} else {
+			d.noteSpoiltChunk(folder, body)
 		}
 	}
 	if len(items) == 0 {

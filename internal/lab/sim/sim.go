@@ -237,6 +237,7 @@ func (s *Sim) collect(d *device) {
 		if s.OnHoldings != nil {
 			s.OnHoldings(d.index, out.Holdings)
 		}
+		s.recordLastingDamage(d, out.Holdings)
 		s.recorder.Reported(s.Now(), d.index, out.Holdings, out.Regroups)
 		clear(out.Frames)
 		out.Frames, out.Holdings, out.Regroups = out.Frames[:0], out.Holdings[:0], 0
