@@ -19,13 +19,15 @@ func exportsAmong(paths []string) (files []string) {
 			files = append(files, path)
 		}
 		for _, entry := range entries {
-			if name := entry.Name(); strings.EqualFold(filepath.Ext(name), ".cairn") && !strings.HasPrefix(name, ".") && !entry.IsDir() {
+			if name := entry.Name(); hasExportName(name) && !strings.HasPrefix(name, ".") && !entry.IsDir() {
 				files = append(files, filepath.Join(path, name))
 			}
 		}
 	}
 	return files
 }
+
+func hasExportName(path string) bool { return strings.EqualFold(filepath.Ext(path), ".cairn") }
 
 // readCarried reads the exports that --since names. It returns nil if there are none.
 func readCarried(paths []string) (*archive.Carried, error) {

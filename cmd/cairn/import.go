@@ -34,8 +34,9 @@ the latest last. Those with versions that the device had not listed must fit tog
 What the others brought can be evicted.
 
 FILE may also be one that "cairn revoke" wrote. That is taken before any export, and
-the device then tells all that it meets. It exits 2 if a device that the file was to
-revoke has a replacement that stays trusted.`,
+the device then tells all that it meets. If it is missing or damaged, no export is
+taken. It exits 2 if a device that the file was to revoke has a replacement that stays
+trusted.`,
 		Example: "  cairn import maps.cairn\n  cairn import /media/stick\n  cairn import maps.cairn --identity ada.id --data cairn-data",
 	}, func(s *session, args []string) error {
 		files := exportsAmong(args)
@@ -57,7 +58,7 @@ revoke has a replacement that stays trusted.`,
 func inImportOrder(files []string) []string {
 	var revocations, exports []string
 	for _, path := range files {
-		if mayBeExport(path) {
+		if beginsAsExport(path) || writtenAt(path).IsZero() { // a pipe may be either, so it goes between them
 			exports = append(exports, path)
 		} else {
 			revocations = append(revocations, path)
@@ -67,13 +68,18 @@ func inImportOrder(files []string) []string {
 	return append(revocations, exports...)
 }
 
-func mayBeExport(path string) bool {
+// mayBeRevocation is true also of a file that is missing or cannot be read, unless it is named or begins as an export does.
+func mayBeRevocation(path string) bool {
+	return !hasExportName(path) && !beginsAsExport(path)
+}
+
+func beginsAsExport(path string) bool {
 	if writtenAt(path).IsZero() {
-		return true
+		return false
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return true // its import tells of the error
+		return false // its import tells of the error
 	}
 	defer file.Close()
 	return archive.IsExport(bufio.NewReader(file))
@@ -86,6 +92,10 @@ func (s *session) importEach(stopped stoppedDevice, files []string) error {
 	for _, path := range inImportOrder(files) { // a bad file must not keep out the news in the others
 		imported, err := s.importFiles(stopped, path)
 		mayHaveEvicted = mayHaveEvicted || len(withNews) > 0 && (imported.Fresh > 0 || err != nil)
+		if err != nil && mayBeRevocation(path) {
+			stop := fmt.Errorf("%s: %w; the files after it were left out, since it may be a revocation that covers them", path, s.reportImport(imported, err, ""))
+			return errors.Join(append(failures, stop)...)
+		}
 		if err = s.reportImport(imported, err, path+": "); s.ctx.Err() != nil {
 			return cmp.Or(err, s.ctx.Err())
 		} else if err != nil {

@@ -139,3 +139,28 @@ func TestARevocationIsInForceForTheExportsThatAreImportedWithIt(t *testing.T) { 
 		}
 	}
 }
+
+func TestNoExportIsImportedWithoutTheRevocationThatIsNamedWithIt(t *testing.T) { // bug 1670
+	c := newCouriers(t)
+	c.exportOfAda("finder", 1, 1, 100)
+	_, err := c.incident.Revoke("ada")
+	c.check(err, c.incident.SaveRevocation("lost.revocation"))
+	sound, err := os.ReadFile("lost.revocation")
+	c.check(err, os.WriteFile("cut.revocation", sound[:len(sound)/2], 0o600), os.WriteFile("empty.revocation", nil, 0o600))
+	for _, bad := range []string{"lots.revocation", "cut.revocation", "empty.revocation"} {
+		bo := c.smallDevice("beside " + bad)
+		if err := c.importEach(bo, []string{"finder", bad}); err == nil || c.held(bo, "finder") > 0 {
+			t.Errorf("with %s, the finder's version was taken: %v", bad, err)
+		}
+	}
+}
+
+func TestADamagedExportKeepsOutNoOther(t *testing.T) {
+	c := newCouriers(t)
+	c.exportOfAda("monday.cairn", 1, 1, 100)
+	c.check(os.WriteFile("tuesday.cairn", nil, 0o600))
+	bo := c.smallDevice("bo")
+	if err := c.importEach(bo, []string{"monday.cairn", "tuesday.cairn"}); err == nil || c.held(bo, "monday") != 1 {
+		t.Errorf("it holds %d items, and says: %v", c.held(bo, "monday"), err)
+	}
+}
