@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
@@ -52,4 +53,29 @@ func handsOverBesideEdits(t *testing.T, named int, limit time.Duration) bool {
 	s.RunFor(10 * time.Second)
 	s.End()
 	return true
+}
+
+// Bug 1503. The owner says that it stays, and does not know that its card has spoilt its edit.
+func TestAHandoverHasALaterEditShown(t *testing.T) {
+	t.Parallel()
+	const leaves = colleague
+	sc := crew(3, 2000)
+	addItems(sc, owner, "notes/", 200, 100) // among which the scrub takes long to find the damage
+	s := begin(t, sc)
+	s.Get(leaves, note)
+	safe := func() bool {
+		return s.Node(leaves).Handover(s.Clock(leaves), []item.DeviceID{s.Identities[owner].DeviceID}).Left == 0
+	}
+	safe()
+	s.RunFor(time.Second)
+	edit := s.Save(owner, note)
+	s.RunFor(time.Second / 2)
+	s.expectToRead(edit, leaves)
+	s.spoilVersion(owner, edit.Version, false)
+	s.Play(backup, scenario.Kill)
+	s.RunFor(7 * time.Second) // for longer than anything that was shown counts
+	s.Within(time.Minute, "it is safe", safe)
+	s.Play(leaves, scenario.Kill)
+	s.expectToRead(edit, owner)
+	s.End()
 }

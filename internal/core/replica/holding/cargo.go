@@ -33,11 +33,11 @@ func (h *handover) cargo() (cargo []store.Body) {
 	return cargo
 }
 
-// isEditByOneThatStays reports whether a copy has come since the handover began, and its owner has said that it stays.
-// Beside a crew at work, those would never let it end.
+// isEditByOneThatStays reports whether a copy was saved since the latest stocktake of all began, by an owner who has said that it stays.
+// That owner has synced it more lately than the rest was read, and the next such stocktake asks for it. Beside a crew at work, to wait for each would never end.
 func (h *handover) isEditByOneThatStays(b store.Body) bool {
 	e := h.Store.Entry(b.Index)
-	return b.Version > h.copies[b.Index].Version && e.SavedAt > h.began && h.answers[e.OwnerID].stays &&
+	return b.Version > h.copies[b.Index].Version && e.SavedAt > h.countedAt && h.answers[e.OwnerID].stays &&
 		h.shelf.relianceOn(fellow{id: e.OwnerID, at: h.began}, h.Now-confirmedFor) == stays
 }
 

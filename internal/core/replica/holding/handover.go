@@ -60,6 +60,7 @@ type shift struct {
 
 	stocktake    *stocktake
 	stocktakeAt  time.Duration
+	countedAt    time.Duration // when the latest stocktake of all began
 	checkedUntil time.Duration
 }
 
@@ -192,7 +193,7 @@ func (h *handover) renew(to []item.DeviceID) Progress {
 	if !h.running() || !slices.Equal(to, h.to) {
 		h.shift = shift{
 			to: to, answers: map[item.DeviceID]answerer{}, shown: map[VersionID]item.DeviceID{}, lacking: map[VersionID]item.DeviceID{},
-			began: h.Now, stocktakeAt: h.Now, checkedUntil: h.Now,
+			began: h.Now, countedAt: h.Now, stocktakeAt: h.Now, checkedUntil: h.Now,
 		}
 		h.listCopies()
 		h.WakeBy(h.Now)

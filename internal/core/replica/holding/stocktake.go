@@ -59,6 +59,8 @@ func (h *handover) beginStocktake() {
 	cargo := h.cargo()
 	left := h.unshown(cargo)
 	if len(left) == 0 {
+		h.countedAt = h.Now
+		cargo = h.cargo()
 		left = cargo
 	}
 	h.stocktake = &stocktake{left: left, whole: len(left) == len(cargo), began: h.Now, sendAt: h.Now}
@@ -90,8 +92,9 @@ func (h *handover) askNext(s *stocktake, toAsk []item.DeviceID) {
 // nextBatch takes what nobody has shown of the last for lacking.
 func (h *handover) nextBatch(s *stocktake) {
 	for _, b := range s.batch {
-		delete(h.shown, h.idOf(b))
-		h.lacking[h.idOf(b)], h.checkedUntil, s.whole = s.copyOn[h.idOf(b)], h.Now, false
+		if delete(h.shown, h.idOf(b)); b.Role != store.Copy || h.isCurrentCopy(b) { // or its edit has taken its place
+			h.lacking[h.idOf(b)], h.checkedUntil, s.whole = s.copyOn[h.idOf(b)], h.Now, false
+		}
 	}
 	if len(s.left) == 0 {
 		h.endStocktake(s)
