@@ -3,6 +3,7 @@ package tak
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -211,6 +212,29 @@ func TestABrokenOrHugePackageIsRefusedWithItsCause(t *testing.T) {
 	}
 }
 
+// Bug 1628.
+func TestAPackageThatIsUploadedAsByITAKIsSharedOrItsSenderIsTold(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	scout, photo := s[0].connectAs("Scout"), packageOf(5000)
+	upload := func(body string) string {
+		return ask("POST", s[0].url("sync/upload?CreatorUid=phone-Scout&keywords=missionpackage&name=cellar.zip"), body, "Content-Type", "application/x-zip-compressed")
+	}
+	var answer struct{ Hash, Name string }
+	text, isTaken := strings.CutPrefix(upload(photo), "200 ")
+	if err := json.Unmarshal([]byte(text), &answer); !isTaken || err != nil || answer.Hash != hashOf([]byte(photo)) || answer.Name != "cellar.zip" {
+		t.Fatalf("it got %q", text)
+	}
+	eventually(t, "bo lists it", func() bool { return strings.Contains(ask("GET", s[1].url("sync/search"), ""), "cellar.zip") })
+	eventually(t, "bo serves it", func() bool { return ask("GET", s[1].url("sync/content?hash="+answer.Hash), "") == "200 "+photo })
+
+	for body, want := range map[string][2]string{photo[:4000]: {"400", "not a whole ZIP"}, strings.Repeat("x", maxPackageBytes+1): {"413", "over 16 MiB"}} {
+		if got := upload(body); !strings.HasPrefix(got, want[0]) {
+			t.Errorf("got %q, not %q", got, want)
+		}
+		scout.hear("cellar.zip", want[1])
+	}
+}
+
 func TestPhonesThatWalkOffLoseTheirTurnsAndCanResume(t *testing.T) {
 	ada := newStations(t, "ada")[0]
 	photo := packageOf(12 << 20) // more than the sockets hold
@@ -271,6 +295,7 @@ func TestAPackageThatFindsNoRoomIsToldOfAndHoldsUpNoPosition(t *testing.T) {
 func FuzzUploads(f *testing.F) {
 	f.Add(formType, form(packageOf(10)))
 	f.Add("text/plain", "")
+	f.Add(packageType, packageOf(10))
 	f.Fuzz(func(t *testing.T, contentType, sent string) {
 		request := httptest.NewRequest("POST", "/", strings.NewReader(sent))
 		request.Header.Set("Content-Type", contentType)

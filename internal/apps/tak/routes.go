@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -26,6 +27,8 @@ import (
 
 const (
 	contentPath = "/Marti/sync/content"
+	// syncUploadPath is where iTAK uploads. It sends the bare file, spells its query otherwise than ATAK, and is answered in JSON.
+	syncUploadPath = "/Marti/sync/upload"
 	// formBytes is the room for what an upload has beside its package.
 	formBytes = 64 << 10
 )
@@ -41,7 +44,9 @@ var errHugePackage = refusal{http.StatusRequestEntityTooLarge, fmt.Errorf("it ha
 // servePackages answers the HTTP requests by which TAK clients send and fetch data packages, until ctx ends.
 func (s *Server) servePackages(ctx context.Context) {
 	routes := http.NewServeMux()
-	routes.Handle("POST /Marti/sync/missionupload", route(s.upload).limited())
+	upload := route(s.upload).limited()
+	routes.Handle("POST /Marti/sync/missionupload", upload)
+	routes.Handle("POST "+syncUploadPath, upload)
 	routes.Handle("GET "+contentPath, route(s.download).limited())
 	routes.Handle("GET /Marti/sync/missionquery", route(s.query))
 	routes.Handle("GET /Marti/sync/search", route(s.search))
@@ -137,28 +142,32 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) error {
 	}
 	if err != nil { // ATAK shows no more of an answer than its status
 		for c, uid := range s.attached.Range {
-			if uid == r.URL.Query().Get("creatorUid") {
+			if uid == cmp.Or(r.URL.Query().Get("creatorUid"), r.URL.Query().Get("CreatorUid")) {
 				c.(*session).complain(r.Context(), fmt.Sprintf("The package %.80q", file), err)
 			}
 		}
 		return err
 	}
-	fmt.Fprint(w, s.packageURL(localAddress(r), hashOf(body)))
+	if hash := hashOf(body); r.URL.Path == syncUploadPath {
+		answerJSON(w, describePackage(hash, file, s.self, time.Now(), map[string]any{"PrimaryKey": "0"}))
+	} else {
+		fmt.Fprint(w, s.packageURL(localAddress(r), hash))
+	}
 	return nil
 }
 
 // readUpload fails only with a refusal.
 func readUpload(w http.ResponseWriter, r *http.Request) (file string, body []byte, _ error) {
-	if file = r.URL.Query().Get("filename"); r.ContentLength > maxPackageBytes+formBytes {
+	if file = cmp.Or(r.URL.Query().Get("filename"), r.URL.Query().Get("name")); r.ContentLength > maxPackageBytes+formBytes {
 		return file, nil, errHugePackage
 	}
 	r.Body = http.MaxBytesReader(w, r.Body, maxPackageBytes+formBytes)
-	named, body, err := readFilePart(r, "assetfile")
+	named, body, err := readFile(r)
 	file = cmp.Or(file, named)
 	if _, over := errors.AsType[*http.MaxBytesError](err); over || len(body) > maxPackageBytes {
 		return file, nil, errHugePackage
 	} else if err != nil {
-		return file, nil, refusal{http.StatusBadRequest, fmt.Errorf("it did not arrive whole as the part assetfile of a form: %w", err)}
+		return file, nil, refusal{http.StatusBadRequest, fmt.Errorf("it did not arrive whole, as the body or as the part assetfile of a form: %w", err)}
 	}
 	if err := checkPackage(body, hashIn(r)); err != nil {
 		return file, nil, refusal{http.StatusBadRequest, err}
@@ -166,15 +175,18 @@ func readUpload(w http.ResponseWriter, r *http.Request) (file string, body []byt
 	return file, body, nil
 }
 
-func readFilePart(r *http.Request, name string) (file string, body []byte, _ error) {
+func readFile(r *http.Request) (file string, body []byte, _ error) {
 	parts, err := r.MultipartReader()
-	if err != nil {
+	if errors.Is(err, http.ErrNotMultipart) {
+		body, err = io.ReadAll(r.Body)
+		return "", body, err
+	} else if err != nil {
 		return "", nil, err
 	}
 	for {
 		if part, err := parts.NextPart(); err != nil {
 			return "", nil, err
-		} else if part.FormName() == name {
+		} else if part.FormName() == "assetfile" {
 			body, err := io.ReadAll(part)
 			return part.FileName(), body, err
 		}
@@ -216,12 +228,22 @@ func (s *Server) search(w http.ResponseWriter, r *http.Request) error {
 	}
 	results := []map[string]any{}
 	for i, p := range listedAmong(all) {
-		results = append(results, map[string]any{
-			"UID": p.hash, "Hash": p.hash, "Name": p.file, "PrimaryKey": i, "Size": p.Bytes, "MIMEType": packageType, "Keywords": "missionpackage",
-			"SubmissionUser": p.Owner, "SubmissionDateTime": time.Now().Add(-time.Duration(p.AgeMs) * time.Millisecond).UTC().Format(cot.TimeLayout),
-		})
+		more := map[string]any{"PrimaryKey": i, "Size": p.Bytes, "Keywords": "missionpackage"}
+		results = append(results, describePackage(p.hash, p.file, p.Owner, time.Now().Add(-millis(p.AgeMs)), more))
 	}
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(map[string]any{"resultCount": len(results), "results": results}) // fails only if the client has gone
+	answerJSON(w, map[string]any{"resultCount": len(results), "results": results})
 	return nil
+}
+
+// describePackage adds the fields that a TAK server gives both for an upload and in a search.
+func describePackage(hash, file, owner string, at time.Time, fields map[string]any) map[string]any {
+	maps.Copy(fields, map[string]any{
+		"UID": hash, "Hash": hash, "Name": file, "MIMEType": packageType, "SubmissionUser": owner, "SubmissionDateTime": at.UTC().Format(cot.TimeLayout),
+	})
+	return fields
+}
+
+func answerJSON(w http.ResponseWriter, answer map[string]any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(answer) // fails only if the client has gone
 }
