@@ -7,12 +7,52 @@ import (
 )
 
 // InFreeItem names a new word so that it is written over none that has to stay, and has none of the taken names.
+// It takes its client's own item if it can, so a client has one item for a subject at a device.
 func (w Word) InFreeItem(words []Word, mayGo func(Word) bool, taken []string) Word {
 	first := schema.FirstEventName(w.Name)
-	for number := 2; slices.Contains(taken, w.Name) || slices.ContainsFunc(words, func(old Word) bool { return old.sharesItemWith(w) && !mayGo(old) }); number++ {
+	isFree := func(name string) bool {
+		return !slices.Contains(taken, name) && !slices.ContainsFunc(words, func(old Word) bool {
+			return old.Owner == w.Owner && old.Name == name && !(mayGo(old) && (!old.reachesFar() || w.reachesAsFarAs(old)))
+		})
+	}
+	var own []string
+	for _, old := range words {
+		if old.Owner == w.Owner && schema.FirstEventName(old.Name) == first && old.reachesFar() && isFree(old.Name) {
+			own = append(own, old.Name)
+		}
+	}
+	if own != nil {
+		return w.Named(slices.Min(own))
+	}
+	for number := 2; !isFree(w.Name); number++ {
 		w = w.Named(schema.SpareEventName(first, number))
 	}
 	return w
+}
+
+// reachesFar reports whether it may replace words of its client that lie beyond a split. No other word can name those, so they would come back without it.
+func (w Word) reachesFar() bool {
+	return w.fate != withdrawn && (w.traces != "" || w.IsLatest() && !w.made.IsZero() && w.Kind != Track && w.Kind != Message)
+}
+
+func (w Word) reachesAsFarAs(old Word) bool {
+	return w.reachesFar() && w.traces == old.traces && (w.FollowsByClocks(old) || w.made.IsZero() && old.made.IsZero())
+}
+
+// RestAside is for a word that a program writes over. If that word reaches far, it returns a deletion for a further item that does so in its place.
+// The deletion has no type if it is there already, and no name if none is needed.
+func (w Word) RestAside(all []Word) (name, contentType string) {
+	if !w.reachesFar() {
+		return "", ""
+	}
+	for _, other := range all {
+		if other.Owner == w.Owner && other.Name != w.Name && schema.FirstEventName(other.Name) == schema.FirstEventName(w.Name) && other.reachesAsFarAs(w) {
+			return other.Name, ""
+		}
+	}
+	rest := w.InFreeItem(all, func(Word) bool { return false }, nil).Removed()
+	rest.keepsID, rest.seen = false, nil // the program's word has the names
+	return rest.Name, rest.Type()
 }
 
 func (w Word) sharesItemWith(other Word) bool { return w.Owner == other.Owner && w.Name == other.Name }
@@ -74,7 +114,7 @@ func (w Word) wasCopyOf(old Word) bool {
 // Each keeps only its names, or it would replace the same event if that is put again.
 func (w Word) RestsOfCopies(all []Word) (rests []Word) {
 	for _, old := range all {
-		if old.Owner == w.Owner && old.Name != w.Name && schema.FirstEventName(old.Name) == w.Name && !old.IsRemoved() && w.aware && w.wasCopyOf(old) {
+		if old.Owner == w.Owner && old.Name != w.Name && schema.FirstEventName(old.Name) == schema.FirstEventName(w.Name) && !old.IsRemoved() && w.aware && w.wasCopyOf(old) {
 			old.keepsID = false
 			rests = append(rests, old.Removed())
 		}

@@ -10,7 +10,7 @@ import (
 // Stamp returns the type for an event that a program writes as an item, which does not say what it replaces.
 // Its device says that as it takes the write, since afterwards nobody can tell which words had been there:
 //
-//	TYPE;saw=ID.HOME.SEEN.TRACES
+//	TYPE;saw=ID.HOME.SEEN
 //
 // all are the device's words on the subject. The event replaces those with an earlier time that the device could have served.
 // If it only repeats a word that stands, or if it is late, so that those may have come since it was made, it replaces nothing new.
@@ -19,9 +19,6 @@ func Stamp(e Event, owner, name, contentType string, all []Word, isLate bool) st
 	room := maxTypeBytes - len(contentType) - len(";saw=..") - 2*codeBytes
 	if room < 0 {
 		return contentType
-	}
-	if w = w.tracing(all, room-len(".")); w.traces != nil {
-		room -= len("." + tracesText(w.traces))
 	}
 	isLast := w.sharesItemWith
 	for _, rest := range all { // it is put again after a removal at another device, and so is no copy that has to go with that
@@ -40,7 +37,7 @@ func Stamp(e Event, owner, name, contentType string, all []Word, isLate bool) st
 		}
 		if (isLast(same) || !isOverOwn) && same.aware && same.Says == w.Says && same.At.Equal(w.At) && len(same.seen)*codeBytes <= room { // it is that very word
 			w.id, w.seen = same.id, same.seen
-			if isLast(same) && !same.whole && len(same.traces) == len(w.traces) { // so a change of urgency leaves its type as it was
+			if isLast(same) && !same.whole { // so a change of urgency leaves its type as it was
 				w.traces = same.traces
 			}
 		}
@@ -81,8 +78,8 @@ func (w Word) mayRepeat(old Word, all []Word) bool {
 
 func (w Word) stamped(contentType string) string {
 	text := fmt.Sprintf("%s;saw=%s.%s.%s", contentType, w.id, w.home, strings.Join(w.seen, ""))
-	if w.traces != nil {
-		text += "." + tracesText(w.traces)
+	if w.traces != "" {
+		text += "." + w.traces
 	}
 	return text
 }
@@ -93,7 +90,7 @@ var stampInType = regexp.MustCompile(`;saw=([\w-]+)\.([\w-]+)\.([\w-]*)\.?([\w.-
 func (w Word) withStamp(contentType string) Word {
 	if parts := stampInType.FindStringSubmatch(contentType); parts != nil {
 		w.id, w.home, w.seen, w.aware = parts[1], parts[2], splitIDs(parts[3]), true
-		w.traces = parseTraces(parts[4])
+		w.traces = parts[4]
 	}
 	return w
 }

@@ -23,7 +23,8 @@ func Standing(words []Word) []Word {
 	if len(open) > 0 && !open[0].aware && !open[0].IsRemoved() { // its writer could only go by the time
 		rest = open[1:]
 	}
-	slices.SortStableFunc(rest, func(a, b Word) int { return b.safety() - a.safety() })
+	all := slices.Clone(open)
+	slices.SortStableFunc(rest, func(a, b Word) int { return b.safetyAmong(all) - a.safetyAmong(all) })
 	var standing []Word
 	for _, w := range open {
 		if !slices.ContainsFunc(standing, w.AddsNothingTo) {
@@ -63,7 +64,7 @@ func (w Word) replaces(old Word) bool {
 		return !slices.Contains(old.seen, w.id)
 	case !w.aware: // an earlier release has only the time to say so. One of unknown time may be the later
 		return !old.At.IsZero() && compareTimes(w, old) > 0
-	case w.latest && w.home != old.home && w.FollowsOwn(old): // a client knows what it has said itself
+	case w.IsLatest() && w.home != old.home && w.dated.After(old.dated) && w.FollowsOwn(old): // a client knows what it has said itself
 		return !slices.Contains(old.seen, w.id) && (w.fate == stored || w.At.After(old.At) || len(old.seen) == 0) // a removed word has lost its id
 	case !w.At.After(old.At) || !old.aware:
 		return false
@@ -78,7 +79,16 @@ func compareTimes(a, b Word) int {
 	return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Name, b.Name))
 }
 
-func (w Word) safety() int { return strings.IndexByte(bySafety, byte(w.Kind)) }
+// safetyAmong puts a marker behind a deletion that may be its own feed's, or a program that connects for each event could delete nothing.
+func (w Word) safetyAmong(open []Word) int {
+	mayBeItsEnd := func(end Word) bool {
+		return end.Kind == Ending && end.fate == stored && end.mark == latestMark && end.CameTheWayOf(w) && end.At.After(w.At)
+	}
+	if w.Kind == Marker && slices.ContainsFunc(open, mayBeItsEnd) {
+		return -1
+	}
+	return strings.IndexByte(bySafety, byte(w.Kind))
+}
 
 // AddsNothingTo holds for a word that is no disagreement with a safer or later one. Tracks and receipts come from many sides at once.
 func (w Word) AddsNothingTo(shown Word) bool {

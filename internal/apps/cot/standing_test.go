@@ -10,7 +10,6 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/cairn/internal/model/item"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 // Devices write over all that they have, by any clock, and pass on single items. The model keeps whole sets of what each word had seen.
@@ -83,7 +82,7 @@ func TestTwoClocksThatErrAlikeEndNoLaterEmergency(t *testing.T) {
 	word := func(owner, kind string, byPhone, byDevice, waited, age time.Duration) Word {
 		w := WordOf(New("sos", kind, now.Add(byPhone)), owner, "phone").MadeAt(now.Add(byDevice), now.Add(byDevice)).AsLatest()
 		w.Waited = waited
-		return Listed(w.Owner, w.Name, w.Type(), 100, 1).Aged(age)
+		return Listed(w.Owner, w.Name, w.Type(), 100, 1).Aged(age, true)
 	}
 	stands := func(adaAhead, cancelledAgo, waited time.Duration) bool {
 		return Standing([]Word{word("ada", "b-a-o-can", time.Hour, adaAhead, 0, cancelledAgo), word("bo", "b-a-o-tbl", time.Minute, time.Minute, waited, time.Minute)})[0].Kind == Emergency
@@ -97,7 +96,64 @@ func TestTwoClocksThatErrAlikeEndNoLaterEmergency(t *testing.T) {
 	if stands(time.Hour, 0, 0) || stands(time.Hour, 2*time.Minute, time.Hour) {
 		t.Error("a later cancellation has not ended it")
 	}
-	if judge := knownbug.Always(t, 1298, "^two wrong clocks have ended it within the ages' error$"); !stands(time.Hour, time.Minute+2*time.Second, 0) {
-		judge.Error("two wrong clocks have ended it within the ages' error")
+	if !stands(time.Hour, time.Minute+2*time.Second, 0) || !stands(time.Hour, time.Minute-3*time.Second, 0) {
+		t.Error("two wrong clocks have ended it within the ages' error")
 	}
+}
+
+// Bugs 1298 and 1499. One phone speaks at any device, by any clock, and others at that device edit what they have. No device hears another.
+func TestAcrossSplitsAPhonesWordGoesOnlyForItsLaterOneAndThenStaysGone(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		type said struct {
+			Word
+			device int
+			at     time.Duration
+		}
+		start, isRight := time.Unix(1_800_000_000, 0), rapid.Bool().Draw(t, "clocks are right")
+		wrong := rapid.SampledFrom([]time.Duration{-time.Hour, 0, time.Hour})
+		var now time.Duration
+		var own []said
+		items := map[[2]string]said{}
+		for number := range rapid.IntRange(2, 16).Draw(t, "words") {
+			now += rapid.SampledFrom([]time.Duration{time.Second, 10 * time.Second}).Draw(t, "pause")
+			device, client := rapid.IntRange(0, 2).Draw(t, "device"), rapid.IntRange(0, 3).Draw(t, "client")
+			byPhone, byDevice := start.Add(now), start.Add(now)
+			if !isRight {
+				byPhone, byDevice = byPhone.Add(wrong.Draw(t, "phone")), byDevice.Add(wrong.Draw(t, "its device"))
+			}
+			e := New("gate", "b-m-p-s-m", byPhone)
+			e.Detail("remarks").SetText(fmt.Sprint(number))
+			var here []Word
+			for _, item := range items {
+				if item.device == device {
+					here = append(here, item.Word)
+				}
+			}
+			all := func(Word) bool { return true }
+			w := WordOf(e, fmt.Sprint(device), fmt.Sprint(client)).MadeAt(byDevice, byDevice).AsLatest()
+			first := w.InFreeItem(here, all, nil).Replacing(here, all)
+			for _, w := range append(w.Further(first, here, all, nil), first) {
+				items[[2]string{w.Owner, w.Name}] = said{Listed(w.Owner, w.Name, w.Type(), 100, uint64(number+1)), device, now}
+			}
+			own = append(own, said{first, device, now})
+		}
+		areMeasured := rapid.Bool().Draw(t, "ages are measured")
+		var merged []Word
+		for _, item := range items {
+			off := time.Duration(rapid.Int64Range(-1900, 1900).Draw(t, "error of age")) * time.Millisecond
+			merged = append(merged, item.Aged(now-item.at+off, areMeasured))
+		}
+		standing := Standing(merged)
+		for _, w := range own {
+			later := func(after time.Duration, is func(said) bool) bool {
+				return slices.ContainsFunc(own, func(other said) bool { return other.at > w.at+after && is(other) })
+			}
+			isEditedHere := later(0, func(other said) bool { return other.device == w.device })
+			mayGo := isEditedHere || areMeasured && later(0, func(other said) bool { return other.client == w.client })
+			mustGo := isEditedHere || isRight && areMeasured && later(2*closeAges, func(other said) bool { return other.client == w.client })
+			if stands := slices.ContainsFunc(standing, func(s Word) bool { return s.Says == w.Says }); stands && mustGo || !stands && !mayGo {
+				t.Fatalf("it is %v that %+v stands", stands, w)
+			}
+		}
+	})
 }

@@ -33,7 +33,7 @@ const (
 
 const (
 	codeBytes  = 5
-	latestMark = "!"
+	latestMark = "+"
 	holderMark = "~"
 
 	// maxTypeBytes is what the API allows an urgent item.
@@ -44,9 +44,9 @@ const (
 
 // Word is what one item says of its subject. The item's type has all of it, so the catalog shows what stands even while bodies are out of reach:
 //
-//	application/cot+xml;t=TIME;w=KIND.SAYS.HOME.CLIENT.SEEN;o=DATED.MADE.CAME;p=TRACES;i=ID;l=HOLDS.WAITED
+//	application/cot+xml;t=TIME;w=KIND.SAYS.HOME.CLIENT.SEEN;o=DATED.MADE.CAME;i=ID;l=HOLDS.WAITED
 //
-// Numbers are milliseconds in base 36. SAYS, HOME and CLIENT are codes, and SEEN is a run of them. A "!" after CLIENT marks that client's latest,
+// Numbers are milliseconds in base 36. SAYS, HOME and CLIENT are codes, and SEEN is a run of them. A "+" after CLIENT marks that client's latest,
 // and a "~" before it one that is known only by its certificate. DATED, MADE and CAME count from TIME, and only a client that has reported itself has them.
 // Only a word that has been set aside, or a program's in a further item or a deletion, has ID.
 // An item of an earlier release has only its time there. One that another program has written has what Stamp adds.
@@ -63,18 +63,18 @@ type Word struct {
 	home    string    // the code of the item that it was first written as, which a restored copy keeps
 	said    string    // its Says, before it was removed
 	client  string    // the code of the one who has sent it, if known
-	latest  bool      // it is what that client meant then, and no mere repeat of another's word
+	mark    string    // not empty if it is what that client meant then, and no mere repeat of another's word
 	dated   time.Time // by that client, since At may have been moved past the words that it replaces
 	made    time.Time // by its device's clock
 	came    time.Time // to its device, likewise
 	born    time.Time // when it came there by its age, on the clock of the device that judges it
 	seen    []string  // the ids of the words that it replaces
-	traces  []trace
-	aware   bool // it has such a list
-	whole   bool // its type says all of this
-	keepsID bool // from the item that it was in before
-	isRead  bool // its body is at hand
-	isRough bool // its event has only whole seconds
+	traces  string    // in an item of an earlier release
+	aware   bool      // it has such a list
+	whole   bool      // its type says all of this
+	keepsID bool      // from the item that it was in before
+	isRead  bool      // its body is at hand
+	isTimed bool      // its age was measured, and rests on no wall clock
 	fate    fate
 }
 
@@ -111,17 +111,14 @@ func (w Word) FromHolderOf(certificate string) Word {
 func (w Word) IsOfReported() bool { return w.client != "" && !strings.HasPrefix(w.client, holderMark) }
 
 // CameTheWayOf reports whether nothing tells apart the clients of two words, which have not reported themselves.
-// One without a certificate runs on its device, and a stamped word has come by the API.
+// One without a certificate runs on its device.
 func (w Word) CameTheWayOf(old Word) bool {
-	if old.client == "" {
-		return old.Owner == w.Owner && old.aware == old.whole
-	}
-	return old.client == w.client
+	return w.whole && old.whole && !w.IsOfReported() && old.client == w.client && (old.client != "" || old.Owner == w.Owner)
 }
 
 // Aged returns a listed word with the age of its item.
-func (w Word) Aged(age time.Duration) Word {
-	w.born = time.Now().Add(-age - w.Waited)
+func (w Word) Aged(age time.Duration, isMeasured bool) Word {
+	w.born, w.isTimed = time.Now().Add(-age-w.Waited), isMeasured
 	return w
 }
 
@@ -134,42 +131,38 @@ func (w Word) Named(name string) Word {
 // MadeAt returns a new word with the times that its device's clock showed as its client made it, and as it came.
 func (w Word) MadeAt(made, came time.Time) Word {
 	w.dated, w.made, w.came = w.At, time.UnixMilli(made.UnixMilli()), time.UnixMilli(came.UnixMilli())
-	w.born = came
+	w.born, w.isTimed = came, true
 	return w
 }
 
-// FollowsOwn reports whether its client has made it after the other. A clock may have been put back, and a word held up, so all their times have to agree.
-// So do their ages, which no wrong clock changes.
+// FollowsOwn reports whether its client has made it after the other, at whichever devices.
+// All clocks may be wrong alike, so the ages have to show that too.
 func (w Word) FollowsOwn(old Word) bool {
-	return w.FollowsByClocks(old) && old.born.Sub(w.born) < closeAges
-}
-
-// FollowsByClocks reports whether FollowsOwn rests on the ages.
-func (w Word) FollowsByClocks(old Word) bool {
-	return w.client == old.client && !old.made.IsZero() && w.dated.After(old.dated) && !w.made.Before(old.made) && !w.came.Before(old.came)
-}
-
-// InPlaceOf returns a new word as the copy of another, which gives way to later words of that one's client.
-func (w Word) InPlaceOf(old Word) Word {
-	w.client, w.dated, w.made, w.came = old.client, old.dated, old.made, old.came
-	return w
-}
-
-// MadeBy is the latest that a new word's time can mean.
-func (w Word) MadeBy() time.Time {
-	if w.isRough {
-		return w.At.Add(time.Second)
+	apart := w.born.Sub(old.born)
+	if w.mark == earlierLatestMark && old.mark != latestMark {
+		return w.FollowsByClocks(old) && apart > -closeAges
 	}
-	return w.At.Add(time.Millisecond)
+	return w.FollowsByClocks(old) && w.isTimed && old.isTimed && apart > closeAges
 }
 
-// AsLatest returns a new word as one that replaces its client's earlier ones, at whichever device those were said.
+// FollowsByClocks reports whether both are of one client, and all their times give that order. A clock may have been put back, and a word held up.
+func (w Word) FollowsByClocks(old Word) bool {
+	return w.client == old.client && !old.made.IsZero() && !w.dated.Before(old.dated) && !w.made.Before(old.made) && !w.came.Before(old.came)
+}
+
+// RestsOnAges reports whether the ages decide if it replaces the other.
+func (w Word) RestsOnAges(old Word) bool {
+	follows := func(w Word) bool { return w.IsLatest() && w.FollowsByClocks(old) }
+	return w.Says != old.Says && !slices.Contains(w.seen, old.id) && (follows(w) || slices.ContainsFunc(w.traced(), follows))
+}
+
+// AsLatest returns a new word as its client's own, which follows that client's earlier ones at whichever device those were said.
 func (w Word) AsLatest() Word {
-	w.latest = w.client != ""
+	w.mark = latestMark
 	return w
 }
 
-func (w Word) IsLatest() bool { return w.latest }
+func (w Word) IsLatest() bool { return w.mark != "" }
 
 // SharesClientWith holds too if neither client is known.
 func (w Word) SharesClientWith(other Word) bool { return w.client == other.client }
@@ -182,7 +175,6 @@ func (w Word) Key() string { return fmt.Sprint(w.Content(), w.At.UnixMilli(), w.
 
 func (w *Word) describe(e Event) {
 	w.At, w.Says, w.Holds = e.Moment("time"), code(string(e.bare())), 0
-	w.isRough = !strings.ContainsAny(e.Get("time"), ".,")
 	switch {
 	case e.IsDeletion() || e.IsCancellation():
 		w.Kind = Ending
@@ -201,9 +193,7 @@ func (w *Word) describe(e Event) {
 // If the type has no room for them all, it leaves out those that most others have replaced.
 func (w Word) Replacing(all []Word, knew func(Word) bool) Word {
 	longest := w
-	longest.seen, longest.traces, longest.Waited = nil, nil, w.Holds
-	w = w.tracing(all, maxTypeBytes-len(longest.Type()+";p="))
-	longest.traces = w.traces
+	longest.seen, longest.Waited = nil, w.Holds
 	w.seen = w.idsOf(all, knew, maxTypeBytes-len(longest.Type()))
 	return w
 }
@@ -237,17 +227,13 @@ func splitIDs(run string) (ids []string) {
 
 // Type is the content type of its item.
 func (w Word) Type() string {
-	client := w.client
-	if w.latest {
-		client += latestMark
-	}
-	text := fmt.Sprintf("%s;w=%c.%s.%s.%s.%s", schema.EventTypeAt(w.At), w.Kind, w.Says, w.home, client, strings.Join(w.seen, ""))
+	text := fmt.Sprintf("%s;w=%c.%s.%s.%s.%s", schema.EventTypeAt(w.At), w.Kind, w.Says, w.home, w.client+w.mark, strings.Join(w.seen, ""))
 	if !w.made.IsZero() && w.Kind != Track {
 		offset := func(t time.Time) string { return strconv.FormatInt(t.UnixMilli()-w.At.UnixMilli(), 36) }
 		text += ";o=" + offset(w.dated) + "." + offset(w.made) + "." + offset(w.came)
 	}
-	if w.traces != nil {
-		text += ";p=" + tracesText(w.traces)
+	if w.traces != "" {
+		text += ";p=" + w.traces
 	}
 	if w.keepsID {
 		text += ";i=" + w.id
@@ -280,13 +266,13 @@ func Listed(owner, name, contentType string, bytes int, version uint64) Word {
 	w.At = time.UnixMilli(number(params["t"]))
 	if parts := strings.Split(params["w"], "."); len(parts) == 5 && len(parts[0]) == 1 {
 		w.Kind, w.Says, w.home, w.seen, w.aware, w.whole = Kind(parts[0][0]), parts[1], parts[2], splitIDs(parts[4]), true, true
-		w.client, w.latest = strings.CutSuffix(parts[3], latestMark)
+		w.client = strings.TrimRight(parts[3], latestMark+earlierLatestMark)
+		w.mark, w.traces = parts[3][len(w.client):], params["p"]
 		w.id, w.keepsID = cmp.Or(params["i"], w.id), params["i"] != ""
 		if offsets := strings.Split(params["o"], "."); len(offsets) == 3 {
 			moment := func(i int) time.Time { return time.UnixMilli(w.At.UnixMilli() + number(offsets[i])) }
 			w.dated, w.made, w.came = moment(0), moment(1), moment(2)
 		}
-		w.traces = parseTraces(params["p"])
 		holds, waited, _ := strings.Cut(params["l"], ".")
 		w.Holds, w.Waited = time.Duration(number(holds))*time.Millisecond, time.Duration(number(waited))*time.Millisecond
 		return w
@@ -311,7 +297,7 @@ func (w Word) With(e Event) Word {
 	listed := w
 	w.isRead = true
 	if w.describe(e); listed.whole && (w.Says != listed.Says || !w.At.Equal(listed.At)) {
-		w.id, w.home, w.client, w.latest, w.Waited = code(w.id, w.Owner, w.version), "", "", false, 0
+		w.id, w.home, w.client, w.mark, w.Waited = code(w.id, w.Owner, w.version), "", "", "", 0
 		w.dated, w.made = time.Time{}, time.Time{}
 	}
 	return w

@@ -18,6 +18,11 @@ func firstAge(age time.Duration, same *client.SameAs) time.Duration {
 	return age
 }
 
+// agedAs returns a word with the age of its entry in the catalog.
+func agedAs(word cot.Word, listed client.Item) cot.Word {
+	return word.Aged(firstAge(millis(listed.AgeMs), listed.SameAs), !listed.AgeAtLeast && !listed.AgeGuessed)
+}
+
 func restsOnAges(all map[itemID]record) bool {
 	for _, r := range all {
 		for _, old := range all {
@@ -51,7 +56,7 @@ func (s *Server) ageAnew(ctx context.Context, subject string) error {
 	all := s.shared.records(subject)
 	stood := cot.Standing(all.words())
 	for i, r := range all {
-		if _, waits := s.unsaved[r.word.Name]; waits && r.word.Owner == s.self || r.word.IsRemoved() {
+		if _, waits := s.unsaved[r.word.Name]; waits && r.word.Owner == s.self {
 			continue
 		}
 		listed, err := s.device.Entry(ctx, r.word.Owner, r.word.Name)
@@ -59,7 +64,7 @@ func (s *Server) ageAnew(ctx context.Context, subject string) error {
 			return err
 		}
 		if listed.Version == s.versions[idOf(r.word)].known {
-			all[i].word = r.word.Aged(firstAge(millis(listed.AgeMs), listed.SameAs))
+			all[i].word = agedAs(r.word, listed)
 		}
 	}
 	if !slices.EqualFunc(stood, cot.Standing(all.words()), cot.Word.Is) {

@@ -88,12 +88,12 @@ func (s *Server) load(ctx context.Context, listed client.Item) (err error) {
 		return nil
 	}
 	if s.versions[id] = (loaded{listed.Version, was.read}); listed.Deleted {
-		s.takeAway(id, listed.Type, millis(listed.AgeMs))
+		s.takeAway(id, listed)
 		return nil
 	}
 	if listed.Version > was.known {
 		r.isBroken = listed.Bytes > cot.MaxStoredBytes
-		r.word = cot.Listed(id.owner, id.name, listed.Type, listed.Bytes, listed.Version).Aged(firstAge(millis(listed.AgeMs), listed.SameAs))
+		r.word = agedAs(cot.Listed(id.owner, id.name, listed.Type, listed.Bytes, listed.Version), listed)
 	}
 	if r.conflict = listed.Conflict; readable {
 		var got client.Version
@@ -117,7 +117,7 @@ func (s *Server) readWait() time.Duration {
 }
 
 func (s *Server) withBody(ctx context.Context, r record, got client.Version, isLatest bool) record {
-	word := cot.Listed(got.Owner, got.Name, got.Type, len(got.Body), got.Version).Aged(firstAge(got.Age, got.SameAs))
+	word := cot.Listed(got.Owner, got.Name, got.Type, len(got.Body), got.Version).Aged(firstAge(got.Age, got.SameAs), !got.AgeAtLeast && !got.AgeGuessed)
 	e, err := cot.Parse(got.Body)
 	if err != nil {
 		s.report(ctx, fmt.Errorf("%q of %q is left out: %w", got.Name, got.Owner, err))
@@ -140,7 +140,7 @@ func (s *Server) withBody(ctx context.Context, r record, got client.Version, isL
 }
 
 // takeAway leaves a deletion in an item's place, for the clients that have it.
-func (s *Server) takeAway(id itemID, keptType string, age time.Duration) {
+func (s *Server) takeAway(id itemID, deletion client.Item) {
 	r := s.shared.item(id)
 	if r.entry == nil { // a client may have it from before a start, or from another device
 		uid, err := url.PathUnescape(strings.TrimPrefix(schema.EventForAll(id.name), cot.Prefix))
@@ -152,8 +152,8 @@ func (s *Server) takeAway(id itemID, keptType string, age time.Duration) {
 		r.word.Owner, r.word.Name = id.owner, id.name
 	}
 	rest := deletionOf(r.entry)
-	if rest.word = r.word.Withdrawn(); keptType != "" {
-		rest.word = cot.Listed(id.owner, id.name, keptType, 0, 0).Aged(age).Removed()
+	if rest.word = r.word.Withdrawn(); deletion.Type != "" {
+		rest.word = agedAs(cot.Listed(id.owner, id.name, deletion.Type, 0, 0), deletion).Removed()
 	}
 	s.shared.put(recordOf(rest))
 }

@@ -115,6 +115,35 @@ func TestRemovingAnEventLeavesItInNoFurtherItem(t *testing.T) {
 	}
 }
 
+// Bug 1437. A crash has let only the first of the deletions reach the outbox, so the removal had no answer, and is repeated.
+func TestARemovalThatACrashHasCutShortHidesItsEventAndItsRepeatEndsIt(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[1].sayApart(20, "house", "GAS")
+	merge(0, s...)
+	at, further := time.Now().Add(time.Millisecond).Truncate(time.Millisecond), schema.SpareEventName("tak/house", 2)
+	s[0].put("house", marker("house", "AIRED", at), at)
+	merge(0, s...)
+	s[0].MoveTo(1)
+	options := client.WriteOptions{Queue: true, Wait: client.NoWait}
+	options.IdempotencyKey = must(s[0].api.Delete(t.Context(), "tak/house", options)).Queued.IdempotencyKey
+	for _, w := range must(s[0].api.Outbox(t.Context()))[1:] {
+		must(0, s[0].api.Discard(t.Context(), w.ID))
+	}
+	s[0].restart()
+	merge(0, s...)
+	s[1].draws("house")
+	s[1].connect().see("house", "t-x-d-d")
+	if must(s[1].api.Entry(t.Context(), "ada", further)).Deleted {
+		t.Fatal("nothing was cut short")
+	}
+
+	must(s[0].api.Delete(t.Context(), "tak/house", options))
+	merge(0, s...)
+	if s[1].draws("house"); !must(s[1].api.Entry(t.Context(), "ada", further)).Deleted {
+		t.Error("the further item outlasts the repeat")
+	}
+}
+
 // Bug 1437. The house's removal is discarded, and the shed's only takes back a first write.
 func TestAQueuedEditThatIsTakenBackWholeHidesNoWord(t *testing.T) {
 	s := newStations(t, "ada", "bo")

@@ -8,9 +8,6 @@ import (
 	"example.com/cairn/internal/apps/cot"
 )
 
-// maxRemembered bounds the clients whose last sessions are remembered. A forgotten one's waiting edit is only disputed.
-const maxRemembered = 4 * maxSessions
-
 // memory is what a client has been sent, or has said, of the words in the picture.
 type memory struct {
 	mu       sync.Mutex
@@ -20,10 +17,8 @@ type memory struct {
 
 // lesson is all that shows that a client has had one word.
 type lesson struct {
-	isOwn  bool     // it has said it in this session
-	sent   *receipt // first, in this session
-	told   *receipt // last, in the notice of a dispute
-	before reading  // when an earlier session first had it, by the client's clock of that time
+	isOwn bool     // it has said it in this session
+	sent  *receipt // first, in this session
 }
 
 // learn also forgets the words that have left the picture.
@@ -55,48 +50,4 @@ func (m *memory) recall(subject string, w cot.Word) lesson {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.subjects[subject][w.Key()]
-}
-
-// inherit takes over what has reached the client in its last session, and when.
-func (c *session) inherit(last *session) {
-	last.memory.mu.Lock()
-	defer last.memory.mu.Unlock()
-	c.memory.mu.Lock()
-	defer c.memory.mu.Unlock()
-	clock := last.fastest.get()
-	isDated := !last.fastest.isCatchingUp(clock.at)
-	for subject, known := range last.memory.subjects {
-		for key, l := range known {
-			if l.before.at.IsZero() && l.sent != nil && isDated {
-				if at, _ := last.receipts.reached(l.sent); !at.IsZero() {
-					l.before = reading{clock.shows(at), at}
-				}
-			}
-			if !l.before.at.IsZero() {
-				own := c.memory.of(subject)[key]
-				own.before = l.before
-				c.memory.subjects[subject][key] = own
-			}
-		}
-	}
-}
-
-// lastSessions has each client's.
-type lastSessions struct {
-	mu    sync.Mutex
-	of    map[string]*session
-	order []string
-}
-
-func (all *lastSessions) resume(uid string, c *session) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if last := all.of[uid]; last != nil {
-		c.inherit(last)
-	}
-	all.of[uid] = c
-	if all.order = append(slices.DeleteFunc(all.order, func(other string) bool { return other == uid }), uid); len(all.order) > maxRemembered {
-		delete(all.of, all.order[0])
-		all.order = all.order[1:]
-	}
 }

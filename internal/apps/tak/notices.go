@@ -74,7 +74,7 @@ func (s *Server) tellIfBehind(status client.Status) {
 }
 
 // noticeOf says what a subject's one event cannot show. Its uid is the same in every session and on every device.
-func noticeOf(v view) (_ event, needed bool) {
+func noticeOf(v view, clients clock) (_ event, needed bool) {
 	if len(v.standing) == 0 {
 		return event{}, false
 	}
@@ -95,6 +95,9 @@ func noticeOf(v view) (_ event, needed bool) {
 			when = ", once all words have come"
 		}
 		text = fmt.Sprintf("Crews disagree about %.80q, and neither had seen the other's word. Shown: %s. Also said: %s. Edit or delete it to settle this%s.", name, words[0], strings.Join(words[1:], "; "), when)
+		if clients.known && clients.ahead.Abs() > clockSlack {
+			text += fmt.Sprintf(" Your clock and this device's differ by %v. Until they agree, your words replace nobody else's.", clients.ahead.Abs().Round(time.Second))
+		}
 	case first.conflict:
 		text = fmt.Sprintf("%.80q may not be the latest that %q has said. See \"cairn displaced\" on that device.", name, first.word.Owner)
 	case !first.isHere() && first.word.Kind == cot.Emergency:

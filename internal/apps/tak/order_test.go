@@ -95,7 +95,8 @@ func TestWordsThatKnewNothingOfEachOtherAreBothShown(t *testing.T) {
 		t.Errorf("the map has %s", shown)
 	}
 
-	ada.send(marker("house", "aired", later), deletion("shed", later), eventText("sos", "b-a-o-can", later, ""))
+	now = time.Now()
+	ada.send(marker("house", "aired", now), deletion("shed", now), cancellation("sos", now))
 	ada.settle()
 	merge(0, s...)
 	bo.see("house", "aired")
@@ -118,7 +119,7 @@ func TestADisputedMarkerSaysSoUntilItIsEdited(t *testing.T) {
 	ada.see("house", `"Clear (Cairn: disputed)"`)
 	edit := bo.see("house", `"Clear (Cairn: disputed)"`).Clone()
 	bo.hear("Gas")
-	edit.SetMoment("time", now.Add(time.Minute))
+	edit.SetMoment("time", time.Now())
 	edit.Detail("remarks").SetText("aired")
 	bo.send(string(edit.Bytes()))
 	ada.see("house", `"Clear"`)
@@ -128,9 +129,10 @@ func TestADisputedMarkerSaysSoUntilItIsEdited(t *testing.T) {
 func TestAPhoneCancelsItsEmergencyAtAnotherDevice(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	s[1].MoveTo(1)
-	for i, text := range []string{emergency("sos", "hurt", time.Now()), eventText("sos", "b-a-o-can", time.Now().Add(time.Minute), "")} {
+	for i, word := range []func(uid string, at time.Time) string{func(uid string, at time.Time) string { return emergency(uid, "hurt", at) }, cancellation} {
+		time.Sleep(time.Duration(i) * longApart)
 		medic := s[i].connect()
-		medic.send(report("medic", "Medic"), text)
+		medic.send(report("medic", "Medic"), word("sos", time.Now()))
 		medic.settle()
 	}
 	merge(0, s...)
@@ -167,7 +169,7 @@ func TestItemsOfTheLastReleaseKeepTheirMeaning(t *testing.T) {
 	if shown := s[1].features(""); strings.Count(shown, `"Point"`) != 1 || !strings.Contains(shown, `"open"`) || strings.Contains(shown, "cairn_disputed") {
 		t.Errorf("the map has %s", shown)
 	}
-	p.send(deletion("gate", now))
+	p.send(deletion("gate", time.Now()))
 	s[0].connect().see("gate", "t-x-d-d")
 }
 

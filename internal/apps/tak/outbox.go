@@ -82,7 +82,7 @@ func (s *Server) writeThen(ctx context.Context, e *entry, stored func()) error {
 	}
 	s.leaveTurn(word.Name)
 	listed := *e
-	listed.word = cot.Listed(s.self, word.Name, options.Type, len(body), 0).With(e.event).Aged(0)
+	listed.word = cot.Listed(s.self, word.Name, options.Type, len(body), 0).With(e.event).Aged(0, true)
 	stored()
 	s.shared.put(recordOf(&listed))
 	if followsAnother {
@@ -157,13 +157,13 @@ func (s *Server) loadQueued(ctx context.Context, w client.QueuedWrite) error {
 			}
 		}
 		s.unsaved[w.Name], s.lastKey[w.Name] = w.ID, w.IdempotencyKey
-		s.takeAway(id, w.Type, millis(w.AgeMs))
+		s.takeAway(id, client.Item{Type: w.Type, AgeMs: w.AgeMs, AgeAtLeast: w.AgeAtLeast, AgeGuessed: w.AgeGuessed})
 		return nil
 	}
 	body, err := s.device.QueuedBody(ctx, w.ID)
 	if err == nil {
 		s.unsaved[w.Name], s.lastKey[w.Name] = w.ID, w.IdempotencyKey
-		s.shared.put(s.withBody(ctx, s.shared.item(id), client.Version{Owner: s.self, Name: w.Name, Type: w.Type, Body: body, Age: millis(w.AgeMs), AgeAtLeast: w.AgeAtLeast}, true))
+		s.shared.put(s.withBody(ctx, s.shared.item(id), client.Version{Owner: s.self, Name: w.Name, Type: w.Type, Body: body, Age: millis(w.AgeMs), AgeAtLeast: w.AgeAtLeast, AgeGuessed: w.AgeGuessed}, true))
 	}
 	return err
 }
@@ -179,7 +179,7 @@ func (s *Server) loadSaved(ctx context.Context, name string) error {
 	delete(s.lastKey, name)
 	delete(s.versions, id)
 	if listed.Version == 0 || listed.Name != name {
-		s.takeAway(id, "", 0)
+		s.takeAway(id, client.Item{})
 		return nil
 	}
 	if err = s.load(ctx, listed); err != nil {

@@ -131,6 +131,9 @@ func (s *story) step(i int) {
 	shown := ""
 	if e := station.server.shared.stands(word.uid); e != nil {
 		shown = storyText.FindString(string(e.Bytes()))
+		if own := s.own[i][word.uid]; shown != "" && (own == nil || own.text != shown) {
+			s.phones[i].see(word.uid, shown) // or its word is rightly taken to know nothing of that
+		}
 	}
 	if word.uid == "sos" && shown != "" && !word.ends && s.random.IntN(3) == 0 {
 		word.text = shown
@@ -138,14 +141,18 @@ func (s *story) step(i int) {
 	for _, old := range s.words {
 		old.doubtful = old.doubtful || old.carried && old.uid == word.uid
 	}
+	ahead := []time.Duration{0, 0, 0, -time.Hour, time.Hour}[s.random.IntN(5)]
 	for old := range s.knows[i] {
-		if old.uid == word.uid && (word.text != shown || old.text == shown) { // a repeat replaces nothing else
+		if old.uid != word.uid || word.text == shown && old.text != shown { // a repeat replaces nothing else
+			continue
+		}
+		if ahead == 0 || old.by == word.by || old.text == word.text || s.isSaidBy(old.text, word.by) { // a wrong clock's word replaces only its writer's
 			old.doubtful = true
-			old.replaced = old.replaced || old.by == word.by || old.text == shown && s.isOnly(old)
+			old.replaced = old.replaced || old.by == word.by || ahead == 0 && old.text == shown && s.isOnly(old)
 		}
 	}
 	s.words, s.knows[i][word], s.own[i][word.uid] = append(s.words, word), true, word
-	at := time.Now().Add(time.Duration(s.random.IntN(3)-1) * time.Hour)
+	at := time.Now().Add(ahead)
 	switch {
 	case word.ends:
 		s.phones[i].send(deletion(word.uid, at))
@@ -156,6 +163,10 @@ func (s *story) step(i int) {
 	}
 	s.phones[i].settle()
 	s.level(s.island[i])
+}
+
+func (s *story) isSaidBy(text string, p *phone) bool {
+	return slices.ContainsFunc(s.words, func(word *said) bool { return word.text == text && word.by == p })
 }
 
 func (s *story) isOnly(word *said) bool {

@@ -1,21 +1,15 @@
 package tak
 
 import (
-	"strings"
 	"testing"
 	"time"
-
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 // Bug 1336.
-func TestAReportThatHasWaitedDisputesNothingThatItsPhoneHad(t *testing.T) {
+func TestAReportThatHasWaitedDisputesNothingThatItsPhoneHasSaid(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	crew, chief := s[0].connectAs("Crew"), s[0].connectAs("Chief")
-	chief.say(s, marker("house", "NEW", time.Now()), marker("road", "SHUT", time.Now()))
-	crew.see("house", "NEW")
-	crew.see("road", "SHUT")
-	crew.settle()
+	crew.say(s, marker("house", "NEW", time.Now()), marker("road", "SHUT", time.Now()))
 	crew.say(s, report("phone-Crew", "Crew"))
 	s[0].hangUp(crew)
 	chief.say(s, marker("shed", "GAS", time.Now()))
@@ -64,7 +58,7 @@ func TestALiveEditAfterALateFirstReportIsNotDisputed(t *testing.T) {
 }
 
 // Bug 1337.
-func TestACancellationLongAheadOfItsPhonesReportEndsItsEmergency(t *testing.T) {
+func TestACancellationLongAheadOfItsPhonesReportIsDisputedUntilItIsSentAgain(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	crew := s[0].connectAs("Crew")
 	crew.say(s, emergency("sos", "TRAPPED", time.Now()))
@@ -76,13 +70,16 @@ func TestACancellationLongAheadOfItsPhonesReportEndsItsEmergency(t *testing.T) {
 	crew.say(s, waiting...)
 	crew.see("shed", "GAS")
 	crew.say(s, report("phone-Crew", "Crew"))
+	s[1].draws("sos", "TRAPPED")
+	crew.hear("TRAPPED", "cancelled")
+	crew.say(s, cancellation("sos", time.Now()))
 	s[1].draws("sos")
 	s[1].draws("shed", "CLEAR", "GAS")
 	crew.see("sos", "b-a-o-can")
 }
 
 // Bug 1339. Nothing ahead of the edits shows that the reports are late.
-func TestTheEndOfABacklogBringsBackWhatItsEditsHadNotSeen(t *testing.T) {
+func TestTheEditsInABacklogReplaceNothingShownSince(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	chief, scout := s[0].connectAs("Chief"), s[1].connectAs("Scout")
 	chief.say(s, marker("house", "GAS", time.Now()))
@@ -93,7 +90,7 @@ func TestTheEndOfABacklogBringsBackWhatItsEditsHadNotSeen(t *testing.T) {
 	}
 	made := time.Now().Add(-time.Hour)
 	crew.say(s, marker("house", "SEARCHING", made), marker("house", "CLEAR", made), deletion("sos", made), marker("shed", "CLEAR", made))
-	scout.see("shed", "CLEAR")
+	scout.hear(`"shed"`, "CLEAR", "GAS")
 	scout.say(s, marker("shed", "AIRED", time.Now()))
 	crew.say(s, reportAt("phone-Crew", "Crew", made), report("phone-Crew", "Crew"))
 	s[1].draws("house", "CLEAR", "GAS")
@@ -102,21 +99,20 @@ func TestTheEndOfABacklogBringsBackWhatItsEditsHadNotSeen(t *testing.T) {
 	crew.see("house", "GAS")
 	crew.see("sos", "TRAPPED")
 
-	scout.see("sos", "TRAPPED")
+	scout.hear("TRAPPED", "deleted")
 	scout.say(s, cancellation("sos", time.Now()))
 	s[0].draws("sos")
 }
 
-// What is left of bug 1339. A phone whose clock is an hour slow sends the same.
+// Bug 1339. A phone whose clock is an hour slow sends the same.
 func TestABacklogThatIsCutOffReplacesNothingShownSince(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	s[0].connectAs("Chief").say(s, marker("house", "GAS", time.Now()))
 	crew := s[0].connectAhead("Crew", -time.Hour)
 	crew.see("house", "GAS")
 	crew.say(s, marker("house", "CLEAR", time.Now().Add(-time.Hour)))
-	if s[0].hangUp(crew); !strings.Contains(s[1].features("house"), "GAS") {
-		knownbug.Expect(t, 1339, "^the unseen word is erased$").Error("the unseen word is erased")
-	}
+	s[0].hangUp(crew)
+	s[1].draws("house", "CLEAR", "GAS")
 }
 
 // Bug 1360.
@@ -139,13 +135,13 @@ func TestABacklogThatGoesOnInANewSessionReplacesNothingShownSince(t *testing.T) 
 }
 
 // Bug 1384.
-func TestAWordThatIsBroughtBackStaysBelowAThirdClientsCorrection(t *testing.T) {
+func TestAWordThatABacklogHasDisputedStaysBelowAThirdClientsCorrection(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	s[1].connectAs("Chief").say(s, marker("house", "CLEAR", time.Now()))
 	crew, scout := s[0].connectAhead("Crew", -time.Hour), s[1].connectAs("Scout")
 	crew.see("house", "CLEAR")
 	crew.say(s, marker("house", "SEARCHING", time.Now().Add(-time.Hour)))
-	scout.see("house", "SEARCHING")
+	scout.hear("SEARCHING", "CLEAR")
 	scout.say(s, marker("house", "GAS", time.Now()))
 	crew.say(s, report("phone-Crew", "Crew"))
 	if stands := remarksOf(s[1].server.shared.stands("house").event); stands != "GAS" {

@@ -22,7 +22,6 @@ type receipts struct {
 	awaited []*receipt
 	look    *time.Timer
 	heard   time.Time // when the client's program last proved to be alive
-	arrived time.Time // when the bytes that are being read came, at the earliest
 	isEnded bool      // by this side, after which its end proves nothing
 }
 
@@ -77,19 +76,13 @@ func (all *receipts) collect() {
 }
 
 // reached returns the zero time unless the client's program has lived to read what its TCP took.
-func (all *receipts) reached(r *receipt) (at time.Time, wasPrompt bool) {
+func (all *receipts) reached(r *receipt) time.Time {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if r == nil || r.reached.IsZero() || r.reached.After(all.heard) {
-		return time.Time{}, false
+	if r == nil || r.reached.After(all.heard) {
+		return time.Time{}
 	}
-	return r.reached, r.reached.Equal(r.sent)
-}
-
-func (all *receipts) arrival() time.Time {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	return all.arrived
+	return r.reached
 }
 
 func (all *receipts) end() {
@@ -100,16 +93,12 @@ func (all *receipts) end() {
 
 // Read takes the client's hanging up for a sign of life too: one that leaves anything unread sends a reset instead.
 func (c *session) Read(p []byte) (int, error) {
-	began := time.Now()
 	n, err := c.conn.Read(p)
 	all := &c.receipts
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.collect(); !all.isEnded && (err == nil || err == io.EOF) {
 		all.heard = time.Now()
-	}
-	if time.Since(began) > ackEvery {
-		all.arrived = time.Now()
 	}
 	return n, err
 }

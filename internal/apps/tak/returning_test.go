@@ -16,6 +16,7 @@ import (
 func correctApart(s []*station, uids ...string) {
 	s[1].MoveTo(1)
 	for i, remarks := range []string{"SAFE", "FALLEN"} {
+		time.Sleep(time.Duration(i) * longApart)
 		medic := s[i].connectAs("Medic")
 		for _, uid := range uids {
 			if s[i].server.shared.stands(uid) != nil {
@@ -56,6 +57,7 @@ func TestAWordThatItsClientHasReplacedStaysSoWhateverFollows(t *testing.T) {
 	}
 }
 
+// Bug 1499.
 func TestAWordThatItsClientHasReplacedStaysSoAfterManyOtherClients(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	correctApart(s, "route")
@@ -69,8 +71,44 @@ func TestAWordThatItsClientHasReplacedStaysSoAfterManyOtherClients(t *testing.T)
 		last = remarks
 	}
 	merge(0, s...)
-	if judge := knownbug.Always(t, 1499, "^the first word is back$"); strings.Contains(s[0].features("route"), "SAFE") {
-		judge.Error("the first word is back")
+	s[0].draws("route", "NORTH")
+}
+
+// Bug 1499. The put goes over the deletion that has the medic's correction in its type.
+func TestAWordThatItsClientHasReplacedStaysSoAfterARemovalAndAPut(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	correctApart(s, "route")
+	remove := func() {
+		must(s[1].api.Delete(t.Context(), "tak/route", client.WriteOptions{Queue: true, Wait: client.NoWait}))
+	}
+	remove()
+	s[1].put("route", marker("route", "EAST", time.Now()), time.Now())
+	merge(0, s...)
+	s[0].draws("route", "EAST")
+	remove()
+	merge(0, s...)
+	s[0].draws("route")
+}
+
+// Bug 1499.
+func TestEachClientTakesOneItemHoweverOftenTheyTakeTurns(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	phones, last := []*phone{s[0].connectAs("Crew"), s[0].connectAs("Chief")}, "NEW"
+	s[1].connectAs("Scout").say(s, marker("house", last, time.Now()))
+	for turn := range 12 {
+		next := fmt.Sprintf("TURN%c", 'A'+turn)
+		if at := time.Now().Add(time.Second).Truncate(time.Millisecond); turn%3 == 2 {
+			must(s[0].api.Put(t.Context(), "tak/house", []byte(marker("house", next, at)), client.WriteOptions{Type: schema.EventTypeAt(at), Wait: time.Minute}))
+			merge(0, s...)
+		} else {
+			phones[turn%3].see("house", last)
+			phones[turn%3].say(s, marker("house", next, time.Now()))
+		}
+		s[1].draws("house", next)
+		last = next
+	}
+	if fourth := must(s[0].api.Entry(t.Context(), "ada", schema.SpareEventName("tak/house", 4))); fourth.Version != 0 {
+		t.Error("two phones and a program have taken four items")
 	}
 }
 
@@ -103,7 +141,6 @@ func TestAPutOverAClientsWordStaysTheSameVersionWhenItIsMadeUrgent(t *testing.T)
 	at := time.Now().Add(time.Second).Truncate(time.Millisecond)
 	s[0].put("house", marker("house", "GAS", at), at)
 	merge(0, s...)
-	time.Sleep(time.Second) // which a trace counts in
 	must(s[0].api.Put(t.Context(), "tak/house", []byte(marker("house", "GAS", at)), client.WriteOptions{Type: schema.EventTypeAt(at), Urgent: true, Wait: time.Minute}))
 	if listed := must(s[0].api.Entry(t.Context(), "ada", "tak/house")); listed.SameAs == nil {
 		t.Errorf("it is a new version, of type %s", listed.Type)
@@ -122,5 +159,22 @@ func TestRemovingAnEarlierCopyOfAnEventThatWasPutAgainTakesItAway(t *testing.T) 
 	}
 	if judge := knownbug.Always(t, 1494, "^it outlasts rm$"); strings.Contains(s[0].features("house"), "GAS") {
 		judge.Error("it outlasts rm")
+	}
+}
+
+// Bug 1603. The endings were made before the phone was sent the old words, and cross them.
+func TestAPhoneIsLastSentWhatStandsThoughItsWordHasCrossedTheOldOne(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	crew := s[0].connectAs("Crew")
+	crew.say(s, marker("leak", "GAS", time.Now()), marker("gate", "SHUT", time.Now()), emergency("sos", "TRAPPED", time.Now()))
+	s[0].hangUp(crew)
+	waiting := []string{deletion("leak", time.Now()), marker("gate", "OPEN", time.Now()), cancellation("sos", time.Now())}
+	crew = s[0].connectAs("Crew")
+	old := map[string]event{"leak": crew.see("leak", "GAS"), "gate": crew.see("gate", "SHUT"), "sos": crew.see("sos", "TRAPPED")}
+	crew.say(s, waiting...)
+	for uid, stands := range map[string]string{"leak": "t-x-d-d", "gate": "OPEN", "sos": "b-a-o-can"} {
+		if last := crew.see(uid, stands); !last.Moment("time").After(old[uid].Moment("time")) {
+			t.Errorf("the phone would ignore %s", last.Bytes())
+		}
 	}
 }

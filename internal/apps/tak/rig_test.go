@@ -19,6 +19,9 @@ import (
 // patience only keeps a broken test from hanging.
 const patience = 2 * time.Minute
 
+// longApart is enough for two words' ages to show their order.
+const longApart = 2*ageError + time.Second
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

@@ -25,7 +25,7 @@ type made struct {
 	by               *roamer // nil for a program
 	had              []*made
 	sure             []string // the texts that it had before then on its present connection
-	isSent           bool
+	isSent, isTimely bool     // the latter by a right clock
 	mayGo, mustGo    bool
 }
 
@@ -75,6 +75,7 @@ func (s *roaming) step(p *roamer) {
 		p.waiting = append(p.waiting, s.make(p, false))
 	case kind == 2:
 		w, program := s.make(nil, false), s.stations[0].connect()
+		s.makeRoomFor(w)
 		s.send(w, program, "", false)
 		s.stations[0].hangUp(program)
 	case kind == 3 || p.isDeaf:
@@ -105,7 +106,7 @@ func received(connections ...*phone) (texts []string) {
 }
 
 func (s *roaming) make(p *roamer, saysAgain bool) *made {
-	w := &made{uid: storyUIDs[1+s.random.IntN(2)], text: fmt.Sprintf("word-%d.", len(s.words)), by: p}
+	w := &made{uid: storyUIDs[1+s.random.IntN(2)], text: fmt.Sprintf("word-%d.", len(s.words)), by: p, isTimely: p == nil || p.ahead == 0}
 	same := slices.DeleteFunc(slices.Clone(s.words), func(old *made) bool { return old.uid != w.uid || old.text == "" })
 	if old := s.random.IntN(3); saysAgain && old < len(same) && same[len(same)-1-old].isSent {
 		w.text = same[len(same)-1-old].text
@@ -123,12 +124,12 @@ func (s *roaming) make(p *roamer, saysAgain bool) *made {
 		texts = received(append(p.earlier, p.phone)...)
 	}
 	for _, old := range same {
-		if old.by == p {
+		if p != nil && old.by == p { // programs may all be different ones
 			texts = append(texts, old.text)
 		}
 	}
 	for _, old := range same {
-		if old.by == p || old.isSent && slices.Contains(texts, old.text) {
+		if p != nil && old.by == p || old.isSent && slices.Contains(texts, old.text) {
 			w.had = append(w.had, old)
 		}
 	}
@@ -144,13 +145,26 @@ func (s *roaming) make(p *roamer, saysAgain bool) *made {
 	return w
 }
 
+// said reports whether its own writer had said a text.
+func (w *made) said(text string) bool {
+	return slices.ContainsFunc(w.had, func(old *made) bool { return old.by == w.by && old.text == text })
+}
+
+// makeRoomFor lets the programs' words go once as many stand as a device keeps.
+func (s *roaming) makeRoomFor(w *made) {
+	kept := slices.DeleteFunc(slices.Clone(s.words), func(old *made) bool { return old.by != nil || old.uid != w.uid || !old.isSent || old.mustGo })
+	for _, old := range kept {
+		old.mayGo = old.mayGo || len(kept) >= maxFeedWords
+	}
+}
+
 // send also checks the map. An ordinary word is one that a connected phone has just made.
 func (s *roaming) send(w *made, on *phone, report string, isOrdinary bool) {
 	stands := s.stations[0].server.shared.stands(w.uid)
 	isRepeat := stands != nil && remarksOf(stands.event) == w.text
 	for _, old := range w.had {
-		old.mayGo = old.mayGo || !isRepeat || old.by == w.by || old.text == w.text
-		old.mustGo = old.mustGo || isOrdinary && !isRepeat && slices.Contains(w.sure, old.text) && s.isOnly(old)
+		old.mayGo = old.mayGo || w.isTimely && !isRepeat || w.said(old.text) || old.text == w.text
+		old.mustGo = old.mustGo || isOrdinary && w.isTimely && !isRepeat && slices.Contains(w.sure, old.text) && s.isOnly(old)
 	}
 	s.t.Logf("word %d on %s is sent: %q, having had %d, ordinary: %v", slices.Index(s.words, w), w.uid, w.text, len(w.had), isOrdinary)
 	on.say(s.stations, report, w.event)

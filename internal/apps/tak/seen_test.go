@@ -12,7 +12,6 @@ import (
 	"example.com/cairn/client"
 	"example.com/cairn/internal/apps/cot"
 	"example.com/cairn/internal/device/api/schema"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 // deafen has the phone's socket drop all that reaches it, as out of range.
@@ -87,27 +86,26 @@ func TestAClientWithoutAReportReplacesNoWordThatCannotBeItsOwn(t *testing.T) {
 	s[0].connect().say(s, waiting, fresh, marker("gate", "OPEN", time.Now().Add(-time.Hour)))
 	s[1].draws("house", "CLEAR", "GAS")
 	s[1].draws("shed", "CLEAR", "GAS")
-	s[1].draws("gate", "OPEN")
+	s[1].draws("gate", "OPEN", "SHUT")
+	s[1].connect().see("gate", "OPEN")
 }
 
-// Bug 1297.
-func TestAPhoneWhoseClockIsSetCanStillDelete(t *testing.T) {
+// Bugs 1297 and 1339.
+func TestAPhoneWithAWrongClockIsToldSoAndCanDeleteOnceThatIsSet(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	crew := s[0].connectAs("Crew")
-	for uid, c := range map[string]struct {
-		ahead, setTo time.Duration
-		reports      bool // again
-	}{"house": {time.Hour, 0, true}, "shed": {time.Hour, 0, false}, "barn": {-time.Hour, 0, false}, "yard": {-time.Hour, time.Hour, false}} {
-		chief := s[0].connectAhead(uid, c.ahead)
+	for uid, ahead := range map[string]time.Duration{"house": time.Hour, "barn": -time.Hour} {
+		chief := s[0].connectAhead(uid, ahead)
 		crew.say(s, marker(uid, "OPEN", time.Now()))
-		if chief.see(uid, "OPEN"); c.reports {
-			chief.send(reportAt("phone-"+uid, uid, time.Now().Add(c.ahead)), report("phone-"+uid, uid))
-			time.Sleep(promptAck)
-		} else if uid != "barn" { // so its first deletion looks like one that has waited
-			chief.say(s, deletion(uid, time.Now().Add(c.setTo)))
-			chief.hear(uid, "deleted")
+		chief.see(uid, "OPEN")
+		for range 2 {
+			chief.say(s, deletion(uid, time.Now().Add(ahead)))
+			chief.hear(uid, "deleted", "Your clock and this device's differ by 1h0m0s")
+			s[1].draws(uid, "OPEN")
 		}
-		chief.say(s, deletion(uid, time.Now().Add(c.setTo)))
+		chief.send(reportAt("phone-"+uid, uid, time.Now().Add(ahead)), report("phone-"+uid, uid))
+		time.Sleep(promptAck)
+		chief.say(s, deletion(uid, time.Now()))
 		s[1].draws(uid)
 	}
 }
@@ -135,7 +133,7 @@ func TestAPhonesWaitingWordsDoNotGoByItsClockAlone(t *testing.T) {
 // Bug 1298.
 func TestAPhonesWrongClockDoesNotOrderItsWordsAcrossASplit(t *testing.T) {
 	s := newStations(t, "ada", "bo")
-	s[0].connectAs("Chief").say(s, marker("house", "NEW", time.Now()))
+	s[0].connectAhead("Slow", -time.Hour).say(s, marker("house", "NEW", time.Now().Add(-time.Hour)))
 	s[1].MoveTo(1)
 	fast, slow := s[0].connectAhead("Fast", time.Hour), s[0].connectAhead("Slow", -time.Hour)
 	fast.send(cancellation("sos", time.Now().Add(time.Hour)))
@@ -143,7 +141,7 @@ func TestAPhonesWrongClockDoesNotOrderItsWordsAcrossASplit(t *testing.T) {
 	slow.send(marker("house", "SEARCHING", time.Now().Add(-time.Hour)), marker("house", "CLEAR", time.Now().Add(-time.Hour)))
 	fast.settle()
 	slow.settle()
-	time.Sleep(ageError)
+	time.Sleep(longApart)
 	fast, slow = s[1].connectAs("Fast"), s[1].connectAhead("Slow", -time.Hour)
 	fast.send(emergency("sos", "TRAPPED", time.Now()))
 	fast.settle()
@@ -183,9 +181,8 @@ func TestTwoClientsWithoutReportsAreToldApart(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	s[0].connect().say(s, marker("house", "GAS", time.Now()))
 	s[0].connect().say(s, marker("house", "CLEAR", time.Now()))
-	if !strings.Contains(s[1].features("house"), "GAS") {
-		knownbug.Expect(t, 1301, "^the unseen word is erased$").Error("the unseen word is erased")
-	}
+	s[1].draws("house", "CLEAR", "GAS")
+	s[1].connect().hear("CLEAR", "GAS")
 }
 
 // Bug 1301.
@@ -213,7 +210,10 @@ func TestClientsWithoutReportsAreToldApartByTheirCertificates(t *testing.T) {
 	s[1].draws("house", "CLEAR", "GAS")
 	say("drone", s[0], "gate", "SHUT")
 	say("drone", s[1], "gate", "OPEN")
-	s[0].draws("gate", "OPEN")
+	s[0].draws("gate", "OPEN", "SHUT")
+	if shown := remarksOf(s[0].server.shared.stands("gate").event); shown != "OPEN" {
+		t.Errorf("the clients have %s", shown)
+	}
 }
 
 // Bug 1298. Ada's clock and the phone's are an hour ahead as that cancels, so its word is stored here as ada's server would.
@@ -232,12 +232,15 @@ func TestTwoWrongClocksEndNoLaterEmergencyOnTheMapOrOnPhones(t *testing.T) {
 		station.connect().hear("TRAPPED", "cancelled")
 	}
 
-	// A server that has started on a wrong guess follows its device's better age.
+	// A server that has started on a wrong guess follows its device's better age. This guess passes for a measured age.
 	server := s[0].server
 	server.sharing.Lock()
 	guessed := server.shared.item(itemID{"bo", word.Name})
-	guessed.word = guessed.word.Aged(time.Hour)
+	guessed.word = guessed.word.Aged(time.Hour, true)
 	server.shared.put(guessed)
+	own := server.shared.item(itemID{"ada", word.Name})
+	own.word = own.word.Aged(time.Minute, true)
+	server.shared.put(own)
 	isEnded := server.shared.stands("sos").IsCancellation()
 	if server.sharing.Unlock(); !isEnded {
 		t.Fatal("the ages do not decide it")

@@ -33,13 +33,12 @@ type Server struct {
 	self   string
 	log    io.Writer
 
-	shared       *picture // of the items
-	passing      *picture // positions and notices, which are no items
-	sessions     atomic.Int32
-	joined       chan struct{} // a client has come that needs positions
-	open         sync.Map      // every session
-	attached     sync.Map      // the uid of each session that has reported itself
-	lastSessions lastSessions
+	shared   *picture // of the items
+	passing  *picture // positions and notices, which are no items
+	sessions atomic.Int32
+	joined   chan struct{} // a client has come that needs positions
+	open     sync.Map      // every session
+	attached sync.Map      // the uid of each session that has reported itself
 
 	clientsAhead atomic.Int64 // the last client's clock, as a time.Duration
 	behindSince  time.Time    // when the catalog began to lack news, for followDevices
@@ -67,7 +66,7 @@ func NewServer(device *client.Client, name string, log io.Writer) *Server {
 	s := &Server{device: device, self: name, log: log, shared: newPicture(), passing: newPicture(), joined: make(chan struct{}, 1), loaded: make(chan struct{})}
 	s.fetching, s.patience, s.pace = semaphore.NewWeighted(packagesAtOnce), stallTimeout, pace
 	s.versions, s.unsaved, s.repeatedAt = map[itemID]loaded{}, map[string]uint64{}, map[string]time.Time{}
-	s.lastSessions.of, s.lastKey = map[string]*session{}, map[string]string{}
+	s.lastKey = map[string]string{}
 	s.markLoaded = sync.OnceFunc(func() { close(s.loaded) })
 	return s
 }

@@ -34,17 +34,18 @@ func TestEditsOnBothSidesOfASplitEndAsOne(t *testing.T) {
 	late := s[1].connect()
 	late.see("gate", ">open<")
 	late.see("van", "t-x-d-d")
-	if got := cy.about("gate"); len(got) != 1 {
-		t.Errorf("the later writer was sent %d events, and not only the first", len(got))
+	cy.see("gate", ">open<")
+	if got := cy.about("gate"); len(got) != 2 {
+		t.Errorf("the later writer was sent %d events, and not only the first and its own", len(got))
 	}
 }
 
-func TestAnEditFromASlowClockGoesOnTop(t *testing.T) {
+func TestAnEditOfAFastClocksWordGoesOnTop(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	ada, bo := s[0].connect(), s[1].connect()
 	ada.send(marker("gate", "blocked", time.Now().Add(time.Hour)))
 	first := bo.see("gate", "blocked")
-	bo.send(marker("gate", "open", time.Now().Add(-time.Hour)))
+	bo.send(marker("gate", "open", time.Now()))
 	edit := ada.see("gate", "open")
 	if !edit.Moment("time").After(first.Moment("time")) || edit.Moment("stale").Before(time.Now().Add(time.Hour)) {
 		t.Errorf("a client would ignore %s", edit.Bytes())
@@ -71,7 +72,9 @@ func TestWhatIsMadeAloneOutlastsARestartAndArrivesLater(t *testing.T) {
 			t.Errorf("it is listed as %+v", item)
 		}
 	}
-	s[0].connect().send(eventText("other", "b-a-o-can", time.Now(), `<link uid="ada" type="a-f-G"/><link uid="ada-911" type="b-a-o-tbl"/>`))
+	ada = s[0].connect()
+	ada.see("ada-911", "b-a-o-tbl")
+	ada.send(eventText("other", "b-a-o-can", time.Now(), `<link uid="ada" type="a-f-G"/><link uid="ada-911" type="b-a-o-tbl"/>`))
 	bo.see("ada-911", "b-a-o-can")
 }
 

@@ -27,7 +27,6 @@ type session struct {
 	receipts receipts
 	fastest  fastestClock
 	isBusy   atomic.Bool // with an event
-	unproved []*unproved // for the goroutine that reads
 
 	mu        sync.Mutex
 	names     []string // its uid and callsign, once it has reported itself
@@ -43,8 +42,8 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	c := &session{server: s, conn: conn, wake: make(chan struct{}, 1), shown: map[shownKey]shown{}}
 	c.began, c.memory.subjects = time.Now(), map[string]map[string]lesson{}
-	c.receipts.socket, c.receipts.arrived = c.socket(), c.began
-	defer c.forget()
+	c.receipts.socket = c.socket()
+	defer c.receipts.end()
 	defer context.AfterFunc(stopping, func() { c.socket().CloseRead() })()
 	s.sessions.Add(1)
 	defer s.sessions.Add(-1)
@@ -83,14 +82,6 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 			c.complain(ctx, fmt.Sprintf("The event %.80q", e.Get("uid")), err)
 		}
 	}
-}
-
-// forget leaves only what the client's next session takes over.
-func (c *session) forget() {
-	c.receipts.end()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.shown = nil
 }
 
 func nudge(signal chan<- struct{}) {
@@ -174,9 +165,7 @@ func (c *session) introduce(contact event) bool {
 		c.isGateway = true
 		return false
 	}
-	if c.fastest.set(contact.Moment("time")); c.names == nil {
-		c.server.lastSessions.resume(contact.Get("uid"), c)
-	}
+	c.fastest.set(contact.Moment("time"))
 	c.names = []string{contact.Get("uid"), contact.Find("detail/contact", "callsign")}
 	nudge(c.wake)
 	return true

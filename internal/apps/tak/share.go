@@ -2,7 +2,6 @@ package tak
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -15,11 +14,12 @@ func (s *Server) take(ctx context.Context, c *session, e event) error {
 	case e.IsPing():
 		if c.knownAs() == nil {
 			c.setClock(e)
+			c.fastest.set(e.Moment("time"))
 		}
 		c.tell(cot.New("takPong", "t-x-c-t-r", time.Now()))
 	case e.IsForServer() || e.IsEcho():
 	case e.IsContact() && c.introduce(e):
-		return errors.Join(s.judgeAgain(ctx, c, e.Moment("time")), s.takeOwnReport(ctx, c, e))
+		return s.takeOwnReport(ctx, c, e)
 	default:
 		dropCaveats(e)
 		if err := s.markOffer(ctx, c, e); err != nil {
@@ -32,36 +32,29 @@ func (s *Server) take(ctx context.Context, c *session, e event) error {
 
 // share makes an event this device's word on its subject. It has no session if the device itself has made it.
 func (s *Server) share(ctx context.Context, c *session, e event) error {
+	came := time.Now()
 	<-s.loaded // or an edit would not know what it edits
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
-	return s.shareAsOf(ctx, c, e, time.Now(), true)
-}
-
-// shareAsOf takes the time when the event came, and whether it can be a mere repeat of what stands.
-func (s *Server) shareAsOf(ctx context.Context, c *session, e event, came time.Time, mayRepeat bool) error {
 	return writeAnywhere(func(taken []string) (string, error) {
-		d := s.draftOf(c, e, came, mayRepeat, taken)
+		d := s.draftOf(c, e, came, taken)
 		// A word cannot name a repeat that is not stored yet.
 		for _, waiting := range slices.Clone(s.repeats) {
 			if waiting.subject == d.subject && waiting.word.Name != d.word.Name {
 				if err := s.write(ctx, waiting); err != nil {
 					return "", err
 				}
-				d = s.draftOf(c, e, came, mayRepeat, taken)
+				d = s.draftOf(c, e, came, taken)
 			}
 		}
-		return d.word.Name, s.shareDraft(ctx, c, e, came, d)
+		return d.word.Name, s.shareDraft(ctx, c, d)
 	})
 }
 
-func (s *Server) shareDraft(ctx context.Context, c *session, e event, came time.Time, d draft) error {
+func (s *Server) shareDraft(ctx context.Context, c *session, d draft) error {
 	next, word := d.entry, d.word
 	// Its writer gets a new date back, since it would take an event that has crossed it for the later.
-	note := func() {
-		c.has(next, e.Moment("time"), d.isRedated && d.repeated == nil)
-		c.awaitProof(e, came, d)
-	}
+	note := func() { c.has(next, d.isRedated && d.repeated == nil) }
 	switch {
 	case word.Kind == cot.Track && !next.isCard && (!d.isFirst || word.Holds < cot.StandsFor):
 		s.tracks.join(next, maxWaitingTracks)
@@ -86,51 +79,45 @@ func (s *Server) shareDraft(ctx context.Context, c *session, e event, came time.
 // draft is an event as it is to be stored.
 type draft struct {
 	*entry
-	repeated   *entry   // what stands for its writer, if it says just that
-	further    []*entry // the same in further items, which name the words that its own type has no room for
-	isRedated  bool
-	isFirst    bool        // of its subject
-	byClock    []overruled // the words that it replaces only by its client's clock
-	isDisputed bool
+	repeated  *entry   // what stands for its writer, if it says just that
+	further   []*entry // the same in further items, which name the words that its own type has no room for
+	isRedated bool
+	isFirst   bool // of its subject
 }
 
 // draftOf makes a word that replaces only what its writer knew of, by naming it or by taking its item.
-func (s *Server) draftOf(c *session, e event, came time.Time, mayRepeat bool, taken []string) (d draft) {
+func (s *Server) draftOf(c *session, e event, came time.Time, taken []string) (d draft) {
 	subject, word := keyOf(e.Subject()), s.wordOf(c, e, came)
 	all, v := s.shared.records(subject), s.shared.view(subject, c.knownAs())
-	if mayRepeat && !v.isOutdated() && v.shown != nil && v.shown.Says(e) {
+	// A repeat may be sent by itself, and so settles no disagreement. An ending never is.
+	if !v.isOutdated() && v.shown != nil && v.shown.Says(e) && (word.Kind != cot.Ending || len(v.standing) == 1) {
 		d.repeated = v.shown
 	}
 	var had []cot.Word
 	words := all.words()
 	for _, r := range all {
-		sight := unknown
-		if r.word.Says == word.Says {
-			sight = seen
-		} else if d.repeated == nil { // a repeat may be sent by itself, and so settles no disagreement
-			sight = c.hadSeen(r, v, word, came)
-		}
-		if sight != unknown {
+		if r.word.Says == word.Says || d.repeated == nil && c.hadSeen(r, word, came) {
 			had = append(had, r.word)
-		}
-		if sight == seenByItsClock && r.isHere() && !r.word.AddsNothingTo(word) && !cot.IsSettled(r.word, words) {
-			d.byClock = append(d.byClock, overruled{r, c.memory.recall(subject, r.word)})
 		}
 	}
 	knew := func(old cot.Word) bool {
 		return old.AddsNothingTo(word) || slices.ContainsFunc(had, old.Is) || cot.IsReplaced(old, had) || cot.IsSettled(old, words)
 	}
-	d.isDisputed = slices.ContainsFunc(words, func(old cot.Word) bool { return !knew(old) })
+	isFresh := isTimely(word.At, came)
+	had = append(had, all.beyondRoom(e, word, knew)...)
 
-	// Clients go by the time, whatever the clocks say, and so does a word that names none.
-	at, below := e.Moment("time"), slices.DeleteFunc(slices.Clone(all), func(r record) bool { return d.repeated == nil && !r.word.GoesByTime() && !knew(r.word) })
+	// Clients go by the time, whatever the clocks say, and so does a word that names none. A feed's new word goes ahead of those that stay.
+	at, below := e.Moment("time"), slices.DeleteFunc(slices.Clone(all), func(r record) bool {
+		return d.repeated == nil && !r.word.GoesByTime() && !knew(r.word) && !(isFresh && word.CameTheWayOf(r.word))
+	})
 	least := below.lastTime().Add(time.Millisecond)
 	if d.isRedated = at.Before(least); d.isRedated {
 		e = e.Clone()
 		e.SetTimes(least, least.Add(max(e.Moment("stale").Sub(at), 0)))
 	}
 	next := word
-	if next.At = e.Moment("time"); d.repeated == nil || d.repeated.word.IsLatest() && d.repeated.word.SharesClientWith(next) {
+	isOwn := d.repeated == nil || d.repeated.word.IsLatest() && d.repeated.word.SharesClientWith(next)
+	if next.At = e.Moment("time"); isOwn && (isFresh || word.IsOfReported()) {
 		next = next.AsLatest()
 	}
 	d.entry, d.isFirst = entryOf(e, next.InFreeItem(words, knew, taken).Replacing(words, knew), 0), len(all) == 0

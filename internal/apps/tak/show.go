@@ -28,11 +28,12 @@ type shown struct {
 	clock   clock
 	caveat  caveat
 	differs bool      // the client has sent something else since
+	wasSent bool      // something, in this session
 	renew   time.Time // when the same has to be sent again, if ever
 
 	troubled time.Time // since when it has been outdated or disputed
 	told     string    // the uid of the notice of that
-	said     reading   // the time of its own last word, and when that came
+	toldAt   time.Time
 }
 
 // follow sends all that is for this client, and then what changes.
@@ -110,7 +111,7 @@ func (was shown) needsRenewal(now time.Time) bool { return !was.renew.IsZero() &
 func (c *session) show(key shownKey, names []string, clock clock) error {
 	c.mu.Lock() // the view is taken under it, or it could be older than what has sets
 	v, was := key.picture.view(key.subject, names), c.shown[key]
-	trouble, isTroubled := noticeOf(v)
+	trouble, isTroubled := noticeOf(v, clock)
 	if !isTroubled && !v.isOutdated() {
 		was.troubled, was.told = time.Time{}, ""
 	} else if was.troubled.IsZero() {
@@ -127,15 +128,14 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 	if isSent && !isOffer {
 		events = out.Bytes()
 	}
-	isTold := isTroubled && lasts
-	isToldNow := isTold && was.told != trouble.Get("uid")
-	if isToldNow {
-		was.told, events = trouble.Get("uid"), append(events, clock.told(trouble).Bytes()...)
+	if isTroubled && lasts && was.told != trouble.Get("uid") && (!v.isOfOneFeed() || time.Since(was.toldAt) >= feedNoticeEvery) {
+		was.told, was.toldAt, events = trouble.Get("uid"), time.Now(), append(events, clock.told(trouble).Bytes()...)
 	}
+	isTold := isTroubled && was.told == trouble.Get("uid")
 	if key.picture == c.server.shared { // ahead of the sending, which the client may answer at once
 		receipt := c.receipts.expect(len(events))
 		defer c.receipts.sent(receipt)
-		c.teach(v, was.entry, isTold, isToldNow, receipt)
+		c.teach(v, was.entry, isTold, receipt)
 	}
 	c.shown[key] = was
 	c.mu.Unlock()
@@ -147,7 +147,7 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 }
 
 // teach notes the words that the client has once a receipt is in. It is sent no repeat, but has that from the moment when it would have been.
-func (c *session) teach(v view, shown *entry, isTold, isToldNow bool, receipt *receipt) {
+func (c *session) teach(v view, shown *entry, isTold bool, receipt *receipt) {
 	var has []cot.Word
 	if isTold {
 		has = slices.DeleteFunc(slices.Clone(v.standing), record.isAwaited).words()
@@ -158,18 +158,7 @@ func (c *session) teach(v view, shown *entry, isTold, isToldNow bool, receipt *r
 	words := slices.DeleteFunc(v.all.words(), func(w cot.Word) bool {
 		return !slices.ContainsFunc(has, func(had cot.Word) bool { return had.Content() == w.Content() })
 	})
-	c.memory.learn(v.subject, v.all.words(), words, func(l *lesson) {
-		if l.sent = cmp.Or(l.sent, receipt); isToldNow || isTold && l.told == nil {
-			l.told = receipt
-		}
-	})
-}
-
-// lastWordOn returns the client's clock as its last word on a subject has shown it.
-func (c *session) lastWordOn(subject string) reading {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.shown[shownKey{c.server.shared, subject}].said
+	c.memory.learn(v.subject, v.all.words(), words, func(l *lesson) { l.sent = cmp.Or(l.sent, receipt) })
 }
 
 // update returns the event to send, if the client needs one.
@@ -198,6 +187,7 @@ func (was *shown) update(v view, names []string, clock clock, troubleLasts bool)
 	out := clock.served(e, least)
 	mark.addTo(out, e.hasLabel())
 	was.entry, was.at, was.clock, was.caveat, was.differs, was.renew = e, out.Moment("time"), clock, mark, false, renewal(e, clock)
+	was.wasSent = true
 	return out, true
 }
 
@@ -212,8 +202,8 @@ func renewal(e *entry, clock clock) time.Time {
 	return time.Time{}
 }
 
-// has notes what the client has sent itself, so that it does not get that back unless it needs to.
-func (c *session) has(e *entry, dated time.Time, needsItBack bool) {
+// has notes what the client has sent itself. It gets that back if it was last sent something else, which may have crossed its word.
+func (c *session) has(e *entry, needsItBack bool) {
 	if c == nil || e.isCard {
 		return
 	}
@@ -222,12 +212,13 @@ func (c *session) has(e *entry, dated time.Time, needsItBack bool) {
 	defer c.mu.Unlock()
 	key := shownKey{c.server.shared, keyOf(e.subject)}
 	was := c.shown[key]
-	was.said, was.told = reading{dated, time.Now()}, "" // so it hears if that has settled nothing
+	was.told, was.toldAt = "", time.Time{} // so it hears if that has settled nothing
 	c.memory.learn(key.subject, key.picture.records(key.subject).words(), []cot.Word{e.word}, func(l *lesson) { l.isOwn = true })
+	mayHaveCrossed := was.wasSent && e.word.Kind != cot.Track && (was.entry == nil || was.entry.word.Says != e.word.Says)
 	switch {
 	case !e.isFor(c.names):
 		was.differs, was.renew = true, time.Time{}
-	case needsItBack || was.caveat != caveat{}: // which it may still show
+	case needsItBack || mayHaveCrossed || was.caveat != caveat{}: // which it may still show
 		was.entry = nil
 	default:
 		was.entry, was.at, was.clock, was.caveat, was.differs, was.renew = e, later(was.at, e.word.At), clock, caveat{}, false, time.Time{}

@@ -72,7 +72,7 @@ func TestARepeatOrAForwardSettlesNoDispute(t *testing.T) {
 }
 
 // Bug 1262.
-func TestAWaitingEditReplacesOnlyWhatItsPhoneHad(t *testing.T) {
+func TestAnEditThatHasWaitedForANewConnectionReplacesNobodyElsesWord(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	ada, bo, beside := s[0].connectAs("Ada"), s[1].connectAs("Bo"), s[0].connectAs("Beside")
 	for _, uid := range []string{"house", "shed", "barn", "yard"} {
@@ -91,9 +91,12 @@ func TestAWaitingEditReplacesOnlyWhatItsPhoneHad(t *testing.T) {
 	back.say(s, report("phone-Ada", "Ada")+strings.Join(waiting, ""))
 	s[1].draws("house", "CLEAR", "GAS")
 	s[1].draws("shed", "GAS")
-	s[1].draws("barn", "CLEAR")
+	s[1].draws("barn", "CLEAR", "NEW")
 	s[1].draws("yard", "CLEAR", "GAS")
 	back.see("house", "GAS")
+	back.hear(`"barn"`, "CLEAR", "NEW")
+	back.say(s, marker("barn", "EMPTY", time.Now()))
+	s[1].draws("barn", "EMPTY")
 }
 
 // Its connection has stalled: it reads nothing, and what it has sent comes late.
@@ -105,14 +108,6 @@ func TestAnEditThatWasHeldUpReplacesNoLaterWord(t *testing.T) {
 	ada.see("house", "GAS")
 	ada.say(s, heldUp)
 	s[1].draws("house", "CLEAR", "GAS")
-}
-
-func TestAProgramThatConnectsForEachEventDisputesNothing(t *testing.T) {
-	s := newStations(t, "ada", "bo")
-	for _, remarks := range []string{"SHUT", "AJAR", "OPEN"} {
-		s[0].connect().say(s, marker("gate", remarks, time.Now()))
-		s[1].draws("gate", remarks)
-	}
 }
 
 // Bug 1263.
@@ -172,16 +167,21 @@ func TestAProgramsEditReplacesTheEarlierWordsThatItsDeviceHad(t *testing.T) {
 	s[0].draws("house", "FIRE")
 }
 
-// Bug 1266.
-func TestAPhoneDoesNotDisputeItself(t *testing.T) {
+// Bugs 1266 and 1298. Only ages order a phone's words across a split, so its quick edit there is disputed.
+func TestAPhoneDisputesItselfOnlyWhereTheAgesShowNoOrder(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	s[1].MoveTo(1)
-	first, now := s[0].connectAs("Medic"), time.Now()
+	first, second, now := s[0].connectAs("Medic"), s[1].connectAs("Medic"), time.Now()
 	first.send(marker("house", "NEW", now), marker("shed", "NEW", now), marker("shed", "REDATED", now))
 	first.settle()
-	s[1].connectAs("Medic").say(s, marker("house", "SEARCHED", now.Add(time.Second)), marker("shed", "SEARCHED", now.Add(time.Second)))
+	time.Sleep(longApart)
+	first.send(marker("barn", "NEW", time.Now()))
+	first.settle()
+	now = time.Now()
+	second.say(s, marker("barn", "SEARCHED", now), marker("house", "SEARCHED", now), marker("shed", "SEARCHED", now))
 	s[0].draws("house", "SEARCHED")
 	s[0].draws("shed", "SEARCHED")
+	s[0].draws("barn", "NEW", "SEARCHED")
 }
 
 // Bug 1267.

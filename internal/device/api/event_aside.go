@@ -14,7 +14,7 @@ import (
 	"example.com/cairn/internal/model/item"
 )
 
-// setAside first stores the TAK word that a write goes over in a further item, if that word has to stay.
+// setAside first stores the TAK word that a write goes over in a further item, if that word has to stay, or else what it replaces beyond a split.
 // It returns the write's answer if that fails, and else no outcome.
 func (s *Server) setAside(r request, write *core.WriteRequest, mayQueue bool) core.WriteResult {
 	aside, isThere := s.wordToSetAside(r, write)
@@ -27,7 +27,7 @@ func (s *Server) setAside(r request, write *core.WriteRequest, mayQueue bool) co
 	began, result := s.device.Time(), core.WriteResult{Outcome: writing.NotSaved, Reason: writing.CatchingUp}
 	var err error
 	switch {
-	case aside.Body == nil:
+	case aside.Body == nil && !aside.Delete:
 	case mayQueue:
 		entry, left, failure := s.outbox.Write(r.Context(), aside)
 		if result, err = entry.Result, failure; err == nil && !left {
@@ -61,23 +61,27 @@ func (s *Server) wordToSetAside(r request, write *core.WriteRequest) (aside core
 	}
 	words := s.wordsAbout(e, write.Name)
 	own := slices.IndexFunc(words, func(w cot.Word) bool { return w.Owner == self && w.Name == write.Name })
-	if own < 0 || len(words) == 1 || words[own].IsRemoved() {
+	if own < 0 {
 		return aside, false
 	}
 	place, body, last, err := s.lastEvent(write)
 	if err == nil {
-		words[own], aside.Body = words[own].With(last), body
+		words[own] = words[own].With(last)
 	} else if len(body) > 0 {
 		return aside, false
 	}
-	if !words[own].Outlasts(cot.WordOf(e, self, ""), words) {
-		return core.WriteRequest{}, false
-	}
-	if aside.Name, aside.Type, isThere = words[own].Aside(words); words[own].Kind == cot.Emergency && len(aside.Body) <= item.MaxUrgentBytes {
-		aside.Type = item.MarkUrgent(aside.Type)
+	if words[own].Outlasts(cot.WordOf(e, self, ""), words) {
+		if aside.Name, aside.Type, isThere = words[own].Aside(words); words[own].Kind == cot.Emergency && len(body) <= item.MaxUrgentBytes {
+			aside.Type = item.MarkUrgent(aside.Type)
+		}
+		if aside.Place, aside.IfAbsent = place, true; err == nil {
+			aside.Body = body
+		}
+	} else {
+		aside.Name, aside.Type = words[own].RestAside(words)
+		aside.Delete, aside.EvenIfUnknown, aside.IfAbsent, isThere = true, true, true, aside.Type == ""
 	}
 	s.makeKey(&aside)
-	aside.Place, aside.IfAbsent = place, true
 	aside.Waited, aside.Trust = s.ageOfLast(write.Name)
 	return aside, isThere
 }

@@ -72,7 +72,7 @@ func (s *Server) discardFurtherOfDropped(name string) {
 		return
 	}
 	for _, entry := range queued {
-		if entry.Write.Subject == name && !entry.Write.Delete && schema.FirstEventName(entry.Write.Name) == name {
+		if entry.Write.Subject == name && !entry.Write.Delete && schema.FirstEventName(entry.Write.Name) == schema.FirstEventName(name) {
 			_, _, _ = s.outbox.Discard(entry.ID) // it may have left by now
 		}
 	}
@@ -85,7 +85,7 @@ func (s *Server) discardFurtherOfDeletion(discarded outbox.Entry) {
 		case entry.ID < discarded.ID:
 		case !discarded.Write.Delete || entry.Write.Name == discarded.Write.Name:
 			return
-		case entry.Write.Delete && entry.Write.Subject == discarded.Write.Name && schema.FirstEventName(entry.Write.Name) == discarded.Write.Name:
+		case entry.Write.Delete && entry.Write.Subject == discarded.Write.Name && schema.FirstEventName(entry.Write.Name) == schema.FirstEventName(discarded.Write.Name):
 			_, _, _ = s.outbox.Discard(entry.ID) // it may have left by now
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/apps/cot"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/model/history"
 	"example.com/cairn/internal/model/item"
 )
 
@@ -78,8 +79,8 @@ func (s *Server) wordsBeside(name string) (words []cot.Word) {
 		if entry.Refused() || schema.EventForAll(w.Name) != schema.EventForAll(name) {
 			continue
 		}
-		waited, _ := entry.Waited(s.device)
-		word := cot.Listed(self, w.Name, item.MediaType(w.Type), entry.Bytes, 0).Aged(waited)
+		waited, trust := entry.Waited(s.device)
+		word := cot.Listed(self, w.Name, item.MediaType(w.Type), entry.Bytes, 0).Aged(waited, trust == history.Measured)
 		if w.Delete {
 			word = word.Removed()
 		} else if e, err := cot.Parse(w.Body); err == nil {

@@ -56,7 +56,7 @@ func isEvent(l core.Listed) bool {
 
 // wordOf reads a body that is here, unless the catalog says enough.
 func (s *Server) wordOf(l core.Listed, hasRivals bool) cot.Word {
-	word := cot.Listed(l.Owner, l.Name, item.MediaType(l.Type), l.Bytes, uint64(l.Version)).Aged(l.Age + item.SameAsOf(l.Type).Earlier)
+	word := cot.Listed(l.Owner, l.Name, item.MediaType(l.Type), l.Bytes, uint64(l.Version)).Aged(l.Age+item.SameAsOf(l.Type).Earlier, !l.AgeAtLeast && !l.AgeGuessed)
 	if l.Deleted {
 		return word.Removed()
 	}

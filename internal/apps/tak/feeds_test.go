@@ -1,0 +1,85 @@
+package tak
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// sayOnce is what a script does: it connects, sends one event, and hangs up.
+func (s *station) sayOnce(text string) {
+	script := s.connect()
+	script.send(text)
+	script.settle()
+	s.hangUp(script)
+}
+
+// Bug 1301.
+func TestAFeedThatConnectsForEachEventLeadsInBoundedRoomAndErasesNoWarning(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	crew := s[1].connectAs("Crew")
+	for level := range 5 * maxFeedWords {
+		switch level {
+		case 3:
+			s[0].sayOnce(emergency("river", "FLOOD", time.Now()))
+		case 2 * maxFeedWords:
+			s[0].sayOnce(marker("gauge", "GAS", time.Now()))
+		}
+		for _, uid := range []string{"gauge", "river"} { // with whole seconds, so many have one time
+			s[0].sayOnce(marker(uid, fmt.Sprint("level ", level, "."), time.Now().Truncate(time.Second)))
+		}
+		crew.see("gauge", fmt.Sprint("level ", level, "."))
+	}
+	merge(0, s...)
+	if items := len(s[1].items()); items > 2*maxFeedWords+1 { // with the crew's card
+		t.Errorf("the feeds have taken %d items", items)
+	}
+	s[1].draws("gauge", "GAS")
+	s[1].draws("river", "FLOOD")
+	crew.see("river", "FLOOD")
+	s[1].connect().hear(`"gauge"`, "GAS")
+}
+
+// Bug 1301.
+func TestAFeedsUpdatesDoNotFillTheChat(t *testing.T) {
+	s := newStations(t, "ada")[0]
+	crew := s.connectAs("Crew")
+	s.sayOnce(marker("gate", "SHUT", time.Now()))
+	s.sayOnce(marker("gate", "AJAR", time.Now()))
+	crew.hear("AJAR", "SHUT")
+	for _, remarks := range []string{"OPEN", "SHUT", "WIDE"} {
+		s.sayOnce(marker("gate", remarks, time.Now()))
+		crew.see("gate", remarks)
+	}
+	if crew.settle(); len(crew.about(noticeMark)) != 1 {
+		t.Errorf("the crew has %d notices", len(crew.about(noticeMark)))
+	}
+	s.sayOnce(emergency("gate", "FIRE", time.Now()))
+	crew.hear("FIRE", "WIDE")
+}
+
+// Bug 1301.
+func TestAnUnnamedScriptTakesAMarkerOffThePhonesButEndsNoEmergency(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	crew := s[1].connectAs("Crew")
+	for _, text := range []string{marker("road", "SHUT", time.Now()), emergency("sos", "TRAPPED", time.Now()), deletion("road", time.Now()), cancellation("sos", time.Now())} {
+		s[0].sayOnce(text)
+	}
+	merge(0, s...)
+	crew.see("road", "t-x-d-d")
+	crew.hear(`"road"`, "Shown: from \"ada\", deleted", "SHUT")
+	crew.hear(`"sos"`, "TRAPPED", "cancelled")
+	crew.see("sos", "TRAPPED")
+	if shown := s[1].features(""); !strings.Contains(shown, "SHUT") || strings.Count(shown, `"cairn_disputed":true`) != 2 {
+		t.Errorf("the map has %s", shown)
+	}
+
+	// One that waits to be sent them names them.
+	script := s[0].connect()
+	script.hear(`"road"`)
+	script.hear(`"sos"`)
+	script.say(s, deletion("road", time.Now()), cancellation("sos", time.Now()))
+	s[1].draws("road")
+	s[1].draws("sos")
+}
