@@ -16,11 +16,13 @@ type copyTally struct {
 	groups                         groups
 	longestOutdated                int // seconds
 	refreshed, refetched, oneGroup ratio
+	wellHeld                       ratio
 	survival                       Survival
 }
 
 func (c *copyTally) visit(it *timeline.Item) {
 	c.countOneGroup(it)
+	c.countWellHeld(it)
 	c.survival.visit(c.t, it)
 	for _, e := range it.Exposures {
 		if e.Span.OnOffer() && record.Ms(e.To*1000) > c.t.MeasureFrom {
@@ -93,6 +95,7 @@ func (c *copyTally) merge(other *copyTally) {
 	c.refreshed.add(other.refreshed)
 	c.refetched.add(other.refetched)
 	c.oneGroup.add(other.oneGroup)
+	c.wellHeld.add(other.wellHeld)
 	c.survival.add(other.survival)
 }
 
@@ -101,5 +104,6 @@ func (c *copyTally) fill(r *Report) {
 	r.Refreshed, r.OutdatedCopies = c.refreshed.shareOr(1), c.refreshed.whole
 	r.Refetched, r.FetchedBytes = c.refetched.share(), c.refetched.whole
 	r.OneGroup, r.SettledVersions = c.oneGroup.share(), c.oneGroup.whole
+	r.FourHolders, r.SavedVersions = c.wellHeld.share(), c.wellHeld.whole
 	r.Survival = c.survival
 }

@@ -40,6 +40,7 @@ var allFigures = []Figure{
 	{"saved_within_5s", "Writes saved in 5 s", "%.1f%%", 100, func(r *Report) float64 { return r.SavedWithin5S }, func(r *Report) int { return r.LinkedWrites }},
 	{"converge_s", "Longest time to converge", "%.0f s", 1, func(r *Report) float64 { return r.ConvergeS }, func(r *Report) int { return r.Trials[check.Saved] }},
 	{"refreshed", "Outdated copies refreshed in 60 s", "%.1f%%", 100, func(r *Report) float64 { return r.Refreshed }, func(r *Report) int { return r.OutdatedCopies }},
+	{"four_holders", "Versions pinned on four devices after 10 s", "%.1f%%", 100, func(r *Report) float64 { return r.FourHolders }, func(r *Report) int { return r.SavedVersions }},
 	{"one_group", "Versions in only one group after 10 min", "%.1f%%", 100, func(r *Report) float64 { return r.OneGroup }, func(r *Report) int { return r.SettledVersions }},
 	{"survival", "Stopped owners' versions on no running device", "%.1f%%", 100, func(r *Report) float64 { return ratio{r.Survival.Gone, r.Survival.Versions}.share() }, func(r *Report) int { return r.Survival.Versions }},
 	{"urgent", "Devices within 8 hops that got an urgent item in 5 s", "%.1f%%", 100, func(r *Report) float64 { return r.Urgent.Reached }, func(r *Report) int { return cmp.Or(r.Urgent, &Urgent{}).Devices }},

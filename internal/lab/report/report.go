@@ -36,6 +36,7 @@ type Report struct {
 	Airtime        map[string]float64 `json:"airtime"`
 	AirLedger      map[string]float64 `json:"air_ledger"`
 	OneGroup       float64            `json:"one_group"`
+	FourHolders    float64            `json:"four_holders"`
 	Urgent         *Urgent            `json:"urgent,omitempty"`
 	Survival       Survival           `json:"survival,omitzero"`
 	check.Result
@@ -64,6 +65,8 @@ type Report struct {
 	OutdatedCopies int `json:"outdated_copies"`
 	// SettledVersions is what OneGroup is a share of. With none, the share is 0.
 	SettledVersions int `json:"settled_versions"`
+	// SavedVersions is the same for FourHolders.
+	SavedVersions int `json:"saved_versions"`
 	// Trials counts the occasions on which each promise could have been broken.
 	Trials map[check.Promise]int `json:"trials_by_promise"`
 	// AirSeconds is the time on the air by kind of frame, summed over all senders.

@@ -94,7 +94,7 @@ func TestFigures(t *testing.T) {
 		MissByReason:  map[string]float64{"no-holder": 1. / 6, "channel-busy": 1. / 6, "late": 1. / 6},
 		MissToldP50Ms: 900, MissToldP90Ms: 5001, MissToldP99Ms: 5001,
 		Within100Ms: 2. / 6, Within1S: 3. / 6, Fresh: 2. / 6, Accessible: 5. / 6,
-		SavedWithin5S: 1. / 2, LinkedWrites: 2, ConvergeS: 7, Refreshed: 1. / 2, OutdatedCopies: 2,
+		SavedWithin5S: 1. / 2, LinkedWrites: 2, ConvergeS: 7, Refreshed: 1. / 2, OutdatedCopies: 2, SavedVersions: 1,
 		Regroups: 1, Refetched: 1. / 2, LargeReads: 2, FirstReads: 4, FetchedBytes: 200_000,
 		Airtime: map[string]float64{"beacon": 0.25, "data": 0.75}, AirSeconds: map[string]float64{"beacon": 1, "data": 3},
 		AirLedger: map[string]float64{"idle": 0.2, "beacon": 0.2, "read": 0.1, "backup": 0.1, "never-read": 0.2, "unfinished": 0.1, "already-held": 0.1},

@@ -52,6 +52,9 @@ func (r *Report) Summary() string {
 	}
 	line("writes", "saved within 5 s %s of %d, converged in %s, refreshed %s of %d copies",
 		r.shown("saved_within_5s"), r.LinkedWrites, r.shown(longest), r.shown("refreshed"), r.OutdatedCopies)
+	if r.SavedVersions > 0 {
+		line("holders", "%s of %d versions were pinned on four devices 10 s after their save", percent(r.FourHolders), r.SavedVersions)
+	}
 	if r.SettledVersions > 0 {
 		line("one group", "%s of %d versions saved over 10 minutes before the end", percent(r.OneGroup), r.SettledVersions)
 	}
