@@ -341,11 +341,14 @@ func (n *Node) wantChunks(w *waiter) {
 	}
 }
 
-// evictFor has copies give way on a full disk, since chunks are not served from memory as a small body is.
+// evictFor has copies, and then thirds, give way on a full disk, since chunks are not served from memory as a small body is.
 func (n *Node) evictFor(f *fetch) {
 	const spare = item.MaxBodyBytes // for the blocks that their files leave unfilled
 	lacks := n.store.Shortfall() + int64(n.chunks.Count(f.parts).Lacking) - n.store.Free()
-	if lacks+spare > 0 && !n.store.Reclaiming() && lacks <= n.evictableBytes() && n.evictCopies(lacks+spare) {
+	if lacks+spare <= 0 || n.store.Reclaiming() {
+		return
+	}
+	if n.keeper.DropThirds(lacks + spare - n.evictableBytes()); lacks <= n.evictableBytes() && n.evictCopies(lacks+spare) {
 		n.store.Reclaim()
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/storage/store"
-	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/noise"
 )
 
@@ -252,7 +251,7 @@ func TestAnOwnerThatIsOffHasNoVersionTakenAbroadAgain(t *testing.T) {
 	s.End()
 }
 
-// What remains of bug 1464. The crew was off, and starts again without the owner.
+// Bug 1464. The crew was off, and starts again without the owner.
 func TestAMeetingTakesAVersionAbroadWhoseOwnerHasStayedOff(t *testing.T) {
 	t.Parallel()
 	sc := unwritten(crew(0, 150_000))
@@ -268,6 +267,5 @@ func TestAMeetingTakesAVersionAbroadWhoseOwnerHasStayedOff(t *testing.T) {
 	}
 	s.RunFor(5 * time.Minute)
 	s.drive(others, mobility.Point{X: 90, Y: -hill.Y})
-	s.T = knownbug.Expect(t, 1464, "it is still not true that the other crew keeps it")
 	s.Within(time.Minute, "the other crew keeps it", func() bool { return s.backupsOn(others...) > 0 })
 }

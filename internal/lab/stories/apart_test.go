@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 // beginPairApart has a version's only two holders part, each with one device that lacks it.
@@ -27,7 +26,6 @@ func TestAVersionWhoseOtherHolderIsLostOutOfReachGetsAnother(t *testing.T) {
 			s := beginPairApart(t)
 			s.Play(c.lost, scenario.Kill, scenario.Wipe)
 			t.Cleanup(s.Close)
-			s.T = knownbug.Always(t, 1443, "it is still not true that the survivor's mate keeps it")
 			s.Within(3*time.Minute, "the survivor's mate keeps it", func() bool { return s.backupsOn(c.mate) == 1 })
 		})
 	}

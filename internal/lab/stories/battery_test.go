@@ -50,12 +50,11 @@ func TestABackupHandsOverForAnOwnerThatIsAway(t *testing.T) {
 	t.Parallel()
 	s := beginUnder(t, "lru", crew(3, 60_000))
 	s.walk(hill, owner)
-	s.RunFor(time.Minute)
-	s.Node(backup).SetBattery(s.Clock(backup), core.Battery{Percent: 40, Left: 20 * time.Minute})
-	if s.RunFor(4 * time.Minute); s.backupsOn(colleague) > 0 {
+	s.Node(backup).SetBattery(s.Clock(backup), core.Battery{Percent: 40, Left: 16 * time.Minute}) // so the story ends before a top-up is due
+	if s.RunFor(55 * time.Second); s.backupsOn(colleague) > 0 {
 		t.Fatal("it handed over too soon")
 	}
-	s.Within(2*time.Minute, "the time has counted down", func() bool { return s.backupsOn(colleague) == 1 })
+	s.Within(40*time.Second, "the time has counted down", func() bool { return s.backupsOn(colleague) == 1 })
 	s.End()
 }
 

@@ -132,15 +132,22 @@ func TestABackupsDiskIsWiped(t *testing.T) {
 func TestABackupIsMerelyOutOfReach(t *testing.T) {
 	t.Parallel()
 	// Under lru nothing is fetched ahead of a read, so any copy would be a needless backup.
-	s := beginUnder(t, "lru", crew(4, 5000, 60_000, 200_000))
-	s.walk(harbour, backup, newcomer)
+	s := beginUnder(t, "lru", unwritten(crew(6, 5000, 60_000, 200_000)))
+	s.walk(hill, 4, 5)
+	s.RunFor(time.Minute)
+	for n, bytes := range []int{5000, 60_000, 200_000} {
+		s.Expect(s.Write(owner, owner, n, bytes), record.Saved)
+		s.awaitFourHolders(n)
+	}
+	s.walk(harbour, backup, newcomer, 4)
+	s.walk(camp, 5)
 	s.RunFor(10 * time.Minute)
-	for _, device := range []int{colleague, newcomer} {
+	for _, device := range []int{4, 5} {
 		if status := s.Status(device); status.Backups+status.Copies > 0 {
 			t.Errorf("device %d was given %d backups and %d copies", device, status.Backups, status.Copies)
 		}
 	}
-	s.walk(camp, backup, newcomer)
+	s.walk(camp, backup, newcomer, 4)
 	s.EndTogether()
 }
 

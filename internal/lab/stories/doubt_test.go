@@ -12,9 +12,9 @@ import (
 func TestADeviceThatNoNewsReachesWithholdsItsCopies(t *testing.T) {
 	t.Parallel()
 	const photo = 1
-	s := begin(t, crew(4, 3000, 3000))
-	s.Place(colleague, hill) // or it might be the third holder, and what is pinned stays listed
-	s.Within(time.Minute, "the newcomer is the third holder", func() bool { return s.Status(newcomer).Backups == 2 })
+	s := begin(t, crew(5, 3000, 3000))
+	s.Place(colleague, hill) // or it might be a third, and what is pinned stays listed
+	s.Within(time.Minute, "the others are the thirds", func() bool { return s.backupsOn(newcomer, newcomer+1) == 4 })
 	s.walk(camp, colleague)
 	s.Get(colleague, note)
 	s.Get(colleague, photo)

@@ -30,6 +30,7 @@ func largeBeyondLink(t *testing.T, bitsPerSecond int, body []byte) story {
 	t.Parallel()
 	sc := twoSites(10, 1000)
 	sc.Links[0].BitsPerS = bitsPerSecond
+	sc.Specials = []scenario.Special{{Device: westVan, CopyBudgetBytes: int64(2*len(body) - 1)}} // so that it is no third
 	s := onDemand(t, sc)
 	s.awaitNews(time.Minute, eastReader, s.saveLarge(body))
 	return s

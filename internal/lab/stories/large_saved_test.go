@@ -37,11 +37,12 @@ func TestALargeBodyIsWholeOnEitherDiskTheMomentItIsSaved(t *testing.T) {
 // A slow card pins copies a few at a time, so the sync of the list does not cover them all.
 func TestAKeeperSyncsTheChunksThatItHadAsCopiesBeforeTheWriteIsSaved(t *testing.T) {
 	t.Parallel()
-	sc, body := crew(3, 1000), noise.Bytes(12_000_000)
+	sc, body := crew(5, 1000), noise.Bytes(12_000_000)
 	sc.Radio.BitsPerS = 12_000_000 // or the copies would be old enough to be synced anyway
 	s := beginUnder(t, "lru", sc)
 	s.walk(harbour, colleague)
 	s.saveLarge(body)
+	s.awaitFourHolders(largeItem)
 	s.walk(hill, owner, colleague)
 	s.expectLarge(body, colleague)
 	if pinned := s.chunkBytes(colleague, store.Pinned); pinned > 0 {

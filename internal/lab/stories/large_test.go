@@ -368,9 +368,10 @@ func TestALargeReadGoesOnFromAnotherHolderAfterARestart(t *testing.T) {
 
 func TestARangeOfALargeBodyFetchesOnlyItsChunks(t *testing.T) {
 	t.Parallel()
-	s := beginUnder(t, "lru", crew(3, 1000)) // so no copy of the version before is to be brought up to date
+	s := beginUnder(t, "lru", crew(5, 1000)) // so no copy of the version before is to be brought up to date
 	s.walk(harbour, colleague)
 	s.saveLarge(noise.Bytes(largeBytes))
+	s.awaitFourHolders(largeItem)
 	s.walk(camp, colleague)
 	c := s.readLarge(colleague, 20*time.Second)
 	c.ReadRequest.Span = sim.Span{700_000, 700_100}

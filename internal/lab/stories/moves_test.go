@@ -5,23 +5,22 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/lab/scenario"
 )
 
-// After a disk is lost nearby, backups move off a burdened member, and that can fill the air for minutes.
+// Backups move off a member whose battery is low, and that can fill the air for minutes.
 
 const moveReader, movedMaps = 4, 150
 
 // beginMoves returns once such moves are under way, with so many notes that the reader lacks.
 func beginMoves(t *testing.T, count, bitsPerS int) (s story, notes []int) {
-	const wiped, writer = 7, 9
+	const writer = 9
 	sc := crew(0)
 	sc.Radio.BitsPerS = bitsPerS
 	addCrew(sc, 10, camp)
 	addMaps(sc, owner, movedMaps)
 	notes = addItems(sc, writer, "notes/", count, 4000)
 	s = beginUnder(t, "lru", sc) // so that nothing is fetched ahead
-	s.Play(wiped, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.warn(10*time.Minute, owner)
 	s.RunFor(15 * time.Second)
 	return s, notes
 }

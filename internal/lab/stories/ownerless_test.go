@@ -57,7 +57,7 @@ func TestARevokedOwnersCopiesAreNotPinnedBesideItsBackups(t *testing.T) {
 	for device := backup; device < devices; device++ {
 		pinned += b.Status(device).Backups
 	}
-	if pinned != 2 {
+	if pinned != 4 { // of the seven that have it
 		t.Errorf("the note is pinned on %d devices", pinned)
 	}
 }
@@ -186,11 +186,11 @@ func TestAMemberThatComesBackFreesItsPins(t *testing.T) {
 	}
 	s.walk(hill, append(slices.DeleteFunc(slices.Clone(stay), func(device int) bool { return s.backupsOn(device) == 0 }), owner, backup)...)
 	before := s.backupsOn(stay...)
-	if sent := s.airOver(40 * time.Minute)["data"]; sent > 0 || s.backupsOn(stay...) != before+2 {
+	if sent := s.airOver(40 * time.Minute)["data"]; sent > 0 || s.backupsOn(stay...) != before+4 {
 		t.Fatalf("%d bytes were sent, and %d pins have become %d", sent, before, s.backupsOn(stay...))
 	}
 	s.walk(camp, upTo(0, 6)...)
-	s.Within(6*time.Minute, "it has three holders at most", func() bool { return s.backupsOn(upTo(0, 6)...) <= 2 })
+	s.Within(6*time.Minute, "it has four holders at most", func() bool { return s.backupsOn(upTo(0, 6)...) <= 3 })
 }
 
 func TestACrewThatDrivesOffAtOnceHasNoCopyPinned(t *testing.T) {

@@ -38,13 +38,14 @@ func TestALargeReadThatLacksRoomIsToldSo(t *testing.T) { // bug 1369
 	for _, short := range []string{"card", "budget"} {
 		t.Run(short, func(t *testing.T) {
 			t.Parallel()
-			sc := crew(2, 1000)
+			sc := crew(4, 1000) // so that the reader is not needed as a holder
 			reader := addCrew(sc, 1, hill)[0]
 			if short == "budget" {
 				sc.Specials = []scenario.Special{{Device: reader, CopyBudgetBytes: 300_000}}
 			}
 			s := beginUnder(t, "lru", sc)
 			s.saveLarge(noise.Bytes(400_000))
+			s.awaitFourHolders(largeItem)
 			s.Place(reader, camp)
 			if s.RunFor(20 * time.Second); short == "card" {
 				s.FillCard(reader)

@@ -139,7 +139,7 @@ func TestABackupIsRolledBackFarAway(t *testing.T) {
 			s.Place(device, harbour.Add(mobility.Point{X: 100 * float64(hops)}))
 		}
 		s.RunFor(time.Minute)
-		if made := s.Status(near).Backups; made > 1 || (made == 1) != rolledBack {
+		if made := s.Counters()["backups_made"]; made > 1 || (made == 1) != rolledBack {
 			t.Errorf("rolled back: %v; new backups: %v; holders: %v", rolledBack, made, s.Holders(note, saved.Version))
 		}
 		s.EndTogether()

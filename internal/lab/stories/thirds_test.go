@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -31,7 +32,19 @@ func (s story) backupsOn(devices ...int) (count int) {
 	return count
 }
 
-func TestAWriteGetsAThirdHolderFromTheSameBroadcast(t *testing.T) {
+func (s story) awaitFourHolders(item int) {
+	s.T.Helper()
+	s.Within(3*time.Minute, "it has four holders", func() bool { return len(s.pinnedOn(item)) == 4 })
+}
+
+// pinnedOn returns the devices whose disks have an item's highest version pinned.
+func (s story) pinnedOn(item int) (devices []int) {
+	all := upTo(0, s.Devices())
+	highest := slices.Max(append(s.pinsOn(item, all...), 0))
+	return slices.DeleteFunc(all, func(device int) bool { return !slices.Contains(s.pinsOn(item, device), highest) })
+}
+
+func TestAWriteGetsFourHoldersFromTheSameBroadcast(t *testing.T) {
 	t.Parallel()
 	const bytes = 200_000
 	s := beginUnder(t, "lru", unwritten(crew(4, bytes))) // so that nothing is fetched ahead
@@ -42,7 +55,7 @@ func TestAWriteGetsAThirdHolderFromTheSameBroadcast(t *testing.T) {
 			t.Errorf("a write of %d bytes took %d of the air", changed, sent)
 		}
 		saved := s.Expect(write, record.Saved)
-		if pins := s.backupsOn(backup, colleague, newcomer); pins != 2 || len(s.Holders(note, saved.Version)) < 3 {
+		if pins := s.backupsOn(backup, colleague, newcomer); pins != 3 || len(s.Holders(note, saved.Version)) < 4 {
 			t.Fatalf("it has %d backups, and is on devices %v", pins, s.Holders(note, saved.Version))
 		}
 	}
@@ -98,7 +111,7 @@ func TestThirdsGiveWayToWritesAndRepairs(t *testing.T) {
 	s.End()
 }
 
-func TestANightWithAllDevicesOffMakesNoBackups(t *testing.T) {
+func TestANightWithAllDevicesOffGivesUpNoPartner(t *testing.T) {
 	t.Parallel()
 	s := beginUnder(t, "lru", crew(4, 5000, 60_000))
 	s.walk(hill, backup, newcomer)
@@ -107,10 +120,10 @@ func TestANightWithAllDevicesOffMakesNoBackups(t *testing.T) {
 		s.setClock(device, 8*time.Hour)
 		s.Play(device, scenario.Start)
 	}
-	if s.RunFor(25 * time.Minute); s.backupsOn(colleague, newcomer) > 0 {
+	if s.RunFor(25 * time.Minute); s.Counters()["backups_made"] > 0 {
 		t.Error("partners that are only out of reach were given up")
 	}
-	s.Within(6*time.Minute, "each has run for half an hour without word", func() bool { return s.backupsOn(colleague, newcomer) == 4 })
+	s.Within(6*time.Minute, "each has run for half an hour without word", func() bool { return s.Counters()["backups_made"] == 4 })
 	s.End()
 }
 
@@ -234,8 +247,8 @@ func TestTheItemsOfADeviceThatDiesBesideItsCrewGetAnotherHolder(t *testing.T) {
 		t.Fatal("the story needs items with two holders")
 	}
 	s.Play(owner, scenario.Kill)
-	s.Within(time.Minute, "both are on two running devices", func() bool { return s.backupsOn(others...) == 2 })
-	if s.RunFor(10 * time.Minute); s.backupsOn(others...) != 2 {
+	s.Within(time.Minute, "both are on two running devices", func() bool { return len(s.pinnedOn(0)) > 2 && len(s.pinnedOn(1)) > 2 })
+	if s.RunFor(10 * time.Minute); s.backupsOn(others...) > 6 { // which makes four running holders of each
 		t.Errorf("%d more pins were made", s.backupsOn(others...))
 	}
 	s.End()

@@ -96,22 +96,28 @@ func TestOutOfReachIsNotLostUntilHalfAnHour(t *testing.T) {
 	c.run(20 * time.Minute)
 	c.devices[0].restart()
 	c.run(9 * time.Minute)
-	c.expectHolders(store.Pinned, "one", 0, 1)
+	if partner := c.devices[0].HeldOf(item.KeyOf("device0", "note")).Partner; partner != c.devices[1].Self {
+		t.Errorf("its partner is %v already", partner)
+	}
 	c.run(2 * time.Minute)
+	if partner := c.devices[0].HeldOf(item.KeyOf("device0", "note")).Partner; partner != c.devices[2].Self {
+		t.Errorf("its partner is still %v", partner)
+	}
 	c.expectHolders(store.Pinned, "one", 0, 1, 2)
 
 	c.devices[1].island = 0
 	c.run(7 * time.Minute)
 	c.expectHolders(store.Pinned, "one", 0, 1, 2)
 
-	// A fourth holder is one too many.
+	// A fifth holder is one too many.
 	c.join("fourth")
-	c.devices[1].island, c.devices[2].island = 1, 2
-	c.run(32 * time.Minute)
-	c.expectHolders(store.Pinned, "one", 0, 1, 2, 3)
-	c.devices[1].island, c.devices[2].island = 0, 0
+	c.join("fifth")
+	c.devices[1].island, c.devices[2].island, c.devices[4].island = 1, 2, 2
+	c.run(35 * time.Minute)
+	c.expectHolders(store.Pinned, "one", 0, 1, 2, 3, 4)
+	c.devices[1].island, c.devices[2].island, c.devices[4].island = 0, 0, 0
 	c.run(7 * time.Minute)
-	if got := c.holders(store.Pinned, "one"); len(got) != 3 {
+	if got := c.holders(store.Pinned, "one"); len(got) != 4 {
 		t.Errorf("after the return it is pinned on %v", got)
 	}
 }

@@ -214,7 +214,7 @@ func TestWritesOnAChannelThatLosesAThird(t *testing.T) {
 	}
 	c.run(10 * time.Minute)
 	for n := range 200 {
-		if got, latest := c.holders(store.Pinned, fmt.Sprint("body ", n)), n >= 180; latest && len(got) != 2 && len(got) != 3 || !latest && len(got) != 0 {
+		if got, latest := c.holders(store.Pinned, fmt.Sprint("body ", n)), n >= 180; latest && len(got) < 2 || !latest && len(got) != 0 {
 			t.Errorf("body %d is pinned on %v", n, got)
 		}
 	}

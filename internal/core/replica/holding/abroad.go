@@ -14,7 +14,7 @@ import (
 )
 
 // A crew fails together, so an owner has each version pinned abroad too: on a device that has not lately been of its group.
-// If the owner has dropped out, another holder does that for its new versions.
+// If the owner has dropped out or is away, another holder does that for its new versions.
 // That is a third like any other, but mostly out of reach. So it keeps quiet until it has word of a loss.
 
 const (
@@ -53,7 +53,7 @@ func (s *spread) isBacklog(b store.Body) bool {
 // answersFor reports whether it falls to this device to take a version abroad.
 func (s *spread) answersFor(b store.Body) bool {
 	owner := s.Store.Entry(b.Index).OwnerID
-	if owner == s.Self || !s.ownerless.absences.isDropped(owner) {
+	if owner == s.Self || !s.ownerless.absences.isDropped(owner) && (s.shelf.isAbroad(owner) || !s.isAway(owner)) {
 		return owner == s.Self
 	}
 	leads := func(f fellow) bool { return f.id != owner && !s.goesBefore(f.id, owner) }
@@ -104,11 +104,10 @@ func (s *spread) standsInAbroad(holder item.DeviceID, i store.Index, version ite
 		!s.Store.WasDeleted(i, version) && s.isOnlyAtHome(s.HeldOf(s.KeyOf(i)))
 }
 
-// holderOf describes another holder of a body. To a third abroad, mere silence of the owner's crew is how a meeting ends,
-// unless a disk has lately been lost nearby.
+// holderOf describes another holder of a body. To a third abroad, mere silence of the owner's crew is how a meeting ends.
 func (s *spread) holderOf(b store.Body, id item.DeviceID) aim.Holder {
 	h := s.burdens.holder(id)
-	if h.Standing == aim.Silent && !s.burdens.wary() && s.shelf.isAbroad(id) && !s.shelf.isNeededHere(b) {
+	if h.Standing == aim.Silent && s.shelf.isAbroad(id) && !s.shelf.isNeededHere(b) {
 		h.Standing = aim.Sound
 	}
 	return h

@@ -113,5 +113,5 @@ func (h *Holder) Gone(now time.Duration, id item.DeviceID) bool {
 func (h *Holder) OwnerMayLack(now time.Duration, i store.Index) bool {
 	owner := h.Store.Entry(i).OwnerID
 	_, lostAt := h.Host.Starts(owner)
-	return owner != h.Self && now < lostAt+waryFor && !h.Host.Lists(owner, i)
+	return owner != h.Self && now < lostAt+latelyFor && !h.Host.Lists(owner, i)
 }

@@ -216,7 +216,7 @@ func (au *auditor) hearVerdict(m *Heard) {
 				named = readFellows(&m.Reader, au.Now)
 			}
 			if m.OK() {
-				au.takeFellows(b, fellow{id: m.From, disk: answerer.Disk, at: au.Now}, named)
+				au.takeFellows(b, fellow{id: m.From, disk: answerer.Disk, at: au.Now, firm: true}, named)
 			}
 		}
 		if v&Show != 0 && m.From == au.Store.Entry(b.Index).OwnerID && a.showing == nil {

@@ -9,17 +9,12 @@ import (
 )
 
 const (
-	// waryFor is how long a lost disk makes another nearby seem likely.
-	waryFor = 10 * time.Minute
-	// Until then a silence must last hushedFor to count, since most are only lost beacons.
+	// latelyFor is how long a lost disk or a missing device bears on what is done nearby.
+	latelyFor = 10 * time.Minute
+	// A silence must last hushedFor to count, since most are only lost beacons.
 	hushedFor = 30 * time.Second
 	// toldFor is a little longer than the time between two beacons.
 	toldFor = 10 * time.Second
-	// mostDebt is the air that the repair of one disk may take, but for large versions. A survivor beside two busy senders
-	// that it cannot hear gets a third of the channel.
-	mostDebt = RepairWithin / 3
-	// Beyond crowd neighbours, that debt waits until their crews part.
-	crowd = 64
 	// burdenUnit is the step in which beacons tell a burden.
 	burdenUnit = 100_000
 	// One beacon in slowEvery tells what changes slowly.
@@ -31,38 +26,30 @@ const (
 // burdens knows what the loss of each disk nearby would take to repair, and how likely that is.
 type burdens struct {
 	*Device
-	shelf        *Shelf
-	told         map[item.DeviceID]burden
-	exposed      map[item.DeviceID]int // bytes that only this device and that partner have
-	total        int                   // of those
-	overdrawn    bool                  // by those, see mostDebt
-	atHome       Amount                // versions that it answers for, and that no other crew is known to keep
-	beacons      int                   // sent
-	toldFree     int64                 // the room for repairs that they last told
-	heaviest     int                   // that a neighbour has lately told
-	heaviestAt   time.Duration
-	endsAt       time.Duration                   // this device's, see Holder.EndsAt
-	placedAt     map[item.DeviceID]time.Duration // when each was last overheard to find a holder for a version that is here
-	lowSince     time.Duration                   // when it last counted as sound
-	leaving      func() bool                     // it may soon be switched off, or cannot keep what it is given
-	lostNearbyAt time.Duration                   // when a neighbour or partner was last found to have lost a disk
-	shiftEnds    bool                            // see shift.go
-	reliefFrom   time.Duration                   // those that have started later will outlast it
+	shelf      *Shelf
+	told       map[item.DeviceID]burden
+	atHome     Amount                          // versions that it answers for, and that no other crew is known to keep
+	beacons    int                             // sent
+	toldFree   int64                           // the room for repairs that they last told
+	endsAt     time.Duration                   // this device's, see Holder.EndsAt
+	placedAt   map[item.DeviceID]time.Duration // when each was last overheard to find a holder for a version that is here
+	lowSince   time.Duration                   // when it last counted as sound
+	leaving    func() bool                     // it may soon be switched off, or cannot keep what it is given
+	shiftEnds  bool                            // see shift.go
+	reliefFrom time.Duration                   // those that have started later will outlast it
 }
 
 // burden is what a neighbour's latest beacon said of its disk.
 type burden struct {
-	bytes     int // that its loss would leave on one device
-	exposed   int // of those, on this one
-	overdrawn bool
-	pinned    int           // that it has, less those whose partner is this one
-	shared    int           // those
-	silentAt  time.Duration // when it is overdue, unless it may just have walked away
+	pinned   int           // that it has, less those whose partner is this one
+	shared   int           // those
+	silentAt time.Duration // when it is overdue, unless it may just have walked away
 
 	atHome     Amount // as in burdens
 	room       int64  // within the backups' share, rounded up; 0 until it has been told
 	free       int64  // for repairs, rounded down
 	roomAbroad int64  // for other crews' versions
+	roomy      bool   // see Shelf.isRoomy
 	low        bool
 	leaving    bool          // as in burdens
 	endsAt     time.Duration // if it is low
@@ -74,15 +61,13 @@ type burden struct {
 }
 
 func newBurdens(s *Shelf) *burdens {
-	return &burdens{Device: s.Device, shelf: s, told: map[item.DeviceID]burden{}, exposed: map[item.DeviceID]int{}, lostNearbyAt: wire.LongAgo, endsAt: wire.Never, lowSince: s.Now, placedAt: map[item.DeviceID]time.Duration{}}
+	return &burdens{Device: s.Device, shelf: s, told: map[item.DeviceID]burden{}, endsAt: wire.Never, lowSince: s.Now, placedAt: map[item.DeviceID]time.Duration{}}
 }
 
-// AppendBeacon tells how much would have to be sent if this disk were lost, and how much is pinned on it for good.
+// AppendBeacon tells how much is pinned on this disk for good.
 // Now and then, and always if either is near its end, it adds its battery's time, how long it has run and its room for backups and repairs, with what would be lost with its crew, and whether it is leaving.
 func (h *Holder) AppendBeacon(w *wire.Writer) {
-	w.Uint(uint64(h.Shelf.burdens.total / burdenUnit))
 	w.Uint(uint64(h.Shelf.boundBytes() / burdenUnit))
-	WriteFlag(w, h.Shelf.burdens.overdrawn)
 	bs, room := h.Shelf.burdens, max(h.Shelf.backupAllowance()-h.Shelf.backupBytes(), 0)
 	shrunk := h.Shelf.roomForRepairs() < bs.toldFree-h.reserve/4 // a beacon that leaves the room out says that it stands
 	if bs.beacons++; bs.beacons%slowEvery == 1 || shrunk || bs.isLow() || bs.leaving() || room < max(h.reserve, h.Shelf.backupAllowance()/2) {
@@ -93,6 +78,7 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 		w.Uint(uint64(min(max(h.Shelf.roomForThirds(true), 0)/roomUnit, maxTold)))
 		w.Uint(uint64(min((h.Now-h.StartedAt)/runningUnit, longestRun)))
 		WriteFlag(w, bs.leaving())
+		WriteFlag(w, h.Shelf.isRoomy())
 		bs.toldFree = h.Shelf.roomForRepairs()
 		w.Uint(uint64(min(bs.toldFree/roomUnit, maxTold)))
 	}
@@ -101,14 +87,14 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 // ReadBeacon takes a neighbour's. overdue is when the lack of any further word would be a sign of trouble, or wire.Never.
 func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Duration) {
 	bs := h.Shelf.burdens
-	bytes, pinned := burdenUnit*int(r.Uint(1<<20)), burdenUnit*int(r.Uint(1<<20))
+	pinned := burdenUnit * int(r.Uint(1<<20))
 	was, known := bs.told[from]
-	b := burden{bytes: bytes, overdrawn: ReadFlag(r), exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], shared: h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now, saidAt: h.Now}
-	if b.atHome, b.room, b.free, b.roomAbroad, b.startedAt = was.atHome, was.room, was.free, was.roomAbroad, was.startedAt; r.More() {
+	b := burden{pinned: pinned - h.Shelf.sharedBytes()[from], shared: h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now, saidAt: h.Now}
+	if b.atHome, b.room, b.free, b.roomAbroad, b.roomy, b.startedAt = was.atHome, was.room, was.free, was.roomAbroad, was.roomy, was.startedAt; r.More() {
 		b.readEnd(r, h.Now)
 		b.atHome, b.room = Amount{int(r.Uint(maxTold)), atHomeUnit * int64(r.Uint(maxTold))}, roomUnit*int64(r.Uint(maxTold))
 		b.roomAbroad, b.startedAt = roomUnit*int64(r.Uint(maxTold)), h.Now-runningUnit*time.Duration(r.Uint(longestRun))
-		b.leaving, b.free = ReadFlag(r), roomUnit*int64(r.Uint(maxTold))
+		b.leaving, b.roomy, b.free = ReadFlag(r), ReadFlag(r), roomUnit*int64(r.Uint(maxTold))
 	}
 	if !r.OK() {
 		return
@@ -117,9 +103,6 @@ func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Dur
 	}
 	h.noteTold(from, b)
 	h.Placer.heedRoom(from, was.free, b.free)
-	if bs.watch(from); bytes >= bs.heaviest || h.Now > bs.heaviestAt+toldFor {
-		bs.heaviest, bs.heaviestAt = bytes, h.Now
-	}
 }
 
 func (h *Holder) noteTold(from item.DeviceID, b burden) {
@@ -129,14 +112,6 @@ func (h *Holder) noteTold(from item.DeviceID, b burden) {
 	}
 	SetBounded(told, from, b)
 }
-
-// watch takes note if a device has lost a disk.
-func (bs *burdens) watch(id item.DeviceID) {
-	_, lostAt := bs.Host.Starts(id)
-	bs.lostNearbyAt = max(bs.lostNearbyAt, lostAt)
-}
-
-func (bs *burdens) wary() bool { return bs.Now < bs.lostNearbyAt+waryFor || bs.shiftEnds }
 
 // pinned is what a neighbour last told, with what this device has since given it or taken from it.
 func (bs *burdens) pinned(id item.DeviceID) int {
@@ -152,12 +127,6 @@ func (bs *burdens) free(id item.DeviceID) int64 {
 // isLarge reports whether a neighbour has room for twice this device's budget, as a vehicle or a base may.
 func (bs *burdens) isLarge(id item.DeviceID) bool { return bs.told[id].room/2 >= bs.budget }
 
-// air is what a partner's loss would take. Its other partners are taken to have got as far as this device since it last told.
-func (bs *burdens) air(id item.DeviceID) time.Duration {
-	b := bs.told[id]
-	return bs.airtime(int(float64(b.bytes) * min(float64(bs.exposed[id])/float64(max(b.exposed, 1)), 1)))
-}
-
 // silent reports whether a device that stood close by is overdue, and no word of it has come through others either.
 func (bs *burdens) silent(id item.DeviceID) bool {
 	b, known := bs.told[id]
@@ -165,7 +134,7 @@ func (bs *burdens) silent(id item.DeviceID) bool {
 		return false
 	}
 	last, _, _, _ := bs.Host.Word(id)
-	return last < b.silentAt && bs.Now > last+askLapse && (bs.wary() || bs.Now > last+hushedFor)
+	return last < b.silentAt && bs.Now > last+askLapse && (bs.shiftEnds || bs.Now > last+hushedFor)
 }
 
 // standing says how far a holder can be counted on, by what its beacons have shown.

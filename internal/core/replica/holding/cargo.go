@@ -130,7 +130,7 @@ func (s *Shelf) loadHandedOver() {
 func (s *Shelf) reviewHandedOver() {
 	for _, m := range []marks{s.extra, s.third, s.fast} {
 		for id := range m.has {
-			if s.Find(id).Role != store.Pinned {
+			if b := s.Find(id); b.Role != store.Pinned && (b.Version == 0 || !s.Store.Writing(b.Index)) { // or a full disk may yet bring the pin back
 				m.set(id, false)
 			}
 		}

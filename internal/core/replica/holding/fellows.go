@@ -16,7 +16,7 @@ import (
 const (
 	fellowNotes = "fellows/"
 	// maxFellows are known of one version, and toldFellows of its holders are named in a message.
-	maxFellows, toldFellows = 3, 2
+	maxFellows, toldFellows = 4, 3
 	// When a fellow is lost, the partner has answersIn to be heard of. That is the longest time between two beacons.
 	answersIn = 8 * time.Second
 )
@@ -27,6 +27,8 @@ type fellow struct {
 	disk   uint32        // or 0
 	at     time.Duration // when it was last said to have the version
 	lostAt time.Duration // when this device learned that it has not, or 0
+	// firm says that it is one of the two partners, and so will not give way as a third may.
+	firm bool
 }
 
 type fellowship struct {
@@ -57,15 +59,24 @@ func loadFellows(d *Device) *fellows {
 
 func writeFellows(w *wire.Writer, list []fellow) {
 	w.Uint(uint64(len(list)))
-	for _, f := range list {
+	var firm byte
+	for n, f := range list {
 		w.Fixed(uint64(f.id), 4)
-		w.Fixed(uint64(f.disk), 4)
+		if w.Fixed(uint64(f.disk), 4); f.firm {
+			firm |= 1 << n
+		}
 	}
+	w.Byte(firm)
 }
 
+// readFellows finds none firm in the notes of earlier releases, which end before that byte.
 func readFellows(r *wire.Reader, at time.Duration) (list []fellow) {
 	for range r.Uint(maxFellows) {
 		list = append(list, fellow{id: item.DeviceID(r.Fixed(4)), disk: uint32(r.Fixed(4)), at: at})
+	}
+	firm := r.Byte()
+	for n := range list {
+		list[n].firm = firm>>n&1 != 0
 	}
 	return list
 }
@@ -107,7 +118,7 @@ func (fs *fellows) set(b store.Body, list []fellow) {
 	was, key := fs.byItem[b.Index], fs.KeyOf(b.Index)
 	list = slices.DeleteFunc(list, func(f fellow) bool { return f.id == fs.Self || f.id == b.Partner })
 	fs.byItem[b.Index] = fellowship{b.Version, list}
-	if was.version == b.Version && slices.EqualFunc(was.list, list, func(f, g fellow) bool { return f.id == g.id && f.disk == g.disk }) && len(list) > 0 {
+	if was.version == b.Version && slices.EqualFunc(was.list, list, func(f, g fellow) bool { return f.id == g.id && f.disk == g.disk && f.firm == g.firm }) && len(list) > 0 {
 		return
 	}
 	if fs.Store.SetNote(NoteName(fellowNotes, VersionID{key, was.version}), nil); len(list) == 0 {
@@ -146,6 +157,7 @@ func (s *Shelf) noteFellow(b store.Body, id item.DeviceID) {
 	}
 	list, noted := slices.Clone(s.fellows.all(b)), s.fellowNow(id)
 	if n := slices.IndexFunc(list, func(f fellow) bool { return f.id == id }); n >= 0 {
+		noted.firm = list[n].firm && !s.fellows.isLost(list[n])
 		list[n] = noted
 	} else if len(list) < maxFellows {
 		list = append(list, noted)
@@ -173,7 +185,7 @@ func (s *Shelf) others(b store.Body) (others []fellow) {
 func (s *Shelf) tellFellows(w *wire.Writer, b store.Body, to item.DeviceID) {
 	var lasting, rest []fellow
 	for _, f := range s.others(b) {
-		if f.id != to && (f.id == b.Partner || s.lasts(f)) {
+		if f.firm = f.id == b.Partner; f.id != to && (f.firm || s.lasts(f)) {
 			lasting = append(lasting, f)
 		} else if f.id != to {
 			rest = append(rest, f)
@@ -192,14 +204,26 @@ func (s *Shelf) overhearStored(m Heard) {
 		if s.confirm(b, m.From, countedOn); countedOn {
 			SetBounded(s.burdens.placedAt, m.To, s.Now)
 		}
+		if m.More() && s.isThird(b) { // only a partner sends a tag
+			s.fellows.notePartners(b, m.From, m.To)
+		}
 	}
+}
+
+// notePartners takes note of the two that now count on each other.
+func (fs *fellows) notePartners(b store.Body, pair ...item.DeviceID) {
+	list := slices.Clone(fs.all(b))
+	for n := range list {
+		list[n].firm = slices.Contains(pair, list[n].id)
+	}
+	fs.set(b, list)
 }
 
 // watchFellows acts on lost ones. Whatever has cost a holder here may have cost another elsewhere,
 // so a partner that has not been heard of since is not counted on, and the version is repaired.
 func (s *spread) watchFellows() {
 	for i, known := range s.shelf.fellows.byItem {
-		if held, _ := s.Store.Held(i); held.Role != store.Pinned {
+		if held, _ := s.Store.Held(i); held.Role != store.Pinned && !s.Store.Writing(i) {
 			s.shelf.fellows.set(store.Body{Index: i, Version: known.version}, nil)
 		}
 	}

@@ -39,6 +39,7 @@ func (in *intake) gather(v *reservation, list *item.Sealed) {
 	v.stage = awaitingChunks
 	g := &gathering{reservation: v, list: list, claim: in.Chunks.Claim(chunks.Parts(list), chunks.Pinned), since: in.Now}
 	in.gatherings = append(in.gatherings, g)
+	in.Chunks.Release(v.heard)
 	in.Chunks.VerifyParts(g.claim.Parts, g.since, store.Awaited)
 	in.WakeBy(in.Now)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/replica/chunks"
 	"example.com/cairn/internal/core/replica/holding/life"
 	"example.com/cairn/internal/model/history"
 	"example.com/cairn/internal/model/item"
@@ -40,7 +41,8 @@ type intake struct {
 type stage byte
 
 const (
-	reserved stage = iota
+	reserved  stage = iota
+	listening       // an offer to another device has named this one
 	collecting
 	awaitingChunks
 	inConvoy
@@ -64,9 +66,10 @@ type reservation struct {
 	session uint32 // of its sender, as far as this device had word
 	version item.Version
 	timing  history.Timing
-	pulled  item.Key     // the item's key, or its parcel's
-	commit  *item.Commit // of what is in the parcel
-	fellows []fellow     // of a third
+	pulled  item.Key      // the item's key, or its parcel's
+	commit  *item.Commit  // of what is in the parcel
+	fellows []fellow      // of a third
+	heard   *chunks.Claim // what has been overheard of a large version
 }
 
 func newIntake(s *Shelf) *intake {
@@ -175,6 +178,10 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 // isSpare reports whether the version has two holders that last. Any other gets the room of a repair, whatever its motive.
 func (v *reservation) isSpare() bool { return v.motive == forThird && v.terms&termNeeded == 0 }
 
+func (v *reservation) isLastThird() bool {
+	return v.motive == forThird && v.terms&^termIfHeard == 0 && len(v.fellows) >= safeThirds
+}
+
 // isCountedOn reports whether its sender is short of sound holders, see reliance.go.
 func (v *reservation) isCountedOn() bool {
 	return v.motive != forThird || v.terms&(termNeeded|termAtRisk) != 0
@@ -244,15 +251,20 @@ func (in *intake) refuse(v *reservation, why refusal) {
 }
 
 func (in *intake) release(v *reservation) {
-	if in.reservations = Without(in.reservations, v); v.stage == collecting {
+	in.reservations = Without(in.reservations, v)
+	in.abandon(v)
+}
+
+func (in *intake) abandon(v *reservation) {
+	if in.Chunks.Release(v.heard); v.stage == collecting {
 		in.Emit(Abandon{v.pulled})
 	}
 }
 
 func (in *intake) step() {
 	in.reservations = slices.DeleteFunc(in.reservations, func(v *reservation) bool {
-		if in.Now >= v.lapses && v.stage == collecting {
-			in.Emit(Abandon{v.pulled})
+		if in.Now >= v.lapses {
+			in.abandon(v)
 		}
 		return in.Now >= v.lapses
 	})
@@ -262,13 +274,19 @@ func (in *intake) step() {
 
 func (in *intake) hearOffer(m *Heard) {
 	ticket, version, timing := m.Fixed(8), ReadVersion(&m.Reader), in.readTiming(&m.Reader)
-	v := in.reservationOf(m)
-	if !m.OK() || version == 0 {
+	v := cmp.Or(in.reservationOf(m), in.namedBy(m.From, ticket))
+	if readNamed(&m.Reader); !m.OK() || version == 0 {
 		return
 	}
 	if v == nil || v.ticket != ticket {
 		in.refuse(&reservation{from: m.From, token: m.Token}, refuseUnknownTicket)
 		return
+	}
+	if v.stage == listening {
+		if v.stage, v.token = reserved, m.Token; !in.hasMostOf(v, VersionID{v.key, version}) || in.refusalOf(v, version) != 0 {
+			in.refuse(v, refuseNotNow)
+			return
+		}
 	}
 	if v.lapses = in.Now + max(offerLapse, v.motive.patience()*3/2); v.stage == reserved {
 		_, _, v.session, _ = in.Host.Word(v.from)
@@ -276,6 +294,10 @@ func (in *intake) hearOffer(m *Heard) {
 			v.pulled, v.commit = item.Key(m.Fixed(8)), in.readCommit(&m.Reader)
 		} else if v.motive == forThird {
 			v.fellows = readFellows(&m.Reader, in.Now)
+		}
+		if v.isLastThird() && !in.shelf.isRoomy() && !in.shelf.Bound(in.shelf.Find(VersionID{v.key, version})) { // its beacon was out of date
+			in.refuse(v, refuseNotNow)
+			return
 		}
 	}
 	if !in.wants(v) {

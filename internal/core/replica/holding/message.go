@@ -19,7 +19,7 @@ const (
 	OpAsk          Op = iota + 1 // key, version (0 if not yet signed), size, motive, terms, perhaps fresh bytes: is there room?
 	opAccept                     // ticket, highest version known, wall clock: room is reserved
 	opRefuse                     // refusal
-	OpOffer                      // ticket, version, timing, and a third's fellows or a parcel's key and commit: come and get it
+	OpOffer                      // ticket, version, timing, the members that it names, and a third's fellows or a parcel's key and commit: come and get it
 	opWorking                    // the body is being collected
 	OpStored                     // version, session, disk, whether it is to be switched off, key, whether it is counted on, perhaps a tag: it is synced here
 	OpClaim                      // whether to claim back, then the key, version and line of each body held
@@ -83,6 +83,9 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 	if head.Op == OpStored && head.To != h.Self && from != h.Self {
 		h.Now = now
 		h.Shelf.overhearStored(head)
+	} else if head.Op == OpOffer && head.To != h.Self && from != h.Self {
+		h.Now = now
+		h.Intake.overhearOffer(head)
 	}
 	if !head.OK() || from == h.Self || head.To != h.Self && head.To != Anyone && head.Op != opMove {
 		return false

@@ -26,11 +26,10 @@ type Placing struct {
 	Write     bool          // its owner has signed it, or may have to sign it again
 	Awaited   bool          // by a client
 	Idle      bool          // it is to take only air that nobody else wants
-	Yields    bool          // it pauses for a read that may wait long
 	Reads     float32       // unless 0, it ranks among copies as if it saved so many
 	Queued    bool          // its request stands, though it is not repeated
 	Since, By time.Duration // By is wire.Never if nothing is promised
-	Risk      time.Duration // if its partner is silent, the air that the loss would take
+	Risk      time.Duration // if it may be about to lose its holders, its rank among such
 }
 
 // Placings lists what needs the air now.
@@ -42,13 +41,13 @@ func (h *Holder) Placings() iter.Seq[Placing] {
 			}
 		}
 		for _, p := range h.spread.underWay {
-			placing := Placing{Key: p.Staged.Key(), Bytes: p.Size, Queued: h.Placer.WaitsForAir(p), Yields: p.need.Debt, By: wire.Never}
+			placing := Placing{Key: p.Staged.Key(), Bytes: p.Size, Queued: h.Placer.WaitsForAir(p), By: wire.Never}
 			if b := h.Shelf.Find(h.idOf(p.body)); b.Partner == 0 {
 				placing.Since, placing.By = b.Since, b.Since+RepairWithin
 			} else if p.Motive == forDisplaced { // its owner may be waiting to put it back on top
 				placing.Write, placing.Since, placing.By = true, p.Began, p.Began+WriteWithin
 			} else if p.need.Pace == aim.Soon {
-				placing.Risk, placing.Since, placing.By = max(p.need.Burden, leastRisk), p.Began, p.Began // the loss may show at any moment
+				placing.Risk, placing.Since, placing.By = max(p.need.Race, leastRisk), p.Began, p.Began // the loss may show at any moment
 			} else if p.need.Pace == aim.Fair {
 				placing.Reads = fairReads
 			} else if p.Motive == forThird {

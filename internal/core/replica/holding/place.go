@@ -109,6 +109,7 @@ type Placement struct {
 	sendAt     time.Duration
 	Refused    bool            // for lack of room, in any round
 	Unanswered bool            // by some peer, in any round
+	named      []item.DeviceID // beside the peer, see named.go
 	Offered    []item.DeviceID // peers that may have stored it
 
 	askAt, askUntil time.Duration // see AskIfStored; 0 until then
@@ -172,7 +173,7 @@ func (pl *Placer) End(p *Placement) {
 	if delete(pl.active, p.token); p.Staged == nil {
 		return
 	}
-	if p.needsStaging() {
+	if pl.noteNamed(p); p.needsStaging() {
 		pl.Emit(Unstage{p.Staged.Key()})
 	}
 	b, _ := pl.Store.Body(p.body.Index, p.body.Version)
@@ -210,6 +211,9 @@ func (pl *Placer) Advance(p *Placement) bool {
 		return false
 	}
 	firstOffer := p.Ticket != 0 && !slices.Contains(p.Offered, p.peer)
+	if firstOffer {
+		pl.nameMembers(p)
+	}
 	if pl.say(pl.request(p), p.Awaited); firstOffer && p.Motive == ForWrite {
 		pl.Emit(Push{VersionID{p.Key, p.body.Version}, p.peer, slices.Contains(p.Preferred, p.peer)})
 	}
@@ -320,7 +324,7 @@ func (pl *Placer) request(p *Placement) []byte {
 	w.Fixed(p.Ticket, 8)
 	WriteVersion(&w, p.body.Version)
 	pl.WriteTiming(&w, pl.shelf.Timing(p.body))
-	if p.Motive == forThird {
+	if p.writeNamed(&w); p.Motive == forThird {
 		pl.shelf.standFast(p.body) // its taker will give way on the word of this device
 		pl.shelf.tellFellows(&w, p.body, p.peer)
 	} else if p.head != nil {
@@ -365,6 +369,7 @@ func (pl *Placer) engage(p *Placement, id item.DeviceID, peers []Peer) {
 		p.retries *= 2 // it may be the only stranger with room, and the meeting may not outlast abroadRest
 	}
 	p.retries += int(findPeer(peers, id).RoundTrip / (SlowestRetry / 2))
+	pl.takeTicket(p)
 }
 
 func (pl *Placer) NextRound(p *Placement) {

@@ -52,7 +52,9 @@ func (s *Shelf) lasts(f fellow) bool { return s.relianceOn(f, s.StartedAt) != go
 // stays reports whether this device counts, and so may tell others that it does.
 func (s *Shelf) stays() bool { return s.relianceOn(fellow{id: s.Self}, s.Now) == stays }
 
-func partnerOf(b store.Body) fellow { return fellow{id: b.Partner, disk: b.PartnerDisk, at: b.Since} }
+func partnerOf(b store.Body) fellow {
+	return fellow{id: b.Partner, disk: b.PartnerDisk, at: b.Since, firm: true}
+}
 
 // A third gives way untold, so a fellow may be none any more. That matters once one of the partners will not last.
 // From then on a fellow must confirm its pin, and one that is asked gives way only on later word from both partners.

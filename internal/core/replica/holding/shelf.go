@@ -55,7 +55,8 @@ type record struct {
 	confirmed []fellow        // see reliance.go
 	checking  time.Duration   // since when, see checkForLowPartners; wire.Never once it is found sound
 	heldBack  []item.DeviceID // see memory.go
-	askedAt   time.Duration   // when a holder that was short of others last asked for it
+	named     naming
+	askedAt   time.Duration // when a holder that was short of others last asked for it
 }
 
 func newShelf(d *Device, notices *notices) *Shelf {

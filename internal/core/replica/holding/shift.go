@@ -26,7 +26,7 @@ const (
 func (bs *burdens) watchShift(peers []Peer) {
 	var starts []time.Duration
 	for id, b := range bs.told {
-		if b.room > 0 && bs.Now < b.heardAt+waryFor && bs.silence(id) == aim.Missing {
+		if b.room > 0 && bs.Now < b.heardAt+latelyFor && bs.silence(id) == aim.Missing {
 			starts = append(starts, b.startedAt)
 		}
 	}

@@ -37,7 +37,7 @@ const (
 	// smallPerRepair bodies that fit in a frame count as one: they wait for their handshakes, which share frames, and not for the air.
 	smallPerRepair = 9
 	// repairRest keeps a body that nobody would take from holding up the others.
-	repairRest = 5 * time.Second
+	repairRest, topUpRest = 5 * time.Second, 30 * time.Second
 	// RedirectAfter lets a transfer end that the neighbours have only just overheard.
 	RedirectAfter = 5 * time.Second
 )
@@ -56,6 +56,7 @@ type spread struct {
 	handover  *handover
 
 	peers      []Peer                       // as of the last review
+	members    []Peer                       // of those, the ones that could top up any version
 	strangers  []item.DeviceID              // of those, see findStrangers
 	seenAbroad map[store.Index]item.Version // those that another crew has had a copy of
 	firstStart time.Duration
@@ -115,6 +116,7 @@ func (s *spread) review() {
 		s.burdens.lowSince = s.Now
 	}
 	s.findStrangers()
+	s.members = slices.DeleteFunc(slices.Clone(s.peers), func(peer Peer) bool { return !s.placer.mayTopUp(peer, aim.Safe) || s.placer.isShort(peer.ID) })
 	s.watchFellows()
 	s.shelf.checkForLowPartners()
 	s.surveys.forgetOld()
@@ -163,7 +165,6 @@ func (s *spread) begin(jobs []job) {
 // reconsider gives the placements under way their present pace, and ends the thirds that are needless or get no air.
 func (s *spread) reconsider(channel Channel) {
 	for _, p := range s.underWay {
-		was := p.need.Pace
 		if b := s.shelf.Find(s.idOf(p.body)); s.shelf.Bound(b) && p.need.Abroad && s.need(b).Pace <= aim.Fair {
 			p.need = s.needAbroad(b)
 		} else if p.need.Abroad { // there is something more pressing
@@ -176,8 +177,6 @@ func (s *spread) reconsider(channel Channel) {
 		case p.need.Step != aim.Third:
 			s.end(p)
 		case p.need.Pace != aim.Idle:
-		case was == aim.Ahead: // burdens are told too seldom to stop for
-			p.need.Pace = was
 		case channel != Spare && s.Now > p.Began+spareFor && s.placer.WaitsForAir(p):
 			p.Offered = Without(p.Offered, p.peer) // which has not stored it
 			s.end(p)
@@ -196,17 +195,17 @@ func (s *spread) measureBacklog(jobs []job) {
 
 // waits reports whether a step is not to begin yet.
 func (s *spread) waits(j job, channel Channel) bool {
-	switch {
+	switch named := len(s.shelf.awaitingOffer(j.Body)) > 0; {
 	case !s.Host.Level():
 		return j.Pace != aim.Due && !(j.Short && j.Presses()) || s.Now+s.airtime(s.backlog) < s.levelAt+newsFirst
 	case j.Step != aim.Third:
 		return false
-	case j.Abroad && s.Now < s.abroadAt, j.Pace == aim.Fair && !j.Free() && s.Now < s.fairAt, s.Store.Writing(j.Index), channel == Jammed || s.Host.Twin() || s.handover.spares(j) || s.Now < s.StartedAt+claimsWithin && j.Pace < aim.Soon && !s.wasOverheard(j.Body):
+	case j.Abroad && s.Now < s.abroadAt, j.Pace == aim.Fair && !j.Free() && s.Now < s.fairAt, s.Store.Writing(j.Index), channel == Jammed || s.Host.Twin() || s.handover.spares(j) || s.Now < s.StartedAt+claimsWithin && j.Pace < aim.Soon && !named:
 		return true
-	case j.Pace == aim.Soon && !j.Free(), s.wasOverheard(j.Body) && !s.isCopied(j.Body): // overheard pieces are soon gone
+	case j.Pace == aim.Soon && !j.Free(), named: // what those have overheard is soon gone
 		return false
 	case j.Pace == aim.Idle && j.Free():
-		return channel == Taken || !s.wasOverheard(j.Body) && (s.Now < s.pinAt || channel != Spare && s.copies(j.Body) == plenty)
+		return channel == Taken || s.Now < s.pinAt || channel != Spare && s.copies(j.Body) == plenty
 	}
 	return channel == Taken || j.Pace == aim.Idle && s.Now < s.busyAt+spareFor
 }
@@ -285,7 +284,7 @@ func (s *spread) take(j job, peers []Peer) {
 	switch {
 	case j.Step == aim.Pin:
 		s.ownerless.adopt(b)
-	case j.Step == aim.Third && !j.Abroad && s.surveys.stillPinned(found) && s.canStandIn(found.holder):
+	case j.Step == aim.Third && !j.Abroad && s.surveys.stillPinned(found) && s.placer.canStandIn(found.holder):
 		s.noteHolder(b, found.holder, found.countedOn)
 		delete(s.surveys.findings, s.idOf(b))
 		s.reviewBy(s.Now + surveyWait) // it may need one more
@@ -303,8 +302,8 @@ func (s *spread) noteHolder(b store.Body, id item.DeviceID, countedOn bool) {
 }
 
 // canStandIn reports whether a neighbour is fit to be a further holder.
-func (s *spread) canStandIn(id item.DeviceID) bool {
-	return s.burdens.standing(id) == aim.Sound && s.shelf.lasts(s.shelf.fellowNow(id))
+func (pl *Placer) canStandIn(id item.DeviceID) bool {
+	return pl.burdens.standing(id) == aim.Sound && pl.shelf.lasts(pl.shelf.fellowNow(id))
 }
 
 // prepare returns the placement for a step, or nil if no peer will do.
@@ -338,20 +337,17 @@ func (s *spread) prepare(j job, peers []Peer) *Placement {
 	return p
 }
 
-// aimAtThird prefers the third holder of the version before, which has the base of an edit, and then those who have a copy.
+// aimAtThird prefers those who were named, and then those who have a copy.
 // Only haste takes a device of another group, which would soon be out of reach of audits and edits.
 func (s *spread) aimAtThird(p *Placement, j job) {
-	p.Motive, p.Preferred = forThird, slices.AppendSeq(p.Preferred[:1], s.Host.Copies(j.Index))
-	if p.ifHeard = j.Free() && j.Pace == aim.Idle; s.wasOverheard(j.Body) {
-		for _, f := range slices.Backward(s.shelf.fellows.byItem[j.Index].list) {
-			p.Preferred = slices.Insert(p.Preferred, 0, f.id)
-		}
-	}
+	p.Motive, p.Preferred = forThird, slices.AppendSeq(append(s.shelf.awaitingOffer(j.Body), p.Preferred[0]), s.Host.Copies(j.Index))
+	hastes, lacking := j.AtRisk && j.Pace > aim.Idle, s.shelf.lacking(j.Body)
+	p.ifHeard = j.Free() && !hastes
 	p.unsaved = s.shelf.lacksSecondDisk(j.Index)
 	p.suits = func(peer Peer) bool {
 		lastResort := p.unsaved && s.burdens.standing(peer.ID) == aim.Fading && !s.placer.isShort(peer.ID)
-		return !s.shelf.knownToHold(j.Body, peer.ID) && (peer.Member || j.Pace > aim.Idle) && (peer.Quality >= GoodLink || j.Pace > aim.Idle && j.AtRisk) &&
-			(s.canStandIn(peer.ID) || lastResort) && (!s.partners.isLeaving(peer.ID) || j.Presses()) && (!p.ifHeard || len(p.tried)-p.Refusals < triesForThird)
+		return !s.shelf.knownToHold(j.Body, peer.ID) && (hastes || s.placer.mayTopUp(peer, lacking)) &&
+			(s.placer.canStandIn(peer.ID) || lastResort) && (!s.partners.isLeaving(peer.ID) || j.Presses()) && (!p.ifHeard || len(p.tried)-p.Refusals < triesForThird)
 	}
 }
 
@@ -453,10 +449,8 @@ func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
 			s.partners.AskToCompare(b.Partner)
 		}
 		b.Partner, b.PartnerDisk, b.Since = by, disk, s.Now
-		_ = s.shelf.Update(b)                                                              // after an error the next review finds it unsafe, and the same peer has it
-		if s.Counters["backups_made"]++; p.need.Free() && s.Now > b.SavedAt+overheardFor { // so nobody has overheard it
-			s.resting[attempt{s.idOf(b), aim.Third, aim.Idle, true, false}] = s.Now + overheardFor
-		}
+		_ = s.shelf.Update(b) // after an error the next review finds it unsafe, and the same peer has it
+		s.Counters["backups_made"]++
 	}
 	delete(s.surveys.findings, s.idOf(p.body))
 	s.end(p)
@@ -491,10 +485,10 @@ func (s *spread) end(p *Placement) {
 // giveUp ends a placement that has failed. Its body rests, unless it comes to need something else.
 func (s *spread) giveUp(p *Placement) {
 	rest := repairRest
-	if p.ifHeard && !s.isCopied(p.body) { // nobody has overheard it, which says nothing of a copy that is fetched later
-		rest = overheardFor
-	} else if p.Motive == forThird && p.need.Pace == aim.Idle {
+	if p.Motive == forThird && p.need.Pace == aim.Idle && (!p.ifHeard || s.isCopied(p.body)) { // or a copy may yet be fetched
 		rest = auditEvery
+	} else if p.Motive == forThird && !p.need.AtRisk && !p.need.Abroad {
+		rest = topUpRest
 	}
 	if p.need.Abroad && p.Silences > 0 {
 		s.abroadAt = s.After(abroadRest)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/replica/holding/aim"
 	"example.com/cairn/internal/core/replica/holding/life"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
@@ -12,13 +13,33 @@ import (
 // A version's two partners count on each other, durably. Nobody counts on its third holder: when a partner
 // is lost, the other makes sure of a new one as if there were no third, and that then costs only a handshake.
 
+// safeThirds make a version safe, beside its two partners.
+const safeThirds = aim.Safe - 2
+
+// isRoomy reports whether this device takes a version's last third. That leaves half of the room for thirds to versions that have none.
+func (s *Shelf) isRoomy() bool { return s.roomForThirds(false) > int64(copyShare*float64(s.budget))/2 }
+
+// mayTopUp reports whether a neighbour would do as one more holder of a version that lacks so many, and is in no haste.
+func (pl *Placer) mayTopUp(peer Peer, lacking int) bool {
+	return peer.Member && peer.Quality >= GoodLink && (lacking > 1 || pl.burdens.told[peer.ID].roomy)
+}
+
+// lacking counts the holders that a body needs to be safe.
+func (s *Shelf) lacking(b store.Body) int {
+	return aim.Safe - 1 - len(slices.DeleteFunc(s.others(b), func(f fellow) bool { return !s.lasts(f) }))
+}
+
 // admitThird takes a device's word that it has a body pinned beside the two partners, and reports whether it is to stay.
 func (s *Shelf) admitThird(b store.Body, id item.DeviceID, willing bool) bool {
 	lasting := slices.DeleteFunc(slices.Collect(s.fellows.of(b)), func(f fellow) bool { return f.id != id && !s.lasts(f) })
-	known := slices.ContainsFunc(lasting, func(f fellow) bool { return f.id == id })
-	first := slices.IndexFunc(lasting, func(f fellow) bool { return s.isAbroad(f.id) == s.isAbroad(id) })
-	// One at home and one abroad are enough, unless one stands in for a partner that will not last. Groups change, so two that are known both stay.
-	needed := first < 0 || lasting[first].id == id || known && len(lasting) <= 2 || s.restsOnFellows(b)
+	place := slices.IndexFunc(lasting, func(f fellow) bool { return f.id == id })
+	ahead := lasting
+	if place >= 0 {
+		ahead = lasting[:place]
+	}
+	// Enough make it safe, with one more if that is the first abroad or stands in for a partner that will not last. Groups change, so one that is known stays too.
+	firstAbroad := s.isAbroad(id) && !slices.ContainsFunc(ahead, func(f fellow) bool { return s.isAbroad(f.id) })
+	needed := len(ahead) < safeThirds || firstAbroad || place >= 0 && len(lasting) <= safeThirds+1 || s.restsOnFellows(b)
 	if (!needed || !willing) && !s.standsIn(b, id) {
 		s.fellows.forget(b, func(f fellow) bool { return f.id == id })
 		return false
@@ -52,15 +73,26 @@ func (s *Shelf) standFast(b store.Body) {
 // maySpare reports whether a third's two partners have said that they stay, since it was last needed, and one of them within a time.
 // Other thirds do not count, since they may be giving way too.
 func (s *Shelf) maySpare(b store.Body, within time.Duration) bool {
-	others, owner := s.others(b), s.Store.Entry(b.Index).OwnerID
-	first := slices.IndexFunc(others, func(f fellow) bool { return f.id == owner })
-	second := slices.IndexFunc(others, func(f fellow) bool { return f.id != owner })
-	if first < 0 || second < 0 || s.fast.has[s.idOf(b)] {
+	asked, lately := s.record(b).askedAt, s.Now-within
+	staying := slices.DeleteFunc(s.others(b), func(f fellow) bool { return !f.firm || s.relianceOn(f, asked) != stays })
+	return len(staying) >= 2 && !s.fast.has[s.idOf(b)] && slices.ContainsFunc(staying, func(f fellow) bool { return s.relianceOn(f, lately) == stays })
+}
+
+// turnsToOtherPartner has a third that has lost one of the partners stay a third, if the other is at hand to find the next.
+// Otherwise all thirds would race, and end as backups that never give way.
+func (ps *Partners) turnsToOtherPartner(b store.Body) bool {
+	if !ps.shelf.isThird(b) || ps.shelf.fast.has[ps.idOf(b)] {
 		return false
 	}
-	stay := func(n int, since time.Duration) bool { return s.relianceOn(others[n], since) == stays }
-	asked, lately := s.record(b).askedAt, s.Now-within
-	return stay(first, asked) && stay(second, asked) && (stay(first, lately) || stay(second, lately))
+	for f := range ps.shelf.fellows.of(b) {
+		if f.firm && ps.shelf.relianceOn(f, ps.Now-toldFor) == stays && ps.shelf.burdens.onTime(f.id) {
+			b.Partner, b.PartnerDisk, b.Since = f.id, f.disk, ps.Now
+			ps.shelf.setPartner(b)
+			ps.AskToCompare(f.id)
+			return true
+		}
+	}
+	return false
 }
 
 // isFirm reports whether a body could not give way just now, even to a repair.

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// overheardFor is how long after a version was sent the neighbours are taken to have its pieces still.
-	overheardFor = 8 * time.Second
 	// On busy air, an old version with plenty of copies is not worth a handshake.
 	plenty = 3
 	// claimsWithin is how soon after a start the holders in reach have told what they have.
@@ -59,17 +57,16 @@ func (s *spread) jobs() []job {
 // need tells package aim where a body is, as far as this device knows.
 func (s *spread) need(b store.Body) aim.Need {
 	var holders [2 + maxFellows]aim.Holder
-	v := aim.Version{Holders: holders[:1], Since: b.Since, Air: b.Bytes, Large: b.Bytes > item.MaxSealedBytes, Extra: !s.needsTwo(b) || b.Partner == s.Self}
+	v := aim.Version{Holders: holders[:1], Since: b.Since, Air: b.Bytes, Extra: !s.needsTwo(b) || b.Partner == s.Self}
 	holders[0] = s.burdens.holder(s.Self)
-	holders[0].Overdrawn = s.burdens.overdrawn
-	if holders[0].Burden = s.airtime(s.burdens.total); s.handover.needs(b) {
+	if s.handover.needs(b) {
 		holders[0].Standing = aim.Leaving
 	} else if b.Role == store.Copy {
 		v.Holders = nil
 	}
 	if b.Partner != 0 && !v.Extra {
 		e, current := s.Store.Entry(b.Index), s.shelf.current(b)
-		v.Own, v.Leads = current && e.OwnerID == s.Self, current || s.shelf.restsOnFellows(b)
+		v.Leads = current || s.shelf.restsOnFellows(b)
 		for _, f := range s.shelf.others(b) {
 			h := s.holderOf(b, f.id)
 			if f.id == b.Partner {
@@ -83,19 +80,38 @@ func (s *spread) need(b store.Body) aim.Need {
 			v.Holders = append(v.Holders, h)
 		}
 		if e.Deleted { // every catalog has it whole
-			v.Own, v.Air = false, 0
+			v.Air = 0
+		} else if current && s.shelf.isNeededHere(b) {
+			// One of only two that are apart would not hear of the other's loss, so it does not wait for idle air.
+			apart := len(v.Holders) == 2 && s.isAway(b.Partner)
+			v.TopsUp = v.Leads && (apart || e.OwnerID == s.Self || s.isAway(e.OwnerID)) && s.hasTaker(b)
+			v.Backlog = s.isBacklog(b) && !apart
 		}
 	}
 	if s.surveys.findings[s.idOf(b)].holder != 0 {
 		v.Air = 0
 	}
-	scene := aim.Scene{Wary: s.burdens.wary(), Crowd: len(s.peers) > crowd, Heaviest: s.airtime(s.burdens.heaviest)}
-	need := aim.Of(v, scene)
-	if need.Step == aim.Third && s.shelf.current(b) && (s.wasOverheard(b) || s.isCopied(b)) {
+	need := aim.Of(v)
+	if need.Step == aim.Third && s.shelf.current(b) && (len(s.shelf.awaitingOffer(b)) > 0 || s.isCopied(b)) {
 		v.Air = 0
-		return aim.Of(v, scene)
+		return aim.Of(v)
 	}
 	return need
+}
+
+// hasTaker spares a small or full crew a job for each of its versions at every review.
+func (s *spread) hasTaker(b store.Body) bool {
+	lacking := s.shelf.lacking(b)
+	return lacking > 0 && slices.ContainsFunc(s.members, func(peer Peer) bool { return s.placer.mayTopUp(peer, lacking) && !s.shelf.fellows.holds(b, peer.ID) })
+}
+
+// isAway reports whether there has been no word of a device for some minutes of this run.
+func (s *spread) isAway(id item.DeviceID) bool {
+	last, _, _, heard := s.Host.Word(id)
+	if !heard {
+		last = s.StartedAt
+	}
+	return id != s.Self && s.ranSince(max(last, s.StartedAt)) > nearlyInReach
 }
 
 // goesBefore reports whether this device rather than another holder finds the next: the owner does, or else the lowest ID in reach.
@@ -116,19 +132,12 @@ func (s *spread) cannotLeaveTo(other item.DeviceID) bool {
 // partner also counts as silent one that would have been given up by now, had this device run all the time.
 func (s *spread) partner(b store.Body) aim.Holder {
 	h := s.holderOf(b, b.Partner)
-	h.Burden = s.burdens.air(b.Partner)
-	h.Overdrawn = s.burdens.told[b.Partner].overdrawn && h.Burden > mostDebt // the second falls between its beacons
 	if standing := s.pleas.standingFor(b); standing != aim.Sound {
 		h.Standing = standing
 	} else if _, _, _, heard := s.Host.Word(b.Partner); !heard && s.Now > s.partners.get(b.Partner).heard+presumedLost {
 		h.Standing = aim.Silent
 	}
 	return h
-}
-
-// wasOverheard reports whether a body has just been sent to its partner, and so to every neighbour.
-func (s *spread) wasOverheard(b store.Body) bool {
-	return b.Since > s.StartedAt && s.Now < b.Since+overheardFor
 }
 
 // copies counts the members that list a body and could be its third holder, up to plenty.
@@ -145,26 +154,13 @@ func (s *spread) copies(b store.Body) (count int) {
 
 func (s *spread) isCopied(b store.Body) bool { return s.copies(b) > 0 }
 
-// weigh works out what would have to be sent if this device or a partner lost its disk, and what would be lost with the crew.
+// weigh works out what would be lost with the crew.
 func (s *spread) weigh() {
-	bs := s.burdens
-	bs.total, bs.atHome = 0, Amount{}
-	clear(bs.exposed)
-	debt := 0
+	s.burdens.atHome = Amount{}
 	for _, b := range s.shelf.Bodies() {
-		if s.needsTwo(b) && !s.shelf.fellows.any(b, s.shelf.lasts) && !s.shelf.isThird(b) && !(s.shelf.current(b) && s.isCopied(b)) {
-			bs.exposed[b.Partner] += b.Bytes
-			if bs.total += b.Bytes; b.Bytes <= item.MaxSealedBytes {
-				debt += b.Bytes
-			}
-		}
 		if s.isOnlyAtHome(b) {
-			bs.atHome.add(b)
+			s.burdens.atHome.add(b)
 			s.lookAbroad(b)
 		}
-	}
-	bs.overdrawn = s.airtime(debt) > mostDebt
-	for _, p := range s.partners.list {
-		bs.watch(p.id)
 	}
 }

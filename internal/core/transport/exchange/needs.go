@@ -18,7 +18,7 @@ type Placing struct {
 	Key            item.Key
 	Bytes          int
 	Write, Awaited bool
-	Idle, Yields   bool
+	Idle           bool
 	Reads          float32
 	Queued         bool
 	Since, By      time.Duration
@@ -105,7 +105,7 @@ func (x *Exchange) placingGrade(now time.Duration, p Placing, e *errand, left, b
 		return write.Aged(int((now - p.Since) / x.Air.Period()))
 	case p.Write && p.By == wire.Never:
 		return air.Precaution
-	case (p.Idle || p.Yields) && now < x.patientUntil:
+	case p.Idle && now < x.patientUntil:
 		return 0
 	case p.Idle:
 		return air.Idle - 1 // ahead of all other idle filling

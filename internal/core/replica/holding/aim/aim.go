@@ -5,16 +5,12 @@ package aim
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 )
 
 const (
-	// A version is saved on two devices. With a third, the loss of one starts no race.
-	saved, safe = 2, 3
-	// The air that the repair of a lost disk may take, and less if its device is silent. The promised minute
-	// must hold several, since losses overlap and strangers take half of the channel (journal/holding.md).
-	bearable, bearableSilent = 14 * time.Second, 10 * time.Second
+	// A version is saved on two devices, and Safe on four: then even several losses at once seldom start a race (journal/four-holders.md).
+	saved, Safe = 2, 4
 	// In its lastMinute a device hands over before all copies.
 	lastMinute = time.Minute
 	// A sound holder fails with the chance deviceRisk, and a whole crew with crewRisk. Only their ratio matters.
@@ -47,10 +43,7 @@ func (s Standing) Lasts() bool { return s < Missing || s > Fading }
 // Holder is a device that has a version pinned.
 type Holder struct {
 	Standing
-	Burden time.Duration // the air that it would take to repair the loss of its disk
-	Left   time.Duration // if it is Fading
-	// Overdrawn says that its loss could not be repaired within the promised minute, were others to take most of the channel.
-	Overdrawn bool
+	Left time.Duration // if it is Fading
 }
 
 // IsEnding reports whether it is in its last minute.
@@ -62,16 +55,9 @@ type Version struct {
 	Since   time.Duration // when it came to have them
 	Air     int           // the bytes that another holder would cost: none if a neighbour has them
 	Leads   bool          // it falls to this device to find another holder, if fewer than two are sound
-	Own     bool          // and to find a third in any case
-	Large   bool          // it has time of its own to be repaired in
+	TopsUp  bool          // and also while it has too few to be Safe
+	Backlog bool          // it is one of so many that their air would take hours
 	Extra   bool          // it is a copy that is handed over, and its holders are elsewhere
-}
-
-// Scene is what bears on all versions of a device.
-type Scene struct {
-	Wary     bool          // a disk has lately been lost nearby
-	Heaviest time.Duration // the highest Burden in earshot
-	Crowd    bool          // many crews are in earshot
 }
 
 // Step is what brings a version nearer to where it should be.
@@ -103,10 +89,9 @@ const (
 type Need struct {
 	Step
 	Pace
-	Burden time.Duration // of the holder that sets the pace
+	Race   time.Duration // if all its holders are going: the longer, the sooner it goes
 	AtRisk bool          // it has two holders, but they are not both sound
 	Short  bool          // nor are two known to last
-	Debt   bool          // it is Ahead only because a holder is Overdrawn
 	Abroad bool          // the Third is to be in another crew
 
 	since       time.Duration // 0 unless it is Due
@@ -115,7 +100,7 @@ type Need struct {
 }
 
 // Of returns what a version needs next.
-func Of(v Version, s Scene) Need {
+func Of(v Version) Need {
 	n := Need{air: v.Air, riskPerByte: risk(v.Holders) / float64(v.Air+1)}
 	switch count := len(v.Holders); {
 	case count == 0:
@@ -128,29 +113,25 @@ func Of(v Version, s Scene) Need {
 		n.Step, n.Pace = Move, Soon
 	case v.count(Crowded) > 0:
 		n.Step, n.Pace = Move, Ahead
-	case v.Leads && (v.count(Sound) < saved || v.Own && v.lasting() < safe):
+	case v.Leads && (v.count(Sound) < saved || v.TopsUp && v.lasting() < Safe):
 		n.Step, n.AtRisk, n.Short = Third, v.count(Sound) < saved, v.lasting()-v.count(Unproven) < saved
 		likely := v.count(Sound) + v.count(Unproven)
-		for _, h := range v.Holders {
-			if v.Air == 0 && h.Standing == Sound || count > saved && !n.AtRisk {
-				continue // it is no part of that burden
-			}
-			if pace := h.pace(s, likely); pace > n.Pace || pace == n.Pace && h.Burden > n.Burden {
-				n.Pace, n.Burden = pace, h.Burden
-			}
+		if v.TopsUp && !v.Backlog && v.lasting() < Safe {
+			n.Pace = Fair
 		}
-		// No schedule can make up for such a disk once it has gone. A crowd's would take its one channel for so long that readers starved.
-		if n.Pace == Idle && !s.Crowd && !n.AtRisk && !v.Large && v.Air > 0 && count == saved && slices.ContainsFunc(v.Holders, func(h Holder) bool { return h.Overdrawn }) {
-			n.Pace, n.Debt = Ahead, true
+		for _, h := range v.Holders {
+			if n.AtRisk {
+				n.Pace = max(n.Pace, h.pace(likely))
+			}
 		}
 		if likely == 0 && v.count(Fading) > 0 {
-			n.Burden = race(n.riskPerByte)
+			n.Race = race(n.riskPerByte)
 		}
 	}
 	return n
 }
 
-// race is the Burden that a version ranks with if all its holders are going. Many devices then have such, and the air may not
+// race ranks a version all of whose holders are going. Many devices then have such, and the air may not
 // carry them all, so among those devices too the most risk per byte goes first.
 func race(riskPerByte float64) time.Duration {
 	const least, perDoubling, leastRiskPerByte = 12 * time.Second, 5 * time.Second, 2e-6
@@ -184,30 +165,25 @@ func (v Version) count(s Standing) (count int) {
 	return count
 }
 
-// pace is that at which a holder's versions get a third. Most incidents lose no disk, so reads pay for a light one only once one has been.
-func (h Holder) pace(s Scene, sound int) Pace {
+// pace is that at which a version gets another holder in this one's place, if it has fewer than two that are sound.
+func (h Holder) pace(sound int) Pace {
 	switch {
-	case h.Standing == Missing, s.Wary && h.Standing == Silent && h.Burden > bearableSilent:
-		return Soon
-	case h.IsEnding(), h.Standing == Fading && sound == 0:
+	case h.Standing == Missing, h.IsEnding(), h.Standing == Fading && sound == 0:
 		return Soon
 	case h.Standing == Fading:
 		return Ahead
 	case h.Standing == Unheard:
 		return Fair
-	case h.Burden < s.Heaviest*4/5: // all share one channel, so the heaviest go first
-	case s.Wary && h.Burden > bearable:
-		return Ahead
 	}
 	return Idle
 }
 
-// risk ranks versions by the chance that all their holders fail. A burdened one counts for less, since its loss takes longer to make good.
+// risk ranks versions by the chance that all their holders fail.
 func risk(holders []Holder) float64 {
 	chance := 1.0
 	for _, h := range holders {
 		if h.Standing <= Unproven {
-			chance *= min(deviceRisk*(1+h.Burden.Seconds()), fadingRisk)
+			chance *= deviceRisk
 		} else if h.Standing == Fading && !h.IsEnding() {
 			chance *= fadingRisk
 		}

@@ -1,0 +1,143 @@
+package holding
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/core/replica/chunks"
+	"example.com/cairn/internal/core/replica/holding/aim"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
+)
+
+// One transfer reaches the whole crew. So its offer names as many more members as the version lacks of aim.Safe holders.
+// They reserve room and keep what they hear. Once the sender has the version pinned, it offers it to each with no asking first.
+
+// namedFor outlasts the longest pause between two offers.
+const namedFor = queuedRetry * 3 / 2
+
+// naming is the members that an offer has named. Their ticket is that offer's token.
+type naming struct {
+	members []item.DeviceID
+	ticket  uint64
+	until   time.Duration
+}
+
+// nameMembers chooses them, for an offer to the peer of the moment.
+func (pl *Placer) nameMembers(p *Placement) {
+	b, lacking := p.body, safeThirds
+	switch p.named = nil; {
+	case p.Staged.Deleted, pl.isFar(p.peer):
+		return
+	case p.Motive == ForWrite:
+		b = pl.HeldOf(p.Key) // whose holders have the base of an edit
+	case p.Motive != forSafety && p.Motive != forThird, p.need.Free(), !pl.shelf.stays():
+		return
+	default:
+		lacking = pl.shelf.lacking(b) - 1
+	}
+	seat := &Placement{Size: p.Size, Motive: forThird, tried: []item.DeviceID{p.peer}}
+	if p.Motive == ForWrite && b.Version != 0 {
+		for _, f := range pl.shelf.others(b) {
+			seat.Preferred = append(seat.Preferred, f.id)
+		}
+		seat.Preferred = slices.AppendSeq(seat.Preferred, pl.Host.Copies(b.Index))
+	}
+	seat.suits = func(peer Peer) bool {
+		return pl.mayTopUp(peer, lacking-len(p.named)) && pl.canStandIn(peer.ID) && !pl.partners.isLeaving(peer.ID) &&
+			(p.Motive == ForWrite || !pl.shelf.fellows.holds(b, peer.ID))
+	}
+	for peers := pl.Host.Peers(); len(p.named) < lacking; {
+		id, found := pl.choose(seat, peers)
+		if !found {
+			return
+		}
+		p.named, seat.tried = append(p.named, id), append(seat.tried, id)
+	}
+}
+
+// writeNamed adds to an offer what its listeners have missed of the request for room.
+func (p *Placement) writeNamed(w *wire.Writer) {
+	w.Uint(uint64(len(p.named)))
+	for _, id := range p.named {
+		w.Fixed(uint64(id), 4)
+	}
+	if len(p.named) > 0 {
+		w.Fixed(uint64(p.Key), 8)
+		w.Uint(uint64(p.Size))
+	}
+}
+
+func readNamed(r *wire.Reader) (members []item.DeviceID, key item.Key, size int) {
+	for range r.Uint(aim.Safe) {
+		members = append(members, item.DeviceID(r.Fixed(4)))
+	}
+	if len(members) > 0 {
+		key, size = item.Key(r.Fixed(8)), int(r.Uint(2*item.MaxLargeBytes))
+	}
+	return members, key, size
+}
+
+// noteNamed follows a transfer that has ended.
+func (pl *Placer) noteNamed(p *Placement) {
+	if b, here := pl.Store.Body(p.body.Index, p.body.Version); here && len(p.named) > 0 {
+		pl.shelf.record(b).named = naming{p.named, p.token, pl.Now + offerLapse}
+	}
+}
+
+// awaitingOffer lists the members that have been named for a body, and have yet to be offered it.
+func (s *Shelf) awaitingOffer(b store.Body) []item.DeviceID {
+	if !s.current(b) || s.Now >= s.record(b).named.until {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.record(b).named.members), func(id item.DeviceID) bool { return s.knownToHold(b, id) })
+}
+
+// takeTicket lets a top-up skip the asking, if its peer has been named. A peer that has missed that does not know the ticket, and is then asked.
+func (pl *Placer) takeTicket(p *Placement) {
+	if p.Motive != forThird || !slices.Contains(pl.shelf.awaitingOffer(p.body), p.peer) {
+		return
+	}
+	named := &pl.shelf.record(p.body).named
+	if named.members = Without(named.members, p.peer); p.ifHeard {
+		p.Ticket = named.ticket
+		pl.startClock(p)
+	}
+}
+
+// overhearOffer reserves the room of a third, if an offer to another device names this one.
+func (in *intake) overhearOffer(m Heard) {
+	_, version, _ := m.Fixed(8), ReadVersion(&m.Reader), in.readTiming(&m.Reader)
+	members, key, size := readNamed(&m.Reader)
+	if !m.OK() || !slices.Contains(members, in.Self) {
+		return
+	}
+	v := in.namedBy(m.From, m.Token)
+	if v == nil {
+		v = &reservation{from: m.From, ticket: m.Token, key: key, size: size, motive: forThird, terms: termIfHeard, version: version, stage: listening}
+		if in.openFor(m.From) >= maxOpenPerSender/2 || in.Now < in.strainedUntil || in.refusalOf(v, version) != 0 {
+			return
+		}
+		in.reservations = append(in.reservations, v)
+	}
+	v.lapses = in.Now + namedFor
+}
+
+func (in *intake) namedBy(from item.DeviceID, ticket uint64) *reservation {
+	return First(in.reservations, func(v *reservation) bool { return v.stage == listening && v.from == from && v.ticket == ticket })
+}
+
+func (in *intake) listeningFor(id VersionID) *reservation {
+	return First(in.reservations, func(v *reservation) bool { return v.stage == listening && v.key == id.Key && v.version == id.Version })
+}
+
+// Listens reports whether this device has been named for a version, and so is to gather its pieces.
+func (h *Holder) Listens(id VersionID) bool { return h.Intake.listeningFor(id) != nil }
+
+// Overheard takes a verified version that was sent to another device. If it is a list that this one listens for, its chunks are kept as they pass.
+func (h *Holder) Overheard(s *item.Sealed) {
+	if v := h.Intake.listeningFor(VersionID{s.Key(), s.Version}); v != nil && v.heard == nil && s.IsLarge() {
+		v.heard = h.Chunks.Claim(chunks.Parts(s), chunks.Kept)
+	}
+}
