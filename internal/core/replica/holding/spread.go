@@ -27,7 +27,8 @@ const (
 	// What can wait has one part in so many, since every neighbour may have some.
 	calmPart = 4
 	// Transfers at the pace aim.Fair take one part in fairPart of the channel, among all neighbours, or a burst of writes would shut out reads.
-	fairPart = 8
+	// A device may save its part up for fairCredit, since few need theirs at the same time.
+	fairPart, fairCredit = 8, 3 * time.Minute
 	// The air counts as idle once it has been spare for so long.
 	spareFor = 10 * time.Second
 	// Copies are pinned as thirds about this often, so that their handshakes share frames.
@@ -92,7 +93,7 @@ func newSpread(shelf *Shelf, partners *Partners, placer *Placer) *spread {
 		Device: d, shelf: shelf, partners: partners, placer: placer, burdens: placer.burdens, surveys: surveys,
 		pleas:     newPleas(shelf, partners, placer),
 		ownerless: newOwnerless(shelf, partners, surveys), handover: newHandover(shelf),
-		resting: map[attempt]time.Duration{}, levelAt: d.Now, firstStart: d.firstStart(), seenAbroad: map[store.Index]item.Version{},
+		resting: map[attempt]time.Duration{}, levelAt: d.Now, fairAt: d.Now, firstStart: d.firstStart(), seenAbroad: map[store.Index]item.Version{},
 	}
 }
 
@@ -440,7 +441,7 @@ func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
 			s.noteHolder(b, by, p.countedOn)
 		}
 		if p.need.Pace == aim.Fair && !p.need.Free() {
-			s.fairAt = s.Now + s.airtime(p.Size)*fairPart*time.Duration(len(s.peers)+1)
+			s.fairAt = max(s.fairAt, s.Now-fairCredit) + s.airtime(p.Size)*fairPart*time.Duration(len(s.peers)+1)
 		}
 		p.Offered = Without(p.Offered, by) // it has lost no race
 		s.Counters["thirds_made"]++

@@ -15,7 +15,10 @@ import (
 )
 
 // apart keeps the readers from hearing each other, so that the sender is one that holds everything.
-func apart(frame medium.Delivery, to int) bool { return frame.From >= reader && to >= reader }
+// Nor are their answers to custody heard, so that none is made a holder of what it is to lack.
+func apart(frame medium.Delivery, to int) bool {
+	return frame.From >= reader && (to >= reader || frame.Purpose == "custody")
+}
 
 // eachLacksOne starts readers that fetch only on demand. Reader n holds every item but item n.
 func eachLacksOne(t *testing.T, options sim.Options, prepare func(simtest.Script), sizes ...int) simtest.Script {
