@@ -20,6 +20,7 @@ const labStartLimit = 10 * time.Minute
 // Config sizes a run.
 type Config struct {
 	Binary      string // the built cairn
+	Mixed       string // another build for every second device, if not empty
 	Folder      string // empty; gets the scenario, the lab's output and its log
 	Crews       int    // of 16 devices; harbor has 40
 	Seed        uint64
@@ -51,6 +52,9 @@ func Run(c Config) (*Record, error) {
 	}
 	defer log.Close()
 	lab := exec.Command(c.Binary, "lab", "up", scenario, "--out", out)
+	if c.Mixed != "" {
+		lab.Args = append(lab.Args, "--mixed", c.Mixed)
+	}
 	lab.Stdout, lab.Stderr = log, log
 	lab.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // a test that times out leaves nothing running
 	if err := lab.Start(); err != nil {
