@@ -11,7 +11,7 @@ import (
 )
 
 // earlierCommit is the build with which this one must share the air: the last release. Move it only once a release has been made.
-const earlierCommit = "e0b6c8c6f88cd87acc2c8bac762ff1c4e0938e78"
+const earlierCommit = "af72e3b4af4e14101fb328335c003dfdf7de59ae"
 
 func TestMixedReleases(t *testing.T) {
 	if os.Getenv("CAIRN_LONG") != "1" {
