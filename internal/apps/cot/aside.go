@@ -2,6 +2,7 @@ package cot
 
 import (
 	"slices"
+	"time"
 
 	"example.com/cairn/internal/device/api/schema"
 )
@@ -120,6 +121,18 @@ func (w Word) RestsOfCopies(all []Word) (rests []Word) {
 		}
 	}
 	return rests
+}
+
+// TypeAfter returns the type for the deletion of a client's word of that age. The deletion's own age would make the word look later than it is.
+func TypeAfter(contentType string, age time.Duration, isMeasured bool) string {
+	w := Listed("", "", contentType, 0, 0)
+	if w.mark != latestMark || !w.reachesFar() {
+		return contentType
+	}
+	if w.Waited += age; !isMeasured {
+		w.mark = ""
+	}
+	return w.Type()
 }
 
 // TypeOfRemoved returns the type for the deletion of an item with this type and event. It names no content that a put has since replaced.

@@ -245,6 +245,9 @@ func (w Word) Type() string {
 		text += life(holds, min(w.Waited, holds))
 	} else if late := life(0, w.Waited); w.Waited > time.Second && len(text+late) <= maxTypeBytes {
 		text += late
+	} else if w.Waited > time.Second && w.mark == latestMark { // its item's age would make it look later than it is
+		w.mark = ""
+		return w.Type()
 	}
 	return text
 }

@@ -38,11 +38,6 @@ type reading struct{ shown, at time.Time }
 
 func (k reading) shows(at time.Time) time.Time { return k.shown.Add(at.Sub(k.at)) }
 
-// made returns when a word was made by this device's wall clock.
-func (k reading) made(word cot.Word, came time.Time) time.Time {
-	return came.Add(min(word.At.Sub(k.shows(came)), 0))
-}
-
 // fastestClock is the most that a client's clock can show, going by a session's reports.
 // A report that was held up makes it look slow, and a word that was held up with it would then look new.
 type fastestClock struct {

@@ -3,6 +3,7 @@ package tak
 import (
 	"crypto/tls"
 	"net"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -128,6 +129,46 @@ func TestAPhonesWaitingWordsDoNotGoByItsClockAlone(t *testing.T) {
 	s[0].connectAs("Crew").say(s, first)
 	s[1].connectAs("Crew").say(s, second)
 	s[1].draws("sos", "TRAPPED")
+}
+
+// Bug 1642. The cancellation was made before the phone's clock was put back, and has waited until after the emergency.
+func TestAWordThatItsPhonesClockPutsInTheFutureFollowsNothing(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	waiting := cancellation("sos", time.Now().Add(time.Hour))
+	s[0].connectAs("Crew").say(s, emergency("sos", "TRAPPED", time.Now()))
+	time.Sleep(longApart)
+	for _, station := range s {
+		station.connectAs("Crew").say(s, waiting)
+		s[1].draws("sos", "TRAPPED")
+	}
+}
+
+// Bug 1643. Ada's clock and the phone's are an hour ahead, as in TestTwoWrongClocksEndNoLaterEmergencyOnTheMapOrOnPhones.
+func TestARemovalDoesNotMakeItsWordTheLater(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy")
+	s[1].MoveTo(1)
+	ahead := time.Now().Add(time.Hour)
+	e := must(cot.Parse([]byte(marker("house", "CLEAR", ahead))))
+	word := cot.WordOf(e, "ada", "phone-Crew").MadeAt(ahead, ahead).AsLatest()
+	must(s[0].api.Put(t.Context(), word.Name, e.Bytes(), client.WriteOptions{Type: word.Type(), Wait: time.Minute}))
+	crew := s[1].connectAs("Crew")
+	crew.send(marker("house", "GAS", time.Now()))
+	crew.settle()
+	time.Sleep(longApart)
+	var first client.Written
+	options := client.WriteOptions{Wait: time.Minute}
+	options.Sending = func(key string) { options.IdempotencyKey = key }
+	for range 2 { // the repeat finds the word older still
+		written := must(s[0].api.Delete(t.Context(), word.Name, options))
+		if first.Version == 0 {
+			first = written
+		} else if !reflect.DeepEqual(written, first) {
+			t.Errorf("it is answered %+v, and then %+v", first, written)
+		}
+		time.Sleep(ageError)
+	}
+	merge(0, s...)
+	s[0].draws("house", "GAS")
 }
 
 // Bug 1298.

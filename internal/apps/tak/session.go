@@ -149,7 +149,11 @@ func (s *Server) wordOf(c *session, e event, came time.Time) cot.Word {
 		return word
 	}
 	if c.writer() != "" {
-		return word.MadeAt(c.fastest.get().made(word, came), came)
+		// A date that neither clock has reached is from before the client's was put back, so nothing says when the word was made.
+		if ahead := word.At.Sub(c.fastest.get().shows(came)); ahead <= clockSlack || isTimely(word.At, came) {
+			word = word.MadeAt(came.Add(min(ahead, 0)), came)
+		}
+		return word
 	}
 	if secure, is := c.conn.(*tls.Conn); is {
 		return word.FromHolderOf(secure.ConnectionState().PeerCertificates[0].Subject.CommonName)

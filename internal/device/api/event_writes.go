@@ -29,6 +29,9 @@ func (s *Server) keepEventType(deletion *core.WriteRequest) {
 		if _, _, e, err := s.lastEvent(deletion); err == nil {
 			given = cot.TypeOfRemoved(given, e)
 		}
+		if age, trust := s.ageOfLast(deletion.Name); deletion.Restores == nil {
+			given = cot.TypeAfter(given, age, trust == history.Measured)
+		}
 		deletion.Type += given
 	}
 }
