@@ -50,8 +50,8 @@ and "cairn get" and "cairn put" correct its JSON.`,
 		Use:   "mark OWNER/records/KIND/ID STATUS",
 		Short: "Move anybody's victim, hazard or worksite on to another status",
 		Long: `Saves a follow-up whose label is the status. A step back is shown as a dispute,
-and so is cancelling what a follow-up has moved on,
-unless --over names the status that it corrects. It corrects no follow-up that you have not seen,
+and so is cancelling a victim who is more than reported,
+unless --over names the status that it corrects. It corrects no status that you have not seen,
 so read "cairn board" first.
 
   victim    reported, found, extricated, evacuated, cancelled
@@ -129,8 +129,8 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	if reply.OfNewer = record.Item != nil && !isOfEarlier && about > record.Item.Version; reply.OfNewer {
 		record.Place = nil
 	}
-	if record.Fields != nil {
-		reply.Own = record.Fields.Status
+	if !isOfEarlier {
+		reply.Own = client.Claim{By: record.Owner, Status: board.Own(record)}
 	}
 	floorOf := userFloors{}.ofMany(self.IncidentID)
 	reply.Read = func(it client.Item) uint64 {
@@ -142,7 +142,7 @@ func (o *recordOptions) mark(s *session, args []string) error {
 		}
 		return floor
 	}
-	if record.Fields != nil && floorOf(record.Owner, record.Name) != 0 {
+	if record.Fields != nil && (read || record.Queued != nil && s.hasSeenQueued(*record.Queued)) {
 		reply.ReadOwn = record.Fields.Status
 	}
 	for _, f := range reply.Thread {
@@ -152,7 +152,11 @@ func (o *recordOptions) mark(s *session, args []string) error {
 	}
 	parameters, unread := reply.Parameters()
 	for _, claim := range unread {
-		fmt.Fprintf(s.log, "%s has marked it %s, which you have not read. That stands beside your mark, until you read \"cairn board\" and mark it again.\n", claim.By, claim.Status)
+		said := "has marked it " + claim.Status
+		if claim.Status == schema.StatusUnknown {
+			said = "may have given it a status in its record"
+		}
+		fmt.Fprintf(s.log, "%s %s, which you have not read. That stands beside your mark, until you read \"cairn board\" and mark it again.\n", claim.By, said)
 	}
 	// So that it can still be found if its record is deleted. A repeat may be about an earlier record of this ID.
 	if record.Place != nil && (!o.isRepeat() || record.After == 0) {

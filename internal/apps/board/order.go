@@ -148,8 +148,11 @@ func (o order) safest(chosen func(i int) bool) (_ word, found bool) {
 
 // names returns what a follow-up by somebody who has seen all the words gives as saw=.
 // Those that no other names come first, since the rest can be cut off. They are there in case one between is deleted.
-func (o order) names() string {
+func (o order) names(withoutBody bool) string {
 	var first, rest []string
+	if withoutBody {
+		first = []string{sawNoBody}
+	}
 	for j, w := range o.words {
 		if o.any(func(i int) bool { return o.saw[i][j] }) {
 			rest = append(rest, w.name())

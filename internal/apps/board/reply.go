@@ -22,8 +22,8 @@ type Reply struct {
 
 	// OfNewer says that it is about a version that its device has yet to hear of, which may be another record.
 	OfNewer bool
-	// Own is the status in the record's body, if that is known.
-	Own string
+	// Own is the record's own word, whose status is as function Own gives it.
+	Own schema.Claim
 
 	// Read gives the version of a follow-up that the writer last read or wrote, or 0.
 	Read func(schema.Item) uint64
@@ -69,7 +69,7 @@ func (r Reply) Label() string {
 }
 
 func (r Reply) order() order {
-	return newOrder(wordsOf(r.Kind, r.Thread)).below(slices.Index(r.Kind.Statuses, r.Own))
+	return newOrder(wordsOf(r.Kind, r.Thread)).below(slices.Index(r.Kind.Statuses, r.Own.Status))
 }
 
 func (r Reply) hasRead(w word) bool {
@@ -115,20 +115,35 @@ func (r Reply) Parameters() (_ string, unread []schema.Claim) {
 			unread = append(unread, w.Claim)
 		}
 	}
-	saw := "; saw=" + newOrder(named).names()
-	isStepBack := rank < slices.Index(r.Kind.Statuses, r.Own) || slices.ContainsFunc(named, func(w word) bool { return w.rank > rank })
+	own, over := slices.Index(r.Kind.Statuses, r.Own.Status), slices.Index(r.Kind.Statuses, r.Over)
+	leavesOwn := r.Over != "" && r.Own.Status != "" && (r.ReadOwn == "" || over < own)
+	saw := "; saw=" + newOrder(named).names(leavesOwn)
+	if r.closesUnread(o, own, over) {
+		unread = append(unread, r.Own)
+	}
+	isStepBack := rank < own || slices.ContainsFunc(named, func(w word) bool { return w.rank > rank })
 	if r.Over == "" && isStepBack {
-		return "; saw=" + sawFurther + sawSeparator + newOrder(named).names(), unread
+		return "; saw=" + sawFurther + sawSeparator + newOrder(named).names(false), unread
 	} else if r.Over == "" {
 		return saw, unread
 	}
 	return "; over=" + r.Over + saw, unread
 }
 
+// closesUnread reports whether it cancels a record whose own status its writer has not read, and which will therefore stand.
+func (r Reply) closesUnread(o order, own, over int) bool {
+	o.words = append(slices.Clone(o.words), word{rank: -1, over: over, saw: []string{sawNoBody}})
+	mayBeFound := own > 0 && r.Own.Status != cancelled || r.Own.Status == schema.StatusUnknown
+	return r.Status == cancelled && r.ReadOwn == "" && mayBeFound && !o.isOwnTakenBack(own)
+}
+
 // NamingNothing returns a reply's type as that of a writer who has read nothing. A step back stays one.
 func NamingNothing(contentType string) string {
 	if saw, _ := item.Parameter(contentType, "saw"); strings.HasPrefix(saw, sawFurther) {
 		return item.WithoutSeen(contentType) + "; saw=" + sawFurther
+	}
+	if _, takesBack := item.Parameter(contentType, "over"); takesBack {
+		return item.WithoutSeen(contentType) + "; saw=" + sawNoBody
 	}
 	return item.WithoutSeen(contentType) + "; saw=" + sawNothing
 }

@@ -17,8 +17,9 @@ const cancelled = "cancelled"
 func Judge(r *schema.Record, kind schema.Kind, own schema.Claim, thread []schema.FollowUp) {
 	rank := func(c schema.Claim) int { return slices.Index(kind.Statuses, c.Status) }
 	o := newOrder(wordsOf(kind, thread)).below(rank(own))
+	isUnread := own.Status == schema.StatusUnknown && Own(*r) != ""
 	// The record's own word is the oldest even after an edit, or mending a slip in it would bring its victim back.
-	r.Present, r.Disputes, r.Saw = own, []schema.Claim{}, o.names()
+	r.Present, r.Disputes, r.Saw = own, []schema.Claim{}, o.names(isUnread)
 	if w, found := o.safest(func(int) bool { return true }); found {
 		r.Present = w.Claim
 	}
@@ -29,9 +30,12 @@ func Judge(r *schema.Record, kind schema.Kind, own schema.Claim, thread []schema
 	for i := range standing {
 		standing[i] = !o.isTakenBack(i)
 	}
+	ownStands := !o.isOwnTakenBack(rank(own))
 	if r.Present.Status == cancelled { // a crew that calls a report false must not hide that another has found the victim
 		if w, found := o.safest(func(i int) bool { return standing[i] && o.words[i].rank > 0 && o.words[i].Status != cancelled }); found {
 			r.Present = w.Claim
+		} else if ownStands && hasMovedOn(*r, kind, own.Status) {
+			r.Present = own
 		}
 	}
 	r.Open = rank(r.Present) < kind.Open
@@ -40,10 +44,16 @@ func Judge(r *schema.Record, kind schema.Kind, own schema.Claim, thread []schema
 			r.Disputes = append(r.Disputes, w.Claim)
 		}
 	}
-	if rank(own) > rank(r.Present) && !o.any(func(i int) bool { return o.words[i].over >= rank(own) }) {
+	if rank(own) > rank(r.Present) && ownStands {
 		r.Disputes = append(r.Disputes, own)
 	}
 	r.Furthest = slices.MaxFunc(append([]schema.Claim{r.Present}, r.Disputes...), func(a, b schema.Claim) int { return rank(a) - rank(b) }).Status
+}
+
+// hasMovedOn reports whether a record's own status may be more than a report. One that cannot be read may be any.
+func hasMovedOn(r schema.Record, kind schema.Kind, own string) bool {
+	isDeleted := r.Problem != nil && r.Problem.Reason == schema.ReasonDeleted
+	return !isDeleted && own != kind.Statuses[0] && own != cancelled
 }
 
 // Outlasts reports whether a judged record stays on the board though its owner has deleted it.

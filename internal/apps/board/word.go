@@ -95,6 +95,8 @@ const (
 	sawNothing = "0"
 	// sawFurther among the names keeps a word a step back, whatever becomes of the status that it went back from.
 	sawFurther = "further"
+	// sawNoBody among them says that the word takes nothing back from the record's body, as when its writer had not read that.
+	sawNoBody = "blind"
 	// mostNames fit in the type of an urgent text, beside the longest status to take back.
 	mostNames = 15
 )
