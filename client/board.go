@@ -62,11 +62,7 @@ func (c *Client) board(ctx context.Context, query url.Values, wait time.Duration
 			if r.Item == nil {
 				continue
 			}
-			var seen uint64
-			if r.Fields != nil || r.Item.Deleted {
-				seen = r.Item.Version
-			}
-			floor, err := c.raiseFloor(ItemID{incident, r.Owner, r.Name}, seen)
+			floor, err := c.floorOfRow(incident, r)
 			if err != nil {
 				return Board{}, err
 			}
@@ -82,19 +78,35 @@ func (c *Client) board(ctx context.Context, query url.Values, wait time.Duration
 			}
 		}
 		if len(sent) == before {
-			if err := c.noteEarlierStatuses(ctx, incident, b); err != nil {
-				return Board{}, err
-			}
-			return c.withoutOlderStatuses(incident, b, changed)
+			return c.withoutOlderStatuses(ctx, incident, b, changed)
 		}
 	}
 }
 
-func (c *Client) withoutOlderStatuses(incident string, b Board, outdated bool) (Board, error) {
+// floorOfRow raises a record's floor if its row has its body. One without still shows a place and a status, so no later board
+// may go below that. It has a note of its own, since a floor stands for a version that has been read.
+func (c *Client) floorOfRow(incident string, r Record) (uint64, error) {
+	read, listed := r.Item.Version, uint64(0)
+	if r.Fields == nil && !r.Item.Deleted {
+		read, listed = listed, read
+	}
+	read, err := c.raiseFloor(ItemID{incident, r.Owner, r.Name}, read)
+	if err != nil {
+		return 0, err
+	}
+	listed, err = c.config.Floors.Raise(ItemID{incident, r.Owner, r.Name + "\nlisted"}, listed)
+	return max(read, listed), err
+}
+
+func (c *Client) withoutOlderStatuses(ctx context.Context, incident string, b Board, outdated bool) (Board, error) {
+	unnamed, err := c.noteEarlyFloors(ctx, incident)
+	if err != nil {
+		return Board{}, err
+	}
 	for _, r := range b.Ended {
 		if lacks, err := c.lacksSeenStatus(incident, r); err != nil {
 			return Board{}, err
-		} else if lacks {
+		} else if lacks || unnamed != "" {
 			b.Records = append(b.Records, r)
 		}
 	}
@@ -103,12 +115,17 @@ func (c *Client) withoutOlderStatuses(incident string, b Board, outdated bool) (
 		lacks, err := c.lacksSeenStatus(incident, r)
 		if err != nil {
 			return Board{}, err
-		} else if lacks {
+		}
+		if !lacks && !r.Open && unnamed != "" {
+			lacks, b.Records[i].Problem = true, &schema.Problem{Reason: schema.ReasonOnlyOlder, Detail: fmt.Sprintf(
+				"Here %s said %s, but this device lacks something that you saw with an early release. If no device has it, delete %s.", r.Present.By, r.Present.Status, unnamed)}
+		}
+		if lacks {
 			b.Records[i].Outdate()
 			outdated = true
 		}
 	}
-	if !outdated {
+	if !outdated && unnamed == "" {
 		return b, nil
 	}
 	sums := schema.BoardOf(b.Records)

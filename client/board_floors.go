@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -12,7 +14,7 @@ import (
 	"example.com/cairn/internal/device/api/schema"
 )
 
-// Floors cannot be listed, and a device cannot name a follow-up that it has never heard of. So each record has a row of notes
+// Floors need not be listed, and a device cannot name a follow-up that it has never heard of. So each record has a row of notes
 // among the floors, which hold, in place of a version, a hash of the name of each follow-up with a status that has been seen.
 
 func statusNote(record ItemID, n int) ItemID {
@@ -53,6 +55,67 @@ func (c *Client) noteStatus(id ItemID) error {
 		_, err = c.config.Floors.Raise(statusNote(record, len(hashes)), hash)
 	}
 	return err
+}
+
+// hashedFloors is what FolderFloors has in place of ListedFloors.
+type hashedFloors interface {
+	Unnamed(incident string, known []Heard) (file string, _ error)
+}
+
+// noteEarlyFloors makes the notes that floors from before there were any lack.
+// If the catalog has no name for one of those, the device lacks something that was seen, and it returns the file that lists them.
+func (c *Client) noteEarlyFloors(ctx context.Context, incident string) (unnamed string, _ error) {
+	switch floors := c.config.Floors.(type) {
+	case ListedFloors:
+		return "", c.noteListed(incident, floors)
+	case hashedFloors:
+		if unnamed, err := floors.Unnamed(incident, nil); unnamed == "" || err != nil {
+			return "", err
+		}
+		known, err := c.noteCatalog(ctx, incident)
+		if err != nil {
+			return "", err
+		}
+		return floors.Unnamed(incident, known)
+	}
+	return "", nil
+}
+
+func (c *Client) noteListed(incident string, floors ListedFloors) error {
+	if noted, err := floors.Raise(notedFromStart(incident), 0); noted != 0 || err != nil {
+		return err
+	}
+	items, err := floors.Items(incident)
+	for _, id := range items {
+		err = cmp.Or(err, c.noteStatus(id))
+	}
+	if err == nil {
+		_, err = floors.Raise(notedFromStart(incident), 1)
+	}
+	return err
+}
+
+// noteCatalog returns the catalog's items, each with all the numbers that a floor or a note of it may have.
+func (c *Client) noteCatalog(ctx context.Context, incident string) ([]Heard, error) {
+	known, floorOf := []Heard{}, c.floorsOf(incident)
+	for page, err := range c.List(ctx, Query{WithDeleted: true, BelowFloors: true}) {
+		if err != nil {
+			return nil, err
+		}
+		for _, it := range page.Items {
+			floor := floorOf(it.Owner, it.Name)
+			if floor == 0 {
+				continue
+			}
+			if err := c.noteStatus(ItemID{incident, it.Owner, it.Name}); err != nil {
+				return nil, err
+			}
+			for _, number := range []uint64{floor, it.Version, cmp.Or(it.SameAs, &SameAs{}).Version, hashOfName(it.Owner, it.Name)} {
+				known = append(known, Heard{Owner: it.Owner, Name: it.Name, Version: number})
+			}
+		}
+	}
+	return known, nil
 }
 
 // lacksSeenStatus raises the floors of the follow-ups that give a record's status. It reports whether the device lacks one that was seen before.

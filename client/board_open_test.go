@@ -2,8 +2,11 @@ package client_test
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,17 +14,16 @@ import (
 	"time"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/device/api/schema"
 	"example.com/cairn/internal/testing/crewtest"
-	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
-func TestAFollowUpThatWasLastSeenBeforeTheUpgradeIsMissed(t *testing.T) {
+func TestAFollowUpThatWasLastSeenBeforeTheUpgradeIsMissed(t *testing.T) { // bug 1257
 	floors := new(client.MemoryFloors)
 	must(floors.Raise(client.ItemID{Incident: "flood", Owner: "bo", Name: bosWord}, 5))
-	judge := knownbug.Always(t, 1257, "^it is evacuated without")
 	if status := boardOf(t, floors)(0, true); status != "unknown" {
-		judge.Errorf("it is %s without the follow-up", status)
+		t.Errorf("it is %s without the follow-up", status)
 	}
 }
 
@@ -71,24 +73,72 @@ func TestAnOwnerThatHasLostItsDiskGivesANewVictimNoOldStatus(t *testing.T) {
 	await("the new victim is reported", func() bool { return status() == "reported" })
 }
 
-func TestAnEarlierReleasesFloorOfAKnownDevicesFollowUpGuardsTheBoard(t *testing.T) { // bug 1257
+// Bug 1257. No device here has heard of the follow-up's writer.
+func TestAnEarlyFloorThatTheCatalogHasNoNameForLeavesNoRecordClosed(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
 	crew, folder := crewtest.New(), t.TempDir()
 	t.Cleanup(crew.Close)
-	device := crew.Add("ada", 0)
-	crewtest.AwaitNeighbour(device, crew.Add("bo", 0))
-	ada := must(client.New(client.Config{URL: device.URL, Floors: client.FolderFloors(folder)}))
-	for !slices.ContainsFunc(must(ada.Status(t.Context())).Neighbours, func(n client.Neighbour) bool { return n.Name == "bo" }) { // few beacons carry a name
-		time.Sleep(50 * time.Millisecond)
-	}
+	device, other := crew.Add("ada", 0), crew.Add("bo", 0)
+	crewtest.AwaitNeighbour(device, other)
+	writer, saved := must(client.New(client.Config{URL: device.URL})), client.WriteOptions{Wait: time.Minute}
 	hash := func(text string) string { return fmt.Sprintf("%.16x", sha256.Sum256([]byte(text))) }
-	floor := filepath.Join(folder, hash(must(ada.Status(t.Context())).IncidentID), hash("bo/records/victim/7/@ada/found"))
-	must(0, errors.Join(os.MkdirAll(floor, 0o700), os.WriteFile(filepath.Join(floor, "5"), nil, 0o600)))
-	for id, want := range map[string]string{"7": "unknown", "8": "evacuated"} {
-		must(ada.Put(t.Context(), "records/victim/"+id, []byte(`{"status":"evacuated"}`), client.WriteOptions{Wait: time.Minute}))
-		if got := must(ada.Record(t.Context(), "ada", "records/victim/"+id, client.NoWait)).Present.Status; got != want {
-			t.Errorf("victim %s is %s", id, got)
+	leaveFloor := func(name string, version uint64) {
+		floor := filepath.Join(folder, hash(must(writer.Status(t.Context())).IncidentID), hash(name))
+		must(0, errors.Join(os.MkdirAll(floor, 0o700), os.WriteFile(filepath.Join(floor, fmt.Sprint(version)), nil, 0o600)))
+	}
+	for _, name := range []string{"records/victim/7", "records/victim/8"} {
+		version := must(writer.Put(t.Context(), name, []byte(`{"status":"evacuated"}`), saved)).Version
+		leaveFloor("ada/"+name, version)
+		leaveFloor("ada/"+name+"\nqueued deletion", version)
+	}
+	const found = "records/victim/7/@ada/found (9)"
+	leaveFloor("far/"+found, 5)
+	expect := func(at *crewtest.Device, want string) {
+		t.Helper()
+		b := must(must(client.New(client.Config{URL: at.URL, Floors: client.FolderFloors(folder)})).Board(t.Context(), client.Selection{}, time.Minute))
+		if got := b.Records[0].Present.Status + " " + b.Records[1].Present.Status; got != want {
+			t.Errorf("the victims are %s, not %s", got, want)
 		}
+	}
+	expect(device, "unknown unknown")
+	expect(device, "unknown unknown") // the board's own notes change nothing
+
+	// Once a catalog has named it, it guards its own record alone.
+	other.Stop()
+	other.MoveTo(1)
+	other.Learn("far", found, 5, 0)
+	other.Start()
+	must(must(client.New(client.Config{URL: other.URL, Floors: client.FolderFloors(folder)})).Board(t.Context(), client.Selection{}, client.NoWait))
+	expect(device, "unknown evacuated")
+}
+
+// Lead from bug 1491.
+func TestABoardDoesNotGoBackFromARowWithoutItsBody(t *testing.T) {
+	rows := make(chan client.Record, 3)
+	device := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		row := <-rows
+		if slices.Contains(r.URL.Query()["min"], "9,ada/records/victim/7") {
+			row.Withhold()
+		}
+		w.Header().Set(schema.HeaderIncident, "flood")
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(client.Board{Records: []client.Record{row}})
+	}))
+	t.Cleanup(device.Close)
+	floors := new(client.MemoryFloors)
+	c := must(client.New(client.Config{URL: device.URL, Floors: floors}))
+	newer := client.Record{Owner: "ada", Name: "records/victim/7", Item: &client.Item{Version: 9}, Present: client.Claim{Status: "unknown"}, Open: true}
+	older := client.Record{Owner: "ada", Name: "records/victim/7", Item: &client.Item{Version: 5}, Fields: &client.RecordFields{}, Present: client.Claim{Status: "evacuated"}}
+	for _, row := range []client.Record{newer, older, older} {
+		rows <- row
+	}
+	for range 2 {
+		if got := must(c.Record(t.Context(), "ada", "records/victim/7", 0)).Present.Status; got != "unknown" {
+			t.Errorf("it is %s", got)
+		}
+	}
+	if read := must(floors.Raise(client.ItemID{Incident: "flood", Owner: "ada", Name: "records/victim/7"}, 0)); read == 9 {
+		t.Error("the row passes for a read")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,13 @@ type Floors interface {
 	// Raise lifts an item's floor to at least version, and returns the floor.
 	// With version 0 it only looks. It must be safe for concurrent use.
 	Raise(id ItemID, version uint64) (floor uint64, err error)
+}
+
+// ListedFloors are Floors that can name their items. A program whose own hold floors from before boards kept
+// notes among them should add this, or a board cannot tell that its device lacks a follow-up which was seen then.
+type ListedFloors interface {
+	Floors
+	Items(incident string) ([]ItemID, error)
 }
 
 // MemoryFloors lasts as long as the program. Its zero value is ready for use.
@@ -42,6 +50,13 @@ func (m *MemoryFloors) Raise(id ItemID, version uint64) (uint64, error) {
 	return m.floors[id], nil
 }
 
+// Items implements ListedFloors.
+func (m *MemoryFloors) Items(incident string) ([]ItemID, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(m.floors)), func(id ItemID) bool { return id.Incident != incident }), nil
+}
+
 // FolderFloors keeps floors in the folder of that name, which processes may share.
 //
 // A floor is the name of an empty file in a folder for its item. The higher name
@@ -51,20 +66,12 @@ type FolderFloors string
 // Raise implements Floors.
 func (f FolderFloors) Raise(id ItemID, version uint64) (floor uint64, err error) {
 	folder := filepath.Join(string(f), fileName(id.Incident), fileName(id.Owner+"/"+id.Name))
-	marks, err := os.ReadDir(folder)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
+	floor, marks, err := floorIn(folder)
+	if err != nil || version <= floor {
+		return floor, err
 	}
-	for _, mark := range marks {
-		if seen, err := strconv.ParseUint(mark.Name(), 10, 64); err == nil {
-			floor = max(floor, seen)
-		}
-	}
-	if version <= floor {
-		return floor, nil
-	}
-	if _, err := os.Stat(filepath.Dir(folder)); errors.Is(err, fs.ErrNotExist) && id != notedFromStart(id.Incident) {
-		if _, err := f.Raise(notedFromStart(id.Incident), 1); err != nil {
+	if floor == 0 && id != notedFromStart(id.Incident) {
+		if err := f.listUnnamed(id.Incident); err != nil {
 			return 0, err
 		}
 	}
@@ -82,6 +89,19 @@ func (f FolderFloors) Raise(id ItemID, version uint64) (floor uint64, err error)
 		_ = os.Remove(filepath.Join(folder, mark.Name())) // one that stays is only clutter
 	}
 	return version, nil
+}
+
+func floorIn(folder string) (floor uint64, marks []fs.DirEntry, _ error) {
+	marks, err := os.ReadDir(folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, nil, err
+	}
+	for _, mark := range marks {
+		if seen, err := strconv.ParseUint(mark.Name(), 10, 64); err == nil {
+			floor = max(floor, seen)
+		}
+	}
+	return floor, marks, nil
 }
 
 // Kept returns a test of whether an item of an incident had a floor at the time of the call.

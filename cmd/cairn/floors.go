@@ -83,6 +83,15 @@ func (f *commandFloors) Raise(id client.ItemID, version uint64) (uint64, error) 
 	return floor, err
 }
 
+// Unnamed lets a board tell that its device lacks what an early release has read.
+func (*commandFloors) Unnamed(incident string, known []client.Heard) (string, error) {
+	folder, err := userFloors{}.folder()
+	if err != nil {
+		return "", err
+	}
+	return folder.Unnamed(incident, known)
+}
+
 // note takes the result of a change that no write depends on.
 func (f *commandFloors) note(err error) {
 	if err != nil {

@@ -137,6 +137,9 @@ func (s *session) lastSeen(owner, name string, log io.Writer) (version uint64, r
 	} else if floor == 0 && first != 0 && lastSawQueued(id, 0) && !wasShownQueued(id, listed, asked) && !s.wasQueued(id, listed.Version, 0) {
 		floor = first - 1 // the user's own write has been saved under some lower number
 	}
+	if row, _ := (userFloors{}).Raise(shownAsRow(id), 0); floor == 0 && row != listed.Version {
+		floor = row // the name may be another record's by now
+	}
 	if floor == 0 || floor == listed.Version {
 		return first, floor != 0, nil
 	}

@@ -63,6 +63,8 @@ func (s *session) noteDeliveredOn(b client.Board) {
 	for _, r := range b.Records {
 		if r.Fields != nil || r.Item != nil && r.Item.Deleted {
 			note(r.Item)
+		} else if id, err := s.itemID(s.ctx, r.Owner, r.Name); err == nil && r.Item != nil && !isDeleted(r) {
+			_, _ = userFloors{}.Raise(shownAsRow(id), r.Item.Version)
 		}
 		for _, f := range r.FollowUps() {
 			note(f.Item)
@@ -70,10 +72,19 @@ func (s *session) noteDeliveredOn(b client.Board) {
 	}
 }
 
+// shownAsRow names the note of the version that a board has listed without its body. A mark by somebody who has read none is about that.
+func shownAsRow(id client.ItemID) client.ItemID {
+	id.Name += "\nshown as a row"
+	return id
+}
+
+func isDeleted(r client.Record) bool {
+	return r.Problem != nil && r.Problem.Reason == schema.ReasonDeleted
+}
+
 // noteEarlierOn is for a board that has shown a deleted record without the new one of its ID, which may lie elsewhere.
 // The catalog has no version of the deleted one, so its floor is the one that its follow-ups name.
 func (s *session) noteEarlierOn(b client.Board) {
-	isDeleted := func(r client.Record) bool { return r.Problem != nil && r.Problem.Reason == schema.ReasonDeleted }
 	hasNew := map[[2]string]bool{}
 	for _, r := range b.Records {
 		if !isDeleted(r) {

@@ -46,8 +46,8 @@ func StatusWord(label string) string {
 // HasStatus reports whether a follow-up with this label gives one of the kind's.
 func (k Kind) HasStatus(label string) bool { return slices.Contains(k.Statuses, StatusWord(label)) }
 
-// reasonOnlyOlder is that of a read that is refused for its floor.
-const reasonOnlyOlder = "only-older"
+// ReasonOnlyOlder is that of a read that is refused for its floor.
+const ReasonOnlyOlder = "only-older"
 
 // Outdate marks a judged record whose reader has seen a follow-up that the device lacks. A status that leaves nothing to do
 // may be the very one that was corrected, so it gives way to none.
@@ -56,14 +56,14 @@ func (r *Record) Outdate() {
 		return
 	}
 	if r.Problem == nil {
-		r.Problem = &Problem{Reason: reasonOnlyOlder, Detail: fmt.Sprintf("Its status is not known. Here %s said %s.", r.Present.By, r.Present.Status)}
+		r.Problem = &Problem{Reason: ReasonOnlyOlder, Detail: fmt.Sprintf("Its status is not known. Here %s said %s.", r.Present.By, r.Present.Status)}
 	}
 	r.forgetStatus()
 }
 
 // Withhold takes all that a record says from it, since its reader has seen a later version. That may be another record by now, somewhere else.
 func (r *Record) Withhold() {
-	r.Fields, r.Place, r.USNG, r.Problem = nil, nil, "", &Problem{Reason: reasonOnlyOlder, Detail: "Only an older version is in reach."}
+	r.Fields, r.Place, r.USNG, r.Problem = nil, nil, "", &Problem{Reason: ReasonOnlyOlder, Detail: "Only an older version is in reach."}
 	r.forgetStatus()
 }
 
