@@ -97,7 +97,7 @@ func (o order) isLater(i, j int) bool {
 	byClocksMs := (int64(later.first>>item.VersionRandomBits) - int64(w.first>>item.VersionRandomBits)) * 1000
 	clocksAgree := later.first != 0 && w.first != 0 && byClocksMs >= 0
 	switch offMs := w.AgeMs - later.AgeMs - byClocksMs; {
-	case i >= j:
+	case i >= j, later.unsureMs > 0, w.AgeMs-w.unsureMs < later.AgeMs:
 		return false
 	case later.AgeAtLeast: // lower bounds from one export lack the same time
 		return w.AgeAtLeast && clocksAgree && max(offMs, -offMs) <= closeMs

@@ -57,7 +57,8 @@ func (k *talk) thread(device string) (thread []schema.FollowUp) {
 			thread = append(thread, schema.FollowUp{Label: s.label, Bearing: schema.Bearing{Subject: schema.SubjectCurrent, Counts: true}, Item: it})
 		}
 	}
-	slices.SortStableFunc(thread, func(a, b schema.FollowUp) int { return cmp.Compare(a.Item.AgeMs, b.Item.AgeMs) })
+	firstAgeMs := func(f schema.FollowUp) int64 { return f.Item.AgeMs + cmp.Or(f.Item.SameAs, &schema.SameAs{}).EarlierMs }
+	slices.SortStableFunc(thread, func(a, b schema.FollowUp) int { return cmp.Compare(firstAgeMs(a), firstAgeMs(b)) })
 	return thread
 }
 
@@ -269,5 +270,24 @@ func TestASlowClockHidesNoLaterFindOnceAllAgesAreGuessed(t *testing.T) {
 	}
 	if k.shown("ada") != "found evacuated" {
 		t.Errorf("it shows %s", k.shown("ada"))
+	}
+}
+
+// Bug 1474. An earlier release has made a word urgent after its clock had jumped, and signed the wrong age with no sign of that.
+func TestAnAgeThatWasOnlySignedHidesNoLaterFind(t *testing.T) {
+	for by, offMs := range map[string]int64{"bo": 3600_000, "ada": -15_000} {
+		k := newTalk("ada", "bo")
+		k.say("ada", "evacuated", false)
+		k.say("bo", "found", false)
+		k.now += 10 * time.Second
+		k.meet("ada", "bo")
+		k.age = func(s *spoken, it *schema.Item) {
+			if s.by == by {
+				it.SameAs, it.Version, it.AgeMs = &schema.SameAs{Version: it.Version, EarlierMs: it.AgeMs + offMs}, it.Version+1, 0
+			}
+		}
+		if got := k.shown("ada"); got != "found evacuated" {
+			t.Errorf("with %s's word off by %d ms it shows %s", by, offMs, got)
+		}
 	}
 }

@@ -22,6 +22,8 @@ type word struct {
 	first  uint64        // the version that it was first saved as, or 0 in the outbox
 	mended time.Duration // how long after it was first said its note was last edited
 	guess  int64         // the AgeGuess of its whole age
+	// unsureMs is the part of its age that was signed when it was said again, with no word of a guess. Some releases left that out.
+	unsureMs int64
 	// saw has the names of the words that its writer had seen. It is nil if the follow-up does not say.
 	saw []string
 	// savedName is how other words name it. Without a version it has only its waitingName, which its own device alone can use.
@@ -60,6 +62,9 @@ func wordOf(kind schema.Kind, f schema.FollowUp) (w word, stands bool) {
 		if it.SameAs != nil {
 			w.AgeMs, w.first = w.AgeMs+it.SameAs.EarlierMs, it.SameAs.Version
 			w.guess, w.AgeGuessed, w.AgeAtLeast = w.guess+it.EarlierGuess.Amount, w.AgeGuessed || it.EarlierGuess.Guessed, w.AgeAtLeast || it.EarlierGuess.AtLeast
+			if it.EarlierGuess == (schema.Guess{}) {
+				w.unsureMs = it.SameAs.EarlierMs
+			}
 		}
 	} else {
 		q := f.Queued
