@@ -28,6 +28,7 @@ type author struct {
 func (a *author) play(s step) {
 	random := rand.New(rand.NewPCG(s.seed, 0))
 	body := a.draft(&s, random)
+	s.request.Base = a.base(&s.request)
 	var first *Exchange
 	try := func() *Exchange {
 		x := s.request

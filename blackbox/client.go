@@ -111,6 +111,17 @@ func (c *client) read(x *Exchange) []byte {
 	return body
 }
 
+// base looks up what a write will be made over. It waits only briefly, so that writes still meet a paused device.
+func (c *client) base(x *Exchange) int64 {
+	var listing struct{ Tip int64 }
+	brief := http.Client{Transport: c.http.Transport, Timeout: 200 * time.Millisecond}
+	if answer, err := brief.Get(c.urls[x.Device] + "/v1/items?owner=me&name=" + url.QueryEscape(c.record.Items[x.Item].Name)); err == nil {
+		defer answer.Body.Close()
+		_ = json.NewDecoder(answer.Body).Decode(&listing) // an error gives no tip
+	}
+	return max(listing.Tip, c.floor(x.Client, x.Item), 1)
+}
+
 // write sends one try of a write. x.Content describes body.
 func (c *client) write(x *Exchange, body []byte) {
 	query, header := fmt.Sprintf("?wait=%dms", x.Wait), http.Header{}
@@ -128,6 +139,9 @@ func (c *client) write(x *Exchange, body []byte) {
 	}
 	if x.IfMatch != 0 {
 		header.Set("If-Match", etag(x.IfMatch))
+	}
+	if x.hasBase() {
+		header.Set("Cairn-Sent-Over", fmt.Sprint(x.Base))
 	}
 	if x.IfAbsent {
 		header.Set("If-None-Match", "*")

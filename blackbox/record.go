@@ -114,6 +114,7 @@ type Exchange struct {
 	NodeKey     bool   `json:",omitempty"` // the node made the key, or is left to
 	First       bool   `json:",omitempty"` // it says so, with a Cairn-Repeat-After-Ms of 0
 	RepeatAfter Millis `json:",omitempty"` // sent as Cairn-Repeat-After-Ms
+	Base        int64  `json:",omitempty"` // sent as Cairn-Sent-Over if it hasBase; 1 is below any version
 	IfMatch     int64  `json:",omitempty"`
 	IfAbsent    bool   `json:",omitempty"`
 	Queue       bool   `json:",omitempty"`
@@ -200,6 +201,9 @@ func (x *Exchange) undated() bool { return !x.First && !x.NodeKey && x.RepeatAft
 
 // bare reports whether a write does not even say what it was made over, so that only an owner which knows its key may take it.
 func (x *Exchange) bare() bool { return x.undated() && x.IfMatch == 0 && !x.IfAbsent }
+
+// hasBase reports whether a write names the tip that its client has looked up.
+func (x *Exchange) hasBase() bool { return x.Base != 0 && !x.NodeKey && !x.bare() && x.IfMatch == 0 }
 
 func (x *Exchange) notSaved() bool {
 	return x.Kind == kindWrite && x.Status == http.StatusServiceUnavailable

@@ -50,10 +50,10 @@ func (c *checker) checkDisplaced(s *story) {
 	}
 	for _, x := range s.reads {
 		if x.Displaced != 0 {
-			c.holdUnless("falsely-displaced", c.lostDisk(s.Owner, 0, x.End), c.sharedAPause(s, x.Displaced), x)
+			c.holdUnless("falsely-displaced", c.lostDisk(s.Owner, 0, x.End) || s.wentUnnamed(x.Displaced), c.sharedAPause(s, x.Displaced), x)
 		}
 		if x.Conflict {
-			c.holdUnless("needless-conflict", c.lostDisk(s.Owner, 0, x.End), c.sharedAPause(s, x.Displaced), x)
+			c.holdUnless("needless-conflict", c.lostDisk(s.Owner, 0, x.End) || s.wentUnnamed(x.Displaced), c.sharedAPause(s, x.Displaced), x)
 		}
 		if highest != 0 && x.Sent >= c.AuditAt && x.SupersededBy == 0 {
 			c.hold("displaced-untold", x.Displaced == highest, x, "though", highest, "is displaced on", holders[highest])
@@ -77,6 +77,14 @@ func (c *checker) checkDisplacedBytes(s *story, x *Exchange) {
 	if v := s.versions[x.Version]; v != nil && v.write != nil {
 		c.hold("two-bodies", v.write == w || v.deleted && deletion, x, "and", v)
 	}
+}
+
+// wentUnnamed reports whether a write with a lower base may have gone over a version, which must then be kept.
+func (s *story) wentUnnamed(number int64) bool {
+	return slices.ContainsFunc(s.writes, func(w *write) bool {
+		above := len(w.versions) == 0 || slices.ContainsFunc(w.versions, func(v *version) bool { return v.number > number })
+		return above && w.began != never && w.tries[0].hasBase() && w.tries[0].Base < number
+	})
 }
 
 // sharedAPause reports whether a version's write can have waited out one pause with another of its item, after which they are read in any order.
@@ -107,7 +115,7 @@ func (c *checker) checkSettling(s *story) {
 	}
 	for _, x := range s.reads {
 		if x.Version == first.Version && c.together(x.Device, s.Owner, span{first.End, x.Sent}) {
-			c.holdUnless("conflict-unsettled", !x.Conflict, c.sharedAPause(s, x.Displaced), x, "after", first)
+			c.holdUnless("conflict-unsettled", !x.Conflict || s.wentUnnamed(x.Displaced), c.sharedAPause(s, x.Displaced), x, "after", first)
 		}
 	}
 }

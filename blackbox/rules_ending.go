@@ -167,7 +167,7 @@ func (c *checker) checkFiles() {
 		}
 		if s.top != nil && s.top.deleted {
 			reported := f.Role == "displaced" && slices.ContainsFunc(s.displaced, func(x *Exchange) bool { return x.Device == f.Device && x.Version == f.Version })
-			c.hold("not-erased", f.Version >= s.top.number || reported && (c.lostDisk(s.Owner, 0, never) || c.sharedAPause(s, f.Version)), f, "is left after", s.top)
+			c.hold("not-erased", f.Version >= s.top.number || reported && (c.lostDisk(s.Owner, 0, never) || s.wentUnnamed(f.Version) || c.sharedAPause(s, f.Version)), f, "is left after", s.top)
 		}
 	}
 	for _, s := range c.stories {

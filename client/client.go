@@ -16,7 +16,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -73,7 +72,6 @@ type Config struct {
 type Client struct {
 	config Config
 	known  atomic.Pointer[deviceInfo]
-	clock  atomic.Pointer[deviceClock]
 }
 
 // deviceInfo says who last answered at the client's URL.
@@ -104,8 +102,6 @@ func (c *Client) Status(ctx context.Context) (status Status, err error) {
 		return status, err
 	}
 	if err = a.decode(&status); err == nil {
-		ms, _ := strconv.ParseInt(a.header.Get(schema.HeaderTimeMs), 10, 64) // an earlier release gives none
-		c.noteTime(ms)
 		c.known.Store(&deviceInfo{status.IncidentID, status.Device})
 	}
 	return status, err

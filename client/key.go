@@ -14,9 +14,6 @@ import (
 type sending struct {
 	key     string
 	base    uint64        // the version that the write was made over, or 0
-	tipMs   int64         // when the device gave that, or 0
-	timeMs  int64         // if it has not, its time at the first try as reckoned here, or 0
-	guessed bool          // the device has given neither the base nor its time
 	repeats bool          // an earlier call or another program made the first try
 	undated bool          // it may be either, and has only its condition to go by
 	age     time.Duration // of that try, by the wall clock; 0 if the device dates the key itself
@@ -27,7 +24,7 @@ func (c *Client) sendingOf(ctx context.Context, id ItemID, anySpelling bool, o W
 		if !schema.ClientKeys.Made(key) && !schema.NodeKeys.Made(key) && (o.IfVersion != 0 || o.IfAbsent || o.After != "") {
 			return sending{key: key, undated: true}
 		}
-		s := sending{key: key, base: schema.ClientKeys.Over(key), repeats: true}
+		s := sending{key: key, base: max(schema.ClientKeys.Over(key), schema.NodeKeys.Over(key)), repeats: true}
 		if !schema.NodeKeys.Made(key) {
 			s.age = max(schema.ClientKeys.Age(key, time.Now()), time.Millisecond)
 		}
@@ -37,13 +34,8 @@ func (c *Client) sendingOf(ctx context.Context, id ItemID, anySpelling bool, o W
 	var prefix string
 	if s.base == 0 {
 		floor, _ := c.raiseFloor(id, 0) // floors that fail are reported once it is saved
-		page, known := c.tip(ctx, id, anySpelling)
-		if s.base, s.tipMs, prefix = max(floor, page.Tip), page.TipMs, page.KeyPrefix; known {
-			c.noteTime(page.TipMs)
-		} else {
-			s.timeMs = c.reckonTime()
-			s.guessed = s.timeMs == 0
-		}
+		page := c.tip(ctx, id, anySpelling)
+		s.base, prefix = max(floor, page.Tip), page.KeyPrefix
 	}
 	if s.key == "" { // it carries the time and the base to any later call
 		s.key = schema.WithPrefix(schema.ClientKeys.NewOver(time.Now(), s.base), prefix)
@@ -51,29 +43,19 @@ func (c *Client) sendingOf(ctx context.Context, id ItemID, anySpelling bool, o W
 	return s
 }
 
-// tip lists the version that a write of an own item would go over. If the device is slow to say, it
-// is 0: a base that is too low can get a repeat refused, but never lets it pass a later write.
-func (c *Client) tip(ctx context.Context, id ItemID, anySpelling bool) (page Listing, known bool) {
-	ctx, cancel := context.WithTimeout(ctx, firstTryWithin)
-	defer cancel()
+// tip lists the version that a write of an own item would go over. If the device does not say, it
+// is 0: a base that is too low can make a conflict or get a repeat refused, but erases nothing.
+func (c *Client) tip(ctx context.Context, id ItemID, anySpelling bool) (page Listing) {
 	a, err := c.exchange(ctx, request{method: http.MethodGet, path: "/v1/items", query: url.Values{"owner": {id.Owner}, "name": {id.Name}}}, 0)
 	if _, _, other := a.storedAs(); err != nil || a.decode(&page) != nil || other && !anySpelling || a.header.Get(schema.HeaderIncident) != id.Incident {
-		return Listing{}, false
+		return Listing{}
 	}
-	return page, true
+	return page
 }
 
 // describe gives a try its base, and the time since the first.
 func (s sending) describe(header http.Header, elapsed time.Duration, first bool) {
-	if s.base != 0 && !(s.guessed && first && elapsed <= firstTryWithin) { // a first try with an old base would pass for one that was held up
-		header.Set(schema.HeaderSentOver, strconv.FormatUint(s.base, 10))
-	}
-	if s.tipMs != 0 {
-		header.Set(schema.HeaderTipMs, strconv.FormatInt(s.tipMs, 10))
-	}
-	if s.timeMs != 0 {
-		header.Set(schema.HeaderTimeMs, strconv.FormatInt(s.timeMs, 10))
-	}
+	header.Set(schema.HeaderSentOver, strconv.FormatUint(s.base, 10))
 	switch {
 	case s.undated, s.repeats && s.age == 0:
 	case !s.repeats && first && elapsed <= firstTryWithin:

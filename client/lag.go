@@ -9,7 +9,7 @@ import (
 	"example.com/cairn/internal/device/api/schema"
 )
 
-// A device places a write by its arrival, less the wait that it states. So a try that is held up must not arrive as if it were new.
+// A device dates a write by its arrival, less the wait that it states. So a try that is held up must not arrive as if it were young.
 const (
 	// firstTryWithin is how long a first try may wait for its connection. After that it says how long it has waited, as a repeat does.
 	firstTryWithin = time.Second
@@ -26,9 +26,8 @@ func beneath(conn net.Conn) net.Conn {
 }
 
 // lagLimit is 0 for a large body, which a device reads only as fast as its card takes it: the system would end that wait too.
-// The device's time that it names must then show if the try was held up.
-func (s sending) lagLimit(bodyBytes int) time.Duration {
-	if bodyBytes > schema.LargeAbove && (s.tipMs != 0 || s.timeMs != 0) {
+func lagLimit(bodyBytes int) time.Duration {
+	if bodyBytes > schema.LargeAbove {
 		return 0
 	}
 	return deliveredWithin

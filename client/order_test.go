@@ -58,7 +58,7 @@ func TestACallersOwnKeyIsARepeatThatProvesNothingUnlessItIsCalledAFirstTry(t *te
 			return fmt.Sprintf("%s over %q new %t guessed %q", keyOf(r),
 				r.Header.Get(schema.HeaderSentOver), r.Header.Get(schema.HeaderRepeatAfter) == "0", r.Header.Get(schema.HeaderRepeatGuessed))
 		})
-		want := slices.Repeat([]string{`mine over "" new false guessed "true"`}, 2)
+		want := slices.Repeat([]string{`mine over "0" new false guessed "true"`}, 2)
 		if first {
 			want = []string{`mine over "7" new true guessed ""`, `mine over "7" new false guessed ""`}
 		}
@@ -106,7 +106,7 @@ func TestACallersOwnKeyWithAConditionGoesByThatAlone(t *testing.T) {
 	got := device.sent(func(r *http.Request) string {
 		return r.Header.Get(schema.HeaderAfter) + r.Header.Get(schema.HeaderSentOver) + r.Header.Get(schema.HeaderRepeatAfter)
 	})
-	if !slices.Equal(got, []string{"earlier", "earlier"}) {
+	if !slices.Equal(got, []string{"earlier0", "earlier0"}) {
 		t.Errorf("it sent %q", got)
 	}
 }

@@ -33,7 +33,7 @@ type WriteOptions struct {
 	IfVersion      uint64                      // writes only over this version; 0 sets no condition, so use IfAbsent for an item that was not found
 	IfAbsent       bool                        // writes only if the item does not exist
 	After          string                      // writes only over the write that has this IdempotencyKey, such as one in the outbox
-	Seen           *Seen                       // writes only over what is no later than this
+	Seen           *Seen                       // writes only over what is no later than this, and erases only what this names
 	Queue          bool                        // if it cannot be saved now, it waits in the device's outbox
 	Wait           time.Duration               // for a second device, on each try; if 0, 5 s, and twice its airtime for a large body
 	Settle         time.Duration               // how long an unconfirmed write is repeated once its body has stopped moving; DefaultSettle if 0, not at all if NoWait
@@ -61,13 +61,16 @@ type Written struct {
 	Name    string       `json:"name"`
 	Version uint64       `json:"version,omitempty"` // set if it is saved on two devices
 	Queued  *QueuedWrite `json:"queued,omitempty"`  // set if it waits in the outbox
+	// Conflict says that the item had changed unseen, and that version is kept beside this one.
+	Conflict bool `json:"conflict,omitempty"`
 	// Dropped says that a queued deletion was made, by After, over a queued creation and its edits, which will never be published.
 	Dropped bool `json:"dropped,omitempty"`
 	// OtherLabels lists, with commas, which of urgency, type, place and extent a repeat gave otherwise than its first try. They are not taken.
 	OtherLabels string `json:"other_labels,omitempty"`
 }
 
-// Put saves a version of one of the device's own items.
+// Put saves a version of one of the device's own items. Without a condition it replaces what the item has as the
+// call begins. If another write comes between, both are kept, and readers are told of a conflict.
 //
 // ErrUnconfirmed means that the write may or may not be saved, and that repeating
 // it did not tell; the Error has the key to go on with. If Written has a Version,
@@ -88,6 +91,7 @@ func (c *Client) write(ctx context.Context, method, name string, body []byte, op
 	}
 	// As on the device, only a plain Put takes its name as it is spelled.
 	anySpelling := method == http.MethodDelete || options.IfVersion != 0 || options.IfAbsent || options.After != ""
+	began := time.Now()
 	sent := c.sendingOf(ctx, ItemID{device.incident, device.name, name}, anySpelling, options)
 	if options.IdempotencyKey = sent.key; options.Sending != nil {
 		options.Sending(sent.key)
@@ -95,7 +99,7 @@ func (c *Client) write(ctx context.Context, method, name string, body []byte, op
 	// Naming the owner keeps a repeat from being saved by another device that has taken over the URL.
 	written := Written{Owner: device.name, Name: name}
 	r := options.request(method, schema.ItemPath(device.name, name))
-	a, err := c.settle(ctx, r, body, options, sent)
+	a, err := c.settle(ctx, r, body, options, sent, began)
 	switch written.OtherLabels = a.header.Get(schema.HeaderOtherLabels); {
 	case err != nil:
 		c.known.Store(nil)
@@ -172,8 +176,7 @@ func (o WriteOptions) request(method, path string) request {
 
 // settle sends a write until its outcome is known. Once a try has left it in doubt, only
 // success ends the doubt: a device that has lost its disk cannot vouch for "not saved".
-func (c *Client) settle(ctx context.Context, r request, body []byte, options WriteOptions, sent sending) (answer, error) {
-	began := time.Now()
+func (c *Client) settle(ctx context.Context, r request, body []byte, options WriteOptions, sent sending, began time.Time) (answer, error) {
 	var giveUp time.Time
 	wait := effectiveWait(options.Wait)
 	if len(body) > schema.LargeAbove && options.Wait == 0 {
@@ -189,7 +192,7 @@ func (c *Client) settle(ctx context.Context, r request, body []byte, options Wri
 		date(r.header) // for a transport that copies the request, or does not report its connection
 		r.body, r.connected = bytes.NewReader(body), func(conn net.Conn, header http.Header) {
 			connected.Store(&conn)
-			limitLag(conn, sent.lagLimit(len(body)))
+			limitLag(conn, lagLimit(len(body)))
 			date(header)
 		}
 		a, err := c.exchange(ctx, r, wait)

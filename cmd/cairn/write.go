@@ -120,5 +120,9 @@ func describeWrite(done string, written client.Written) string {
 	if written.Queued != nil {
 		return fmt.Sprintf("Queued %s/%s ON THIS DEVICE ONLY, until a neighbour appears", written.Owner, written.Name)
 	}
-	return fmt.Sprintf("%s %s/%s on two devices, as version %d", done, written.Owner, written.Name, written.Version)
+	told := fmt.Sprintf("%s %s/%s on two devices, as version %d", done, written.Owner, written.Name, written.Version)
+	if written.Conflict {
+		told += `, IN CONFLICT with a version that you have not seen, which "cairn displaced" lists`
+	}
+	return told
 }

@@ -28,9 +28,6 @@ func TestPipelinedWritesAreDatedInTheirOrder(t *testing.T) {
 	time.Sleep(100 * time.Millisecond) // so that only the system can date them, and it gives all one time
 	serve(t, New(d, r.server.outbox, Access{}), listener)
 	last := <-d.met
-	if !last.Stalled {
-		t.Error("the first has lain unread, and that is no stall")
-	}
 	for range writes - 1 {
 		next := <-d.met
 		if next.Arrived <= last.Arrived || next.Connection != last.Connection || next.Connection == 0 {

@@ -141,11 +141,7 @@ func (a *arrival) awaitBacklog(ctx context.Context) {
 func (s *Server) date(r request, write *core.WriteRequest) {
 	waited, unseen := s.waited(r)
 	write.Arrived, write.Unseen = s.device.Time()-waited, unseen
-	now := radio.Uptime()
-	write.Stalled = waited > 0
 	if conn := r.conn(); conn != nil && !conn.multiplexed.Load() {
-		// Unless the process stood still, the wait behind the request before is no stall.
-		write.Stalled = write.Stalled && (now-conn.handledAt > order.AtOnce || s.standstill.before(now-waited, now) > 0)
 		conn.lastWrite = max(write.Arrived, conn.lastWrite+1)
 		write.Arrived, write.Connection = conn.lastWrite, conn.number
 	}

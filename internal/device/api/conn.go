@@ -9,8 +9,6 @@ import (
 	"os"
 	"sync/atomic"
 	"time"
-
-	"example.com/cairn/internal/device/radio"
 )
 
 // clientConn is a client's connection as net/http sees it. It lies above any TLS, and hides that, so that it can change what is written.
@@ -24,8 +22,7 @@ type clientConn struct {
 	parsed               atomic.Pointer[batch] // of the last bytes that net/http has taken to parse
 
 	number    uint64        // tells it from the process's other connections
-	handledAt time.Duration // the uptime at which its last request of HTTP/1 was done
-	lastWrite time.Duration // when that arrived. Only HTTP/1 has one, and its handlers never overlap
+	lastWrite time.Duration // when its last write arrived. Only HTTP/1 has one, and its handlers never overlap
 }
 
 var accepted atomic.Uint64
@@ -102,6 +99,5 @@ func attending(serving context.Context, handler http.Handler) http.HandlerFunc {
 		defer end()
 		defer context.AfterFunc(serving, end)()
 		handler.ServeHTTP(w, r.WithContext(ctx))
-		conn.handledAt = radio.Uptime()
 	}
 }

@@ -132,7 +132,7 @@ func TestAWriteCarriesItsHeaders(t *testing.T) {
 	r.want(200, "PUT /v1/items/me/note?wait=0", body, "Content-Type: text/plain", "Cairn-Place: 53.5, -9.25", "Idempotency-Key: k", `If-Match: "4"`)
 	d.write.Created = true
 	r.want(201, "PUT /v1/items/me/note", "", "If-None-Match: *")
-	want := core.WriteRequest{Name: "note", Body: []byte(body), Type: "text/plain", Place: item.PlaceAt(53.5, -9.25), IdempotencyKey: "k", IfMatch: 4}
+	want := core.WriteRequest{Name: "note", Body: []byte(body), Type: "text/plain", Place: item.PlaceAt(53.5, -9.25), IdempotencyKey: "k", IfMatch: 4, NoBase: true}
 	want.KeepPlace, want.GivenPlace = true, want.Place // its extent is left open
 	if !reflect.DeepEqual(d.writes[0], want) || !d.writes[1].IfAbsent {
 		t.Errorf("the device was asked %.40v", d.writes)

@@ -24,13 +24,11 @@ func (s *Server) parseKey(header http.Header, write *core.WriteRequest) error {
 	if write.Guessed, err = strconv.ParseBool(cmp.Or(header.Get(schema.HeaderRepeatGuessed), "false")); err != nil {
 		return badRequest("%s must be true or false.", schema.HeaderRepeatGuessed)
 	}
-	if text := header.Get(schema.HeaderSentOver); text != "" {
-		if write.SentOver, err = parseVersion(schema.HeaderSentOver, text); err != nil {
+	base := header.Get(schema.HeaderSentOver)
+	if write.NoBase = key != "" && base == "" && !schema.NodeKeys.Made(key); base != "" {
+		if write.SentOver, err = parseVersion(schema.HeaderSentOver, base); err != nil {
 			return err
 		}
-	}
-	if err := s.parseStamp(header, write); err != nil {
-		return err
 	}
 	if text := header.Get(schema.HeaderRepeatAfter); text != "" {
 		ms, err := strconv.ParseUint(text, 10, 64)
@@ -45,8 +43,8 @@ func (s *Server) parseKey(header http.Header, write *core.WriteRequest) error {
 		write.First = write.RepeatAfter == 0
 	}
 	if key == "" {
-		made := schema.NodeKeys.NewOver(wall, uint64(s.device.Tip(write.Name)))
-		write.IdempotencyKey, write.First, write.Keyless = schema.WithPrefix(made, s.device.Identity().KeyPrefix()), true, true
+		made := schema.NodeKeys.NewOver(wall, uint64(cmp.Or(write.SentOver, s.device.Tip(write.Name))))
+		write.IdempotencyKey, write.First, write.Keyless = schema.WithPrefix(made, s.device.Identity().KeyPrefix()), true, base == ""
 	}
 	write.Waited, write.Guessed = write.RepeatAfter, write.RepeatAfter > 0 && (write.Guessed || schema.NodeKeys.Made(key))
 	if write.Guessed {

@@ -94,9 +94,7 @@ paths:
           description: 0 on a first try, and on a repeat the time since then, erring high. A key of your own needs it, unless the write names what it was made over.
           schema: {type: integer, minimum: 0}
         - &guessed {name: Cairn-Repeat-After-Guessed, in: header, description: "That time rests on a wall clock, so it gives only the age.", schema: {type: boolean}}
-        - &over {name: Cairn-Sent-Over, in: header, description: "The item's tip before the first try. A repeat may go over that one, whatever the clocks say.", schema: {type: integer, format: int64, minimum: 0}}
-        - &looked {name: Cairn-Tip-Ms, in: header, description: "The tip_ms that came with that tip. A write that is then held up for over 2 s erases no other.", schema: {type: integer, format: int64, minimum: 0}}
-        - &reckoned {name: Cairn-Time-Ms, in: header, description: "In its place, for a write that has had no listing: an earlier tip_ms, or this header of a status, plus the time from then to the first try, erring low.", schema: {type: integer, format: int64, minimum: 0}}
+        - &over {name: Cairn-Sent-Over, in: header, description: "The write's base: the item's tip before the first try, or 0 for none. If the item has had another write since, both are kept as a conflict.", schema: {type: integer, format: int64, minimum: 0}}
         - &after
           name: Cairn-After
           in: header
@@ -108,6 +106,7 @@ paths:
           description: >-
             A version that the write's user has been shown; may be repeated. With this or wrote, the write goes only over no version,
             one up to the highest of those, one that only repeats one of them, or a write that wrote names.
+            A lower version that it does not name is kept beside it, as a conflict.
           schema: {type: integer, format: int64, minimum: 0}
         - &wrote {name: wrote, in: query, description: "The key of an earlier write by the same user; may be repeated.", schema: {type: string}}
         - &now {name: now, in: query, description: "With queue, seen and wrote are judged only as the outbox takes the write.", schema: {type: string, enum: [ok]}}
@@ -150,7 +149,7 @@ paths:
         "412": {description: The condition failed., content: *error}
         "413": {description: The body is too large., content: *error}
         "422": {description: "The key was used for another name or body. With the reason other-labels, the request says that it is a first try, and its write is saved or queued with another urgency, type, place or extent.", content: *error}
-        "428": {description: "The key is unknown, and the write has no Cairn-Repeat-After-Ms and names nothing that it was made over.", content: *error}
+        "428": {description: "The key is unknown, and the write names nothing that it was made over. The error is base required if the item exists, and date required if the write has no Cairn-Repeat-After-Ms either.", content: *error}
         "503": {description: "Not saved, and never visible. The reason is alone, no-room, channel-busy, no-time, catching-up or twin.", content: *error}
         "504":
           description: Unconfirmed. Repeat the write with the same Idempotency-Key to settle it, unless the reason is superseded or order-unknown.
@@ -163,7 +162,7 @@ paths:
     delete:
       summary: Save a deletion, which is a version
       description: With Cairn-Same-As and Cairn-Age-Ms it brings back an export's deletion, even of a name that the owner does not know.
-      parameters: [*queue, *key, *repeat, *guessed, *over, *looked, *reckoned, *after, *seen, *wrote, *now, *match, *w_same, *w_age, *w_restores, *w_at_least]
+      parameters: [*queue, *key, *repeat, *guessed, *over, *after, *seen, *wrote, *now, *match, *w_same, *w_age, *w_restores, *w_at_least]
       responses: *written
   /v1/items:
     get:
@@ -618,7 +617,7 @@ paths:
         "200":
           description: The status.
           headers:
-            Cairn-Time-Ms: {description: "The device's own time, as in tip_ms.", schema: {type: integer, format: int64}}
+            Cairn-Time-Ms: {description: "Always 1. A write that sends it back is taken as if it had not.", deprecated: true, schema: {type: integer, format: int64}}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Status"}}
         4XX: *refused
@@ -668,7 +667,11 @@ components:
     Saved:
       type: object
       required: [owner, name, version]
-      properties: {owner: *text, name: *text, version: &v {$ref: "#/components/schemas/Version"}}
+      properties:
+        owner: *text
+        name: *text
+        version: &v {$ref: "#/components/schemas/Version"}
+        conflict: {type: boolean, description: "The item had a version that the write did not name, which is kept beside it."}
     Item:
       type: object
       required: [owner, name, version, bytes, type, place, age_ms, checked_ms, held, reach, displaced, urgent]
@@ -801,7 +804,7 @@ components:
         next: {type: string, description: Absent on the last page.}
         behind: {type: boolean, description: "The catalog is known to lack news, or has not been compared with another."}
         tip: {type: integer, format: int64, description: "With name, for an own item: what a write would go over, which may still wait. It is for Cairn-Sent-Over, and no floor or If-Match."}
-        tip_ms: {type: integer, format: int64, description: "When that was so, by the device's own time. It is for Cairn-Tip-Ms."}
+        tip_ms: {type: integer, format: int64, deprecated: true, description: "Always 1. A write's Cairn-Tip-Ms is ignored."}
         key_prefix: {type: string, description: "A key that begins with this tells a replacement that the write was not first sent to the lost device."}
         unconfirmed:
           type: object

@@ -203,16 +203,3 @@ func TestAnItemsTipCountsItsWaitingWrites(t *testing.T) {
 		last = tip
 	}
 }
-
-func TestAnotherDisksTimeNeverPassesForThisOnes(t *testing.T) { // bug 1410
-	r, d := newScripted(t, Access{})
-	d.write, d.now = core.WriteResult{Outcome: writing.Saved, Version: 10}, time.Minute
-	const put = "PUT /v1/items/me/note"
-	r.want(200, put, "x", fmt.Sprint("Cairn-Tip-Ms: ", r.server.stamp()))
-	r.want(200, put, "x", fmt.Sprint("Cairn-Time-Ms: ", r.server.stamp()-1000))
-	r.want(200, put, "x", fmt.Sprint("Cairn-Tip-Ms: ", r.server.stamp()^1<<stampTimeBits))
-	r.want(400, put, "x", "Cairn-Time-Ms: -1")
-	if w := d.writes; w[0].LookedAt != d.now || w[0].Reckoned || w[1].LookedAt != d.now-time.Second || !w[1].Reckoned || w[2].LookedAt < schema.MaxRepeatAfter {
-		t.Errorf("the writes are %+v", w)
-	}
-}

@@ -14,12 +14,11 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/device/api/schema"
 	"example.com/cairn/internal/testing/crewtest"
-	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 	"example.com/cairn/internal/testing/noise"
 )
 
-// What is left of bug 1483. The first edit waits for a neighbour, and the kernel has no room for those behind it.
+// Bug 1483. The first edit waits for a neighbour, and the kernel has no room for those behind it.
 func TestAPipelinedBurstOfLargeEditsIsNoConflict(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
@@ -65,6 +64,6 @@ func TestAPipelinedBurstOfLargeEditsIsNoConflict(t *testing.T) {
 		t.Errorf("it reads version %s, and the last edit is %s", got, last)
 	}
 	if read.Get(schema.HeaderDisplaced) != "" {
-		knownbug.Expect(t, 1483, "^an edit is displaced$").Error("an edit is displaced")
+		t.Error("an edit is displaced")
 	}
 }

@@ -82,7 +82,7 @@ func (s *Server) listOne(w http.ResponseWriter, r request) error {
 		listing.FollowUps = s.threads().toUnknown(owner, name)
 	}
 	if owner == s.device.Identity().Device {
-		listing.TipMs, listing.Tip, listing.KeyPrefix = s.stamp(), uint64(s.device.Tip(name)), s.device.Identity().KeyPrefix()
+		listing.TipMs, listing.Tip, listing.KeyPrefix = schema.NoTime, uint64(s.device.Tip(name)), s.device.Identity().KeyPrefix()
 		if unconfirmed {
 			listing.Unconfirmed = s.describeUnconfirmed(name)
 		}

@@ -14,7 +14,7 @@ import (
 func (s *Server) status(w http.ResponseWriter, _ request) error {
 	status := s.describeDevice()
 	status.Devices = each(s.device.OtherDevices(), deviceJSON)
-	w.Header().Set(schema.HeaderTimeMs, strconv.FormatInt(s.stamp(), 10))
+	w.Header().Set(schema.HeaderTimeMs, strconv.Itoa(schema.NoTime))
 	return writeJSON(w, http.StatusOK, status)
 }
 

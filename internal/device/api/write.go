@@ -221,7 +221,7 @@ func (s *Server) answerWrite(w http.ResponseWriter, r request, write core.WriteR
 		status = http.StatusCreated
 	}
 	describeVersion(w.Header(), owner, result.Version)
-	return writeJSON(w, status, schema.Saved{Owner: owner, Name: write.Name, Version: uint64(result.Version)})
+	return writeJSON(w, status, schema.Saved{Owner: owner, Name: write.Name, Version: uint64(result.Version), Conflict: result.Conflict})
 }
 
 // writeFailure explains any outcome but Saved.
@@ -246,6 +246,9 @@ func writeFailure(result core.WriteResult) *refusal {
 		return failure(http.StatusPreconditionRequired, schema.DateRequired, "This device does not know this Idempotency-Key, so the write may be new or an old one's repeat. "+
 			"Add "+schema.HeaderRepeatAfter+": 0 on a first try, and the milliseconds since then on a repeat. "+
 			"A client that resends one request unchanged, as curl --retry does, should send "+schema.HeaderSentOver+" or If-Match instead, or If-None-Match: * for a new item.")
+	case writing.NeedsBase:
+		return failure(http.StatusPreconditionRequired, schema.BaseRequired, "The item exists, so a write with an Idempotency-Key must say what it replaces. "+
+			"Send "+schema.HeaderSentOver+" with the tip of GET /v1/items?owner=me&name=NAME, or If-Match with a version. A write with no key overwrites.")
 	case writing.Behind:
 		return failure(http.StatusConflict, schema.Queued,
 			"An earlier write of this item waits in the outbox, and would overwrite this one; send queue=ok to follow it, or remove it.")

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/core/write/writing"
 )
 
@@ -213,4 +214,18 @@ func TestWhatWasMadeOverADiscardedRepeatWaitsForItsTurn(t *testing.T) {
 	d.queues(note("other"), dated(time.Minute, edit("12")), after("12", edit("21"))) // a lost disk may have saved it
 	d.discards("12")
 	d.hasRefused()
+}
+
+func TestAQueuedDeletionDropsNoWriteThatItsBaseLacks(t *testing.T) { // bug 1214
+	for _, restarts := range []bool{false, true} {
+		d := newOwner(t)
+		d.saved("not searched")
+		held := d.based(deletion("held up"))
+		if d.queues(edit("2 trapped"), held); restarts {
+			d.restart()
+		}
+		if d.ends(texts{"2 trapped", "deletion"}); !d.node.List(d.clock(), core.Query{WithDeleted: true}).Items[0].Conflict {
+			t.Error("readers are told of no conflict")
+		}
+	}
 }

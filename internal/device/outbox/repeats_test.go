@@ -87,6 +87,7 @@ func TestADatedRepeatMovesItsQueuedLateTryBack(t *testing.T) {
 	d := newOwner(t)
 	d.saved("unsearched")
 	sent := d.now - 5*time.Second
+	d.based(edit("empty"))
 	d.queues(edit("2 trapped"))
 	d.run(4 * time.Second)
 	d.queues(edit("empty"))
@@ -104,6 +105,7 @@ func TestADatedRepeatMovesItsQueuedLateTryBack(t *testing.T) {
 func TestALateTryStaysBelowADeletionOfNoVersionAfterARestart(t *testing.T) {
 	d := newOwner(t)
 	sent := d.now
+	d.based(edit("wrong person"))
 	d.run(5 * time.Second)
 	d.queues(ifAbsent(edit("corrected")), after("corrected", deletion("deleted")))
 	d.run(4 * time.Second)
@@ -129,7 +131,9 @@ func TestAFirstTryThatIsReadAfterItsQueuedRepeatKeepsThatBelowADeletion(t *testi
 		paused := host{d}.Time()
 		d.now += 9 * time.Second
 		at := func(s time.Duration, w writing.Request) writing.Request { w.Arrived = paused + s*time.Second; return w }
-		d.queues(at(1, edit("unsearched")), at(5, deletion("deleted")), at(8, edit("wrong person")))
+		plain := deletion("deleted") // in a pause no client can look up a base
+		plain.Keyless, first = true, d.based(first)
+		d.queues(at(1, edit("unsearched")), at(5, plain), at(8, edit("wrong person")))
 		host{d}.Note(at(2, first))
 		if d.meet(); !slices.Equal(d.published, texts{"deletion"}) {
 			t.Errorf("%q were published", d.published)

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -40,6 +41,7 @@ type owner struct {
 	partsOnce       func() bool // unless nil, it loses the link as soon as this holds, with that step's frames
 	entered         sync.Mutex
 
+	bases     map[string]item.Version
 	direct    *writing.Result
 	cursor    core.Cursor
 	published []string // what the neighbour has ever had: bodies, and "deletion"
@@ -47,7 +49,7 @@ type owner struct {
 
 func newOwner(t *testing.T) *owner {
 	pool := fake.NewPool()
-	d := &owner{t: t, data: pool.NewDisk(1), files: pool.NewDisk(2), now: time.Hour}
+	d := &owner{bases: map[string]item.Version{}, t: t, data: pool.NewDisk(1), files: pool.NewDisk(2), now: time.Hour}
 	d.card, d.neighbour = d.files, d.start(bo, pool.NewDisk(3), core.DefaultBudgetBytes)
 	d.cursor = d.neighbour.List(d.clock(), core.Query{}).Cursor
 	d.restart()
@@ -133,10 +135,19 @@ func (d *owner) meet() {
 	d.linked = false
 }
 
+// based gives a key's first try the item's tip, as Cairn's clients do, and its repeats the same.
+func (d *owner) based(write writing.Request) writing.Request {
+	if _, sent := d.bases[write.IdempotencyKey]; !sent && write.First {
+		d.bases[write.IdempotencyKey] = d.node.Tip(write.Name)
+	}
+	write.SentOver = cmp.Or(write.SentOver, d.bases[write.IdempotencyKey])
+	return write
+}
+
 // writes sends a write past the outbox.
 func (d *owner) writes(write writing.Request) writing.Result {
 	write.Wait, d.direct = 20*time.Second, nil
-	for d.node.Write(d.clock(), 1, write); d.direct == nil; {
+	for d.node.Write(d.clock(), 1, d.based(write)); d.direct == nil; {
 		d.run(100 * time.Millisecond)
 	}
 	return *d.direct
@@ -160,7 +171,7 @@ func (d *owner) saved(body string) item.Version {
 // sends offers a write to the outbox.
 func (d *owner) sends(write writing.Request) (_ Entry, left bool) {
 	d.t.Helper()
-	entry, left, err := d.Write(d.t.Context(), write)
+	entry, left, err := d.Write(d.t.Context(), d.based(write))
 	if err != nil {
 		d.t.Fatal(err)
 	}

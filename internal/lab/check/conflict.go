@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 
 	"example.com/cairn/internal/lab/record"
@@ -26,10 +27,10 @@ func (j *judge) checkConflictTold(top timeline.Version, later *record.Op) {
 	}
 }
 
-// checkNeedlessConflicts finds a reader that is told of a fork, though one whole disk has signed every version.
+// checkNeedlessConflicts finds a reader that is told of a fork, though one whole disk has signed every version, each over one that it named.
 func (j *judge) checkNeedlessConflicts() {
 	for i := range j.it.Ops {
-		if op := &j.it.Ops[i]; op.Told != 0 && !j.lostTrack(op.End) && !j.sharedPause(op.End) {
+		if op := &j.it.Ops[i]; op.Told != 0 && !j.lostTrack(op.End) && !j.sharedPause(op.End) && !j.wentUnnamed(0, math.MaxUint64, op.End) {
 			j.flag(needlessConflict, op.End, op.Device, "told of a displaced version, though the owner's disk is whole")
 			return
 		}

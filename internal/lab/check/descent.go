@@ -26,7 +26,23 @@ func (j *judge) mayReissue(v timeline.Version) bool {
 
 // mayBeDisplaced reports whether the owner may have come from one version to a higher without having seen it.
 func (j *judge) mayBeDisplaced(version, by uint64) bool {
-	return j.lostTrack(j.t.End) && !j.oneLine(version, by) || j.sharedPause(j.t.End)
+	return j.lostTrack(j.t.End) && !j.oneLine(version, by) || j.sharedPause(j.t.End) || j.wentUnnamed(version, by, j.t.End)
+}
+
+// wentUnnamed reports whether a version from low to high has by then been followed by a write with a lower base.
+func (j *judge) wentUnnamed(low, high uint64, at record.Ms) bool {
+	for n := 1; n < len(j.it.Versions); n++ {
+		below, v := j.it.Versions[n-1].Number, j.it.Versions[n].Number
+		w := j.madeBy(v)
+		missed := func(op record.Op) bool {
+			return op.Kind.Writes() && op.Sent <= at && op.Min != 0 && op.Min < below && op.Sent <= j.writeOf(&op).acked &&
+				(w == nil && j.writeOf(&op).lowest >= v || j.writeOf(&op) == w)
+		}
+		if below >= low && v <= high && slices.ContainsFunc(j.it.Ops, missed) {
+			return true
+		}
+	}
+	return false
 }
 
 // sharedPause reports whether two writes have by then waited out one pause, and their device could not date the second.

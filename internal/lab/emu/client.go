@@ -55,6 +55,9 @@ func (c *client) send(ctx context.Context, d *device, number int, row record.Op,
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait+district.Patience)
 	defer cancel()
+	if row.Kind.Writes() {
+		row.Min = max(c.tip(ctx, d, row), record.OverNothing)
+	}
 	request, err := c.request(ctx, d, number, row, body, wait)
 	if err != nil {
 		c.part.stop(err)
@@ -78,6 +81,22 @@ func (c *client) send(ctx context.Context, d *device, number int, row record.Op,
 	return answered
 }
 
+// tip looks up a write's base. It is 0 if the device does not say at once, since the write must meet that device as it is.
+func (c *client) tip(ctx context.Context, d *device, row record.Op) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, d.url()+"/v1/items?owner=me&name="+url.QueryEscape(c.part.district.Items[row.Item].Name), nil)
+	if err != nil {
+		return 0
+	}
+	var listing struct{ Tip uint64 }
+	if response, err := c.transport.RoundTrip(request); err == nil {
+		defer response.Body.Close()
+		_ = json.NewDecoder(response.Body).Decode(&listing) // an error gives no tip
+	}
+	return listing.Tip
+}
+
 func (c *client) request(ctx context.Context, d *device, number int, row record.Op, body []byte, wait time.Duration) (*http.Request, error) {
 	it := c.part.district.Items[row.Item]
 	address := fmt.Sprintf("%s/v1/items/%s/%s?wait=%dms", d.url(), c.part.district.Owner(int(row.Item)), url.PathEscape(it.Name), wait.Milliseconds())
@@ -90,6 +109,7 @@ func (c *client) request(ctx context.Context, d *device, number int, row record.
 	}
 	request.Header.Set("Idempotency-Key", fmt.Sprint("lab-", number))
 	request.Header.Set("Cairn-Repeat-After-Ms", "0")
+	request.Header.Set("Cairn-Sent-Over", strconv.FormatUint(row.Min, 10))
 	if row.Kind == record.Write {
 		request.Method = http.MethodPut
 		request.Header.Set("Content-Type", district.ContentType)

@@ -17,6 +17,9 @@ func (f format[Row]) accepts(header string) bool {
 		f.file == bodyFormat.file && (header == unsizedBodyHeader || header == unsizedBodyHeader+",bytes" || header == unsizedBodyHeader+",bytes,set_aside")
 }
 
+// OverNothing is the Min of a write whose base says that its item has no version. That of a plain overwrite is 0.
+const OverNothing = 1
+
 const (
 	// unqueuedOpHeader is that of the runs of earlier builds, which can still be checked.
 	unqueuedOpHeader = "op,client,device,item,start_ms,end_ms,outcome,version,digest,age_ms,sent_ms,min"

@@ -133,29 +133,13 @@ func (g *game) checkVersions(f *followed) {
 	}
 }
 
-// isKeptUnnamed is for the bytes of a deleted item whose owner has lost a disk or had a twin, and whose tiny table or full commit lacks the names
-// of that disk's writes. It must then keep what a first try without a base replaces, as a conflict. The checker knows no tables.
-func (g *game) isKeptUnnamed(f check.Finding) bool {
-	twinned := func(fault scenario.Fault) bool {
-		return fault.Kind == scenario.Become && int(fault.Arg) == g.Items[f.Item].Owner
+// hasForgottenBase is for a version that is kept beside a repeat whose base stands for a write that was never saved.
+// A tiny table may have dropped that write's receipt, and the base then names nothing. The checker knows no tables.
+func (g *game) hasForgottenBase(f check.Finding) bool {
+	isSaved := func(base item.Version) bool {
+		return slices.ContainsFunc(g.followed, func(w *followed) bool { return w.Version == uint64(base) || w.Dequeued.Version == base })
 	}
-	if f.Rule != "not-erased" || g.hasSoundDisk(g.Items[f.Item].Owner) && !slices.ContainsFunc(g.Faults, twinned) {
-		return false
-	}
-	writes := slices.DeleteFunc(slices.Clone(g.followed), func(w *followed) bool { return w.Item != f.Item })
-	const fewRefused, fewDeletions = 40, 5 // among which a commit's filters tell a new write
-	refused, deletions := 0, 0
-	for n, w := range writes {
-		overflowed := g.plan.TableRows != 0 && n >= item.MaxPassed || refused > fewRefused
-		if overflowed && w.WriteRequest.SentOver == 0 && (!w.WriteRequest.Delete || deletions > fewDeletions) {
-			return g.toldOfDisplaced[int(f.Item)]
-		}
-		if w.WriteRequest.Delete {
-			deletions++
-		}
-		if w.Outcome == record.NotSaved {
-			refused++
-		}
-	}
-	return false
+	return g.plan.TableRows != 0 && (f.Rule == "not-erased" || f.Rule == "needless-conflict") && slices.ContainsFunc(g.followed, func(w *followed) bool {
+		return w.Item == f.Item && w.repeated && w.Outcome != record.Saved && w.WriteRequest.SentOver != 0 && !isSaved(w.WriteRequest.SentOver)
+	})
 }

@@ -53,7 +53,7 @@ type Write struct {
 	Sendings     []Sending // the first, and then the repeats
 	Dated        bool      // its repeats say how late they are. Every first sending says that it is one
 	Guessed      bool      // it admits that it reads that off a wall clock
-	NamesVersion bool      // it says which version the item had before the first sending
+	NamesVersion bool      // it says which version the item had before the first sending. If not, only that sending is a plain overwrite
 	LargeBytes   int       // if not 0, it has a large body, of that size unless it is an edit
 	PowerCut     bool      // all devices restart the moment that this large body is saved
 	Connection   uint64    // if not 0, its first sending is pipelined behind the others with this number

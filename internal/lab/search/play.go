@@ -27,7 +27,7 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 		return nil, err
 	}
 	defer s.Close()
-	g := &game{Sim: s, plan: p, large: map[record.Digest][]byte{}, settled: map[int]bool{}, toldOfDisplaced: map[int]bool{}}
+	g := &game{Sim: s, plan: p, large: map[record.Digest][]byte{}, settled: map[int]bool{}}
 	if p.Holders {
 		g.watch = watchHolders(g)
 	}
@@ -47,7 +47,7 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 		found := len(r.Details)
 		r.Details = slices.DeleteFunc(r.Details, g.wasOnImage)
 		r.Excused += found - len(r.Details)
-		r.Details = slices.DeleteFunc(r.Details, g.isKeptUnnamed)
+		r.Details = slices.DeleteFunc(r.Details, g.hasForgottenBase)
 		r.Add(g.findings...)
 	}
 	return r, err
@@ -56,19 +56,18 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 // game is a plan that is being played. It checks what the records cannot show.
 type game struct {
 	*sim.Sim
-	plan            *Plan
-	awaited         []awaited
-	large           map[record.Digest][]byte // the bodies, by their lists
-	lastLarge       []byte
-	settled         map[int]bool // by item in conflict: its owner has saved a new write
-	followed        []*followed  // in the order of their first requests
-	toldOfDisplaced map[int]bool // by item: its last final read was
-	watch           *watch       // nil unless the plan is for that
-	rotten          []int        // devices on which a chunk was damaged
-	onImages        []*onImage
-	replaced        []store.BodyFile // see followImages
-	levels          *levels
-	findings        []check.Finding
+	plan      *Plan
+	awaited   []awaited
+	large     map[record.Digest][]byte // the bodies, by their lists
+	lastLarge []byte
+	settled   map[int]bool // by item in conflict: its owner has saved a new write
+	followed  []*followed  // in the order of their first requests
+	watch     *watch       // nil unless the plan is for that
+	rotten    []int        // devices on which a chunk was damaged
+	onImages  []*onImage
+	replaced  []store.BodyFile // see followImages
+	levels    *levels
+	findings  []check.Finding
 }
 
 type awaited struct {
@@ -169,7 +168,7 @@ func (w Write) begin(s *sim.Sim) (call *sim.Call) {
 		call = s.Write(w.Client, w.Device, w.Item, w.Changed)
 	}
 	if !w.NamesVersion {
-		call.WriteRequest.SentOver = 0
+		call.WriteRequest.SentOver, call.WriteRequest.Keyless = 0, true
 	}
 	return call
 }
@@ -182,7 +181,6 @@ func (g *game) readEverywhere(item int) {
 			call.ReadRequest.Wait = largeWait
 		}
 		g.checkLarge(g.Await(call), sim.Span{0, math.MaxInt32})
-		g.toldOfDisplaced[item] = call.ReadResult.Displaced != 0
 		if g.settled[item] && call.ReadResult.Conflict {
 			g.flag(check.Survives, "conflict-unsettled", device, item, "flags version %d, which its owner wrote to settle the conflict", call.Version)
 		}

@@ -57,7 +57,7 @@ func (d *device) requestOf(c *Call, read core.Clock) core.WriteRequest {
 		request.Arrived++ // as the API dates it
 	}
 	if c.unseen() > 0 {
-		request.Unseen, request.Stalled = c.unseen(), true
+		request.Unseen = c.unseen()
 	}
 	return request
 }

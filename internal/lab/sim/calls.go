@@ -62,6 +62,7 @@ func (s *Sim) Delete(client, device, item int) *Call {
 // Repeat sends a write or a deletion again, with the same idempotency key and the time since its first sending.
 func (s *Sim) Repeat(c *Call) *Call {
 	request := c.WriteRequest
+	request.Keyless = false
 	request.First, request.RepeatAfter = false, max(s.Now()-time.Duration(c.Start)*time.Millisecond, time.Millisecond)
 	return s.dispatch(&Call{Op: c.repeated(s.Now()), WriteCall: &WriteCall{WriteRequest: request}})
 }
@@ -180,7 +181,10 @@ func (s *Sim) end(c *Call) {
 		c.Told = record.OfDisplaced
 	}
 	if c.Op = s.clients.End(c.Op); c.WriteCall != nil {
-		c.Min, c.Unseen = uint64(c.WriteRequest.SentOver), record.MsOf(c.unseen())
+		c.Min, c.Unseen = max(uint64(c.WriteRequest.SentOver), record.OverNothing), record.MsOf(c.unseen())
+		if c.WriteRequest.Keyless {
+			c.Min = 0
+		}
 	}
 	s.recorder.Op(c.Op)
 	if c.Kind == record.Read {

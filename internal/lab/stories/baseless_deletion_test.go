@@ -10,7 +10,7 @@ import (
 	"example.com/cairn/internal/testing/longtest"
 )
 
-// deleteAfterWipe has a note edited so often, and deleted with no base some time after its owner has lost its disk.
+// deleteAfterWipe has a note edited so often, and deleted by a plain request some time after its owner has lost its disk.
 func deleteAfterWipe(t *testing.T, edits int, after time.Duration) (s story, erased bool) {
 	s = begin(t, crew(4, 500))
 	for range edits {
@@ -19,7 +19,7 @@ func deleteAfterWipe(t *testing.T, edits int, after time.Duration) (s story, era
 	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
 	s.RunFor(after)
 	deletion := s.Delete(owner, owner, note)
-	deletion.WriteRequest.SentOver, deletion.WriteRequest.Wait = 0, time.Minute
+	deletion.WriteRequest.SentOver, deletion.WriteRequest.Keyless, deletion.WriteRequest.Wait = 0, true, time.Minute
 	s.Expect(deletion, record.Saved)
 	s.RunFor(90 * time.Second)
 	return s, s.Expect(s.Read(colleague, colleague, note), record.Deleted).Told == 0
@@ -42,7 +42,7 @@ func TestAWipedOwnersDeletionWithNoBaseErasesAMuchEditedNote(t *testing.T) {
 	}
 }
 
-// The owner fetches the names of only about a thousand writes, so only the filter of deletions shows that this one is new.
+// The owner fetches the names of only about a thousand writes.
 func TestAWipedOwnersDeletionWithNoBaseErasesANoteOfOverAThousandEdits(t *testing.T) { // bug 1133
 	longtest.Slow(t)
 	t.Parallel()

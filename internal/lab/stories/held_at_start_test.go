@@ -20,14 +20,13 @@ func TestAHeldUpWriteKeepsACorrectionThatItsOwnerHasForgotten(t *testing.T) { //
 				base := s.Save(owner, note)
 				s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 				s.RunFor(20 * time.Second)
-				lookedAt := s.Node(owner).TimeAt(s.Clock(owner).Running)
 				s.RunFor(5 * time.Second)
 				correction := s.Save(owner, note)
 				s.RunFor(5 * time.Second)
 				s.Play(owner, scenario.Kill, loss, scenario.Start)
 				s.RunFor(after)
 				held := s.Edit(owner, note)
-				held.WriteRequest.SentOver, held.WriteRequest.LookedAt, held.WriteRequest.Wait = item.Version(base.Version), lookedAt, time.Minute
+				held.WriteRequest.SentOver, held.WriteRequest.Wait = item.Version(base.Version), time.Minute
 				s.Expect(held, record.Saved)
 				s.RunFor(90 * time.Second)
 				if s.Get(colleague, note).Digest != correction.Digest && s.displaced() == 0 {

@@ -240,9 +240,7 @@ func TestADeletionOfQueuedWritesLeavesNoGapInALongHistory(t *testing.T) {
 		s.RunFor(20 * time.Second)
 		s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
 		s.RunFor(20 * time.Second)
-		baseless := s.Edit(owner, note)
-		baseless.WriteRequest.SentOver = 0
-		s.Expect(baseless, record.Saved)
+		s.Save(owner, note)
 		s.RunFor(10 * time.Second)
 		s.expectReadersToBeTold(0, owner, backup)
 		s.EndTogether()
@@ -290,9 +288,7 @@ func TestADeletionOfManyQueuedWritesMakesNoConflictOnAWholeDisk(t *testing.T) {
 			s.Drop = nil
 			s.Play(owner, scenario.Unmute)
 			s.RunFor(20 * time.Second)
-			baseless := s.Edit(owner, note)
-			baseless.WriteRequest.SentOver = 0
-			s.Expect(baseless, record.Saved)
+			s.Save(owner, note)
 			s.RunFor(10 * time.Second)
 			s.expectReadersToBeTold(0, owner, backup)
 		})

@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/model/item"
 )
 
 func TestARevocationMakesNoLossOfASplit(t *testing.T) { // bug 1343
@@ -34,6 +37,13 @@ func TestARevocationMakesNoLossOfASplit(t *testing.T) { // bug 1343
 	}
 }
 
+// saveOver has the owner edit an item with a client's floor as its base.
+func (s story) saveOver(floor *sim.Call) {
+	edit := s.Edit(owner, int(floor.Item))
+	edit.WriteRequest.SentOver = item.Version(floor.Version)
+	s.Expect(edit, record.Saved)
+}
+
 func TestARevocationMakesNoConflictOfWhatAnAbsentOwnerSettled(t *testing.T) { // bug 1344
 	t.Parallel()
 	sc := crew(4, 500)
@@ -41,9 +51,9 @@ func TestARevocationMakesNoConflictOfWhatAnAbsentOwnerSettled(t *testing.T) { //
 	b := onDemand(t, sc).withBase()
 	b.Play(newcomer, scenario.Kill)
 	b.walk(harbour, colleague)
-	b.Save(owner, note)
+	first := b.Save(owner, note)
 	b.wakeAtTheHarbour(forgetting{disk: scenario.Wipe})
-	b.Save(owner, note)
+	b.saveOver(first)
 	b.walk(harbour, backup)
 	staysSettled := func(when string) {
 		for range 60 {
@@ -77,15 +87,15 @@ func TestManySettledVersionsStaySoAtALinkedSiteAndOnALatecomer(t *testing.T) { /
 		sc.Items[n].Exists = false
 	}
 	b := onDemand(t, sc).withBase()
-	saveAll := func() {
-		for n := range items {
-			b.Save(owner, n)
-		}
-	}
 	b.walk(harbour, colleague)
-	saveAll()
+	var first []*sim.Call
+	for n := range items {
+		first = append(first, b.Save(owner, n))
+	}
 	b.wakeAtTheHarbour(forgetting{disk: scenario.Wipe})
-	saveAll()
+	for _, saved := range first {
+		b.saveOver(saved)
+	}
 	b.walk(camp, owner, colleague, westVan)
 	b.RunFor(2 * time.Minute)
 	b.Play(eastReader, scenario.Kill, scenario.Wipe, scenario.Start)

@@ -99,9 +99,6 @@ type Commit struct {
 // Key returns the key of the commit's item.
 func (c *Commit) Key() Key { return KeyOf(c.Owner, c.Name) }
 
-// NamesFormat1Writes reports whether the commit is of format 1, and came of writes with keys.
-func (c *Commit) NamesFormat1Writes() bool { return len(c.format1Writes) > 0 }
-
 // Pass adds a write to Passed, if the commit has room. It is called once the other fields are set.
 func (c *Commit) Pass(mark Mark) {
 	if len(c.Passed) < MaxPassed && !c.Passes(mark) && len(c.Append(nil))-len(c.Owner)+MaxOwnerBytes+4 <= MaxHeadBytes {

@@ -18,15 +18,23 @@ const (
 	// it was first sent to a device that had this key and made hallmarks, or it follows one that was.
 	TagAfterUnmarked Tag = 3
 	tagOvertaken     Tag = 4
-	// TagListed has no value. It says that an earlier release's list has writes below the commit for which it had no room.
-	TagListed Tag = 5
 	// TagFromMemory has no value. It says that the owner had no disk, so that the sight of the version does not show it to be on two.
 	TagFromMemory Tag = 6
 	// TagDrawn has no value. It says that no clock gave the version its number, so another disk of its owner may have drawn the same.
-	TagDrawn     Tag = 7
-	tagDeletions Tag = 8
-	tagRefused   Tag = 9
+	TagDrawn Tag = 7
+	// Only earlier releases wrote this one, and 5 and 8.
+	tagRefused Tag = 9
 )
+
+// hasRoomForExtra reports whether the further fields leave the commit within MaxHeadBytes. That tag may take the room that the item's name leaves.
+func (c *Commit) hasRoomForExtra() bool {
+	const refusedBytes = 98
+	if len(c.Extra) <= maxExtraBytes {
+		return true
+	}
+	rest := len(c.Extra.without(tagRefused))
+	return rest <= maxExtraBytes && len(c.Extra)-rest <= min(refusedBytes, MaxNameBytes-len(c.Name))
+}
 
 // With returns e with one more field.
 func (e Extra) With(tag Tag, value string) Extra {

@@ -18,7 +18,7 @@ import { reasons } from "./reasons.js";
  *   checked_ms: number, checked_at_least?: boolean, reach: "device" | "group" | "out-of-reach", held: boolean, held_version?: number,
  *   displaced: boolean, conflict?: boolean, revoked?: boolean, deleted?: boolean, one_holder?: boolean}} Item
  */
-/** @typedef {{items: Item[], next?: string, behind: boolean, unplaced: number, unsearched?: number, follow_ups?: FollowUp[], tip?: number, tip_ms?: number}} Listing */
+/** @typedef {{items: Item[], next?: string, behind: boolean, unplaced: number, unsearched?: number, follow_ups?: FollowUp[], tip?: number}} Listing */
 /** @typedef {{name: string, state: "here" | "silent" | "unknown"}} Member */
 /**
  * The group's items are those on this device or on a member of its crew that is here.

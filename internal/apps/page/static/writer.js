@@ -17,13 +17,13 @@ import { refreshMs, sleep } from "./live.js";
  * A write without a body is a deletion. A place or an extent that it leaves open is the device's to choose, and null is none.
  * @typedef {{name: string, over: Over, body?: Body, place?: Place | null, extent?: Extent | null, urgent?: boolean}} Write
  */
-/** A write's key, when it was first sent by this browser's clock, the highest version that its item had then, and the device's time of that. @typedef {{key: string, at: number, tip?: number, tipMs?: number}} Sending */
+/** A write's key, when it was first sent by this browser's clock, and the highest version that its item had then. @typedef {{key: string, at: number, tip?: number}} Sending */
 
 /** @param {Status} status @param {Write} write @returns {Promise<Sending>} */
 export async function newSending({ device, incident_id }, { name, over }) {
-  const { items, tip = 0, tip_ms: tipMs } = await list({ owner: device, name });
+  const { items, tip = 0 } = await list({ owner: device, name });
   const known = [tip, items.at(0)?.version ?? 0, typeof over === "number" ? over : 0, raiseFloor({ incident: incident_id, owner: device, name })];
-  return { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), at: Date.now(), tip: Math.max(...known), tipMs };
+  return { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), at: Date.now(), tip: Math.max(...known) };
 }
 
 /** The outbox goes on after this, and the item's view follows it. */
@@ -107,10 +107,9 @@ function noteSaved(answer, owner, { name, body, place, extent, urgent }, { at })
 }
 
 /** @param {Write} write @param {Sending} sending */
-function headersOf({ body, place, extent, urgent, over }, { key, tip, tipMs }) {
+function headersOf({ body, place, extent, urgent, over }, { key, tip }) {
   const headers = new Headers({ "Idempotency-Key": key });
   if (tip) headers.set("Cairn-Sent-Over", String(tip));
-  if (tipMs) headers.set("Cairn-Tip-Ms", String(tipMs));
   if (body?.type) headers.set("Content-Type", toHeader(body.type));
   if (urgent) headers.set("Cairn-Urgent", "true");
   if (place !== undefined) headers.set("Cairn-Place", place ? placeText(place) : "none");

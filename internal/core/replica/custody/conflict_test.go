@@ -49,7 +49,7 @@ func TestAQueuedWriteSettlesOnlyTheConflictsFromBeforeIt(t *testing.T) {
 	owner.save("note", "empty")
 	before, meanwhile := holding.VersionID{Key: owner.KeyOf(0), Version: 1}, holding.VersionID{Key: owner.KeyOf(0), Version: 2}
 	owner.Notices.Set(before, holding.Kept)
-	try := owner.queue(firstTry("2 trapped", "key"))
+	try := owner.queue(owner.overTip(firstTry("2 trapped", "key")))
 	c.run(time.Minute)
 	owner.Notices.Set(meanwhile, holding.Kept)
 	owner.expect(writing.Saved, try())

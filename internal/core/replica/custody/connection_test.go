@@ -17,6 +17,7 @@ func TestEditsThatWaitedOutAPauseOnOneConnectionKeepTheirOrder(t *testing.T) {
 	arrived := owner.clock()
 	for n, edit := range []writing.Request{firstTry("gate is safe", "a"), firstTry("gas leak", "b")} {
 		edit.Arrived, edit.Unseen, edit.Connection = arrived+time.Duration(n), 10*time.Second, 7
+		edit.Keyless = true
 		owner.expect(writing.Saved, edit)
 	}
 	c.run(time.Minute)
@@ -122,7 +123,7 @@ func TestAQueuedEditTakesNoDeletionAlongPastASignedOne(t *testing.T) { // bug 14
 	pausedAt := owner.clock() - 2*time.Second
 	queue := func(id uint64, deletes bool, connection uint64, arrived time.Duration) {
 		r := firstTry("empty", fmt.Sprint(id))
-		r.Delete, r.Connection, r.Arrived = deletes, connection, pausedAt+arrived
+		r.Delete, r.Connection, r.Arrived, r.Keyless = deletes, connection, pausedAt+arrived, true
 		r.Ticket, _ = owner.writer().Accept(r)
 		owner.writer().Queue(id, r)
 	}

@@ -17,7 +17,7 @@ func TestAWholeDiskMakesNoConflictHoweverMuchItHasForgotten(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	for n := range 2 * item.MaxPassed {
-		owner.expect(writing.Saved, firstTry(fmt.Sprint("state ", n), fmt.Sprint("edit ", n)))
+		owner.expect(writing.Saved, owner.overTip(firstTry(fmt.Sprint("state ", n), fmt.Sprint("edit ", n))))
 	}
 	for n := range 16_500 {
 		owner.writer().Note(writing.Request{Name: "gas", IdempotencyKey: fmt.Sprint(n), First: true})
@@ -30,7 +30,7 @@ func TestAWholeDiskMakesNoConflictHoweverMuchItHasForgotten(t *testing.T) {
 		d.restart()
 	}
 	c.run(time.Minute)
-	owner.expect(writing.Saved, firstTry("cleared", "last"))
+	owner.expect(writing.Saved, owner.overTip(firstTry("cleared", "last")))
 	c.run(time.Minute)
 	c.expectAnyRole(fmt.Sprint("state ", 2*item.MaxPassed-1))
 }
@@ -41,7 +41,7 @@ func TestAWriteThatWaitsOverARestartSettlesOnlyTheConflictsFromBeforeIt(t *testi
 	owner.save("note", "empty")
 	before, meanwhile := holding.VersionID{Key: owner.KeyOf(0), Version: 1}, holding.VersionID{Key: owner.KeyOf(0), Version: 2}
 	owner.Notices.Set(before, holding.Kept)
-	try := owner.queue(firstTry("2 trapped", "key"))
+	try := owner.queue(owner.overTip(firstTry("2 trapped", "key")))
 	c.run(time.Minute)
 	owner.Notices.Set(meanwhile, holding.Kept)
 	c.must(owner.Store.Sync())

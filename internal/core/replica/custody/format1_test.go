@@ -163,7 +163,7 @@ func TestAResentFirstTryFromFarDownAnOldListStaysBelowEditsSinceTheUpgrade(t *te
 		}
 		c.run(time.Minute)
 		for n := range edits {
-			owner.expect(writing.Saved, firstTry("2 trapped", strconv.Itoa(n)))
+			owner.expect(writing.Saved, owner.overTip(firstTry("2 trapped", strconv.Itoa(n))))
 		}
 		if c.run(time.Minute); owner.Displaced(head.Key()) != 0 {
 			t.Error("an edit is displaced, though no disk was lost")
@@ -171,7 +171,12 @@ func TestAResentFirstTryFromFarDownAnOldListStaysBelowEditsSinceTheUpgrade(t *te
 		if !amongStrangers {
 			owner.wipe()
 			c.run(10 * time.Second)
-			owner.expectUnconfirmed(writing.Superseded, old)
+			baseless := old
+			baseless.NoBase = true
+			owner.expect(writing.NeedsBase, baseless)
+			owner.expect(writing.Saved, old)
+			c.run(time.Minute)
+			c.expectOnTop("2 trapped")
 			continue
 		}
 		owner.wipeApart(0)

@@ -19,8 +19,8 @@ func TestOnlyACommitThatTheOwnerSignedUndoesAWrite(t *testing.T) {
 		c := newCrew(t, 1, 2)
 		owner, holder := c.devices[0], c.devices[1]
 		c.run(time.Second)
-		owner.expect(writing.Saved, firstTry("edit", "edit"))
-		owner.expect(writing.Saved, firstTry("repeat", "repeat"))
+		owner.expect(writing.Saved, owner.overTip(firstTry("edit", "edit")))
+		owner.expect(writing.Saved, owner.overTip(firstTry("repeat", "repeat")))
 
 		forgotten := owner.head(0).Commit
 		forgotten.Pass(forgotten.Mark)
@@ -48,26 +48,26 @@ func (c *crew) skip(d time.Duration) {
 func TestAWriteThatIsNewErasesWhatItReplaces(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(writing.Saved, firstTry("one", "a"))
-	owner.expect(writing.Saved, firstTry("two", "b"))
+	owner.expect(writing.Saved, owner.overTip(firstTry("one", "a")))
+	owner.expect(writing.Saved, owner.overTip(firstTry("two", "b")))
 	fresh := keyed("three", "c")
 	fresh.First = true
-	owner.expect(writing.Saved, fresh)
+	owner.expect(writing.Saved, owner.overTip(fresh))
 	c.expectAnyRole("one")
 	c.expectAnyRole("two")
 }
 
 func TestADeletionThatCanHideNoEditErases(t *testing.T) {
 	for name, say := range map[string]func(*writing.Request, item.Version){
-		"a first try":    func(r *writing.Request, _ item.Version) { r.First = true },
-		"a dated repeat": func(r *writing.Request, _ item.Version) { r.RepeatAfter = time.Second },
+		"a first try":    func(r *writing.Request, held item.Version) { r.First, r.SentOver = true, held },
+		"a dated repeat": func(r *writing.Request, held item.Version) { r.RepeatAfter, r.SentOver = time.Second, held },
 		"a condition":    func(r *writing.Request, held item.Version) { r.IfMatch = held },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrew(t, 1, 2)
 			owner, deletion := c.devices[0], writing.Request{Name: "note", Delete: true, IdempotencyKey: "delete"}
-			owner.expect(writing.Saved, firstTry("one", "a"))
-			say(&deletion, owner.expect(writing.Saved, firstTry("two", "b")).Version)
+			owner.expect(writing.Saved, owner.overTip(firstTry("one", "a")))
+			say(&deletion, owner.expect(writing.Saved, owner.overTip(firstTry("two", "b"))).Version)
 			c.run(2 * time.Second)
 			owner.expect(writing.Saved, deletion)
 			c.expectAnyRole("one")
@@ -88,9 +88,9 @@ func TestAWipedOwnerSavesNoUndatedWrite(t *testing.T) {
 	for n := range writes {
 		first := bulky(n)
 		first.First = true
-		owner.expect(writing.Saved, first)
+		owner.expect(writing.Saved, owner.overTip(first))
 	}
-	owner.expect(writing.Saved, firstTry("latest", "latest"))
+	owner.expect(writing.Saved, owner.overTip(firstTry("latest", "latest")))
 	c.join("reader")
 	reader := c.devices[2]
 	reader.limit = 8_000_000
@@ -114,14 +114,14 @@ func TestAWipedOwnerSavesNoUndatedWrite(t *testing.T) {
 	if holders := c.holders(store.Pinned, "latest"); len(holders) != 3 {
 		t.Fatalf("the latest edit is pinned on %v", holders)
 	}
-	owner.expect(writing.Saved, firstTry("next", "next"))
+	owner.expect(writing.Saved, owner.overTip(firstTry("next", "next")))
 }
 
 func TestAFirstTryThatIsSentAgainAfterALostDiskEndsBelowTheEdits(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	for _, text := range []string{"one", "two", "three"} {
-		owner.expect(writing.Saved, firstTry(text, text))
+		owner.expect(writing.Saved, owner.overTip(firstTry(text, text)))
 	}
 	c.devices[1].island = 1
 	c.join("stranger")

@@ -133,7 +133,7 @@ func TestAQueuedWriteIsNeverDatedBeforeTheVersionThatItFollows(t *testing.T) {
 	owner := c.devices[0]
 	owner.save("note", "empty")
 	c.run(10 * time.Second)
-	queued := owner.queue(firstTry("2 trapped", "queued"))()
+	queued := owner.queue(owner.overTip(firstTry("2 trapped", "queued")))()
 	queued.Waited, queued.Trust = 13*time.Hour, history.WallClock // as the outbox has it once a clock that was set back has returned
 	owner.expect(writing.Saved, queued)
 	if age := owner.clock() - owner.Store.Entry(0).SavedAt; age > c.now {

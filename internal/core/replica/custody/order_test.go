@@ -21,6 +21,12 @@ func firstTry(body, key string) writing.Request {
 	return r
 }
 
+// overTip gives a request the base that Cairn's clients look up.
+func (d *member) overTip(r writing.Request) writing.Request {
+	r.SentOver = d.Writer.Tip(r.Name)
+	return r
+}
+
 // repeatOf dates a request that was first sent at a time of the crew's.
 func (c *crew) repeatOf(r writing.Request, sent time.Duration) writing.Request {
 	r.First, r.RepeatAfter = false, c.now-sent
@@ -282,8 +288,8 @@ func TestAPendingWriteOutlastsAFailedReadAtTheStart(t *testing.T) {
 func TestARepeatPassesNoEditHoweverOftenItsOwnerIsWiped(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
-	owner.expect(writing.Saved, firstTry("empty", "old"))
-	owner.expect(writing.Saved, firstTry("2 trapped", "edit"))
+	owner.expect(writing.Saved, owner.overTip(firstTry("empty", "old")))
+	owner.expect(writing.Saved, owner.overTip(firstTry("2 trapped", "edit")))
 	c.join("reader")
 	c.run(time.Second)
 	c.devices[2].Recover(0)
@@ -344,13 +350,13 @@ func TestAnOutboxThatOutlivesTheLogHoldsUpNoLaterWrite(t *testing.T) {
 func TestAVersionThatWasSignedAgainIsNotDisplacedByItsOwnSuccessor(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, first := c.devices[0], c.devices[1]
-	owner.expect(writing.Saved, firstTry("one", "a"))
-	owner.expect(writing.Saved, firstTry("two", "b"))
+	owner.expect(writing.Saved, owner.overTip(firstTry("one", "a")))
+	owner.expect(writing.Saved, owner.overTip(firstTry("two", "b")))
 	first.island = 1
 	c.join("second")
 	second := c.devices[2]
 	c.run(time.Second)
-	owner.expect(writing.Saved, firstTry("three", "c"))
+	owner.expect(writing.Saved, owner.overTip(firstTry("three", "c")))
 	c.run(5 * time.Second)
 	second.island = 2
 	c.join("stranger")

@@ -6,15 +6,14 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core/write/writing"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
-func TestANewWriteWithNoBaseIsNoConflictAfterManyForgottenRefusals(t *testing.T) { // bug 1133
+func TestANewWriteIsNoConflictAfterManyForgottenRefusals(t *testing.T) { // bug 1133
 	for _, deletes := range []bool{false, true} {
 		c, _, _ := forgetManyRefusals(t, map[bool]int{false: 30, true: 600}[deletes])
 		owner, write := c.devices[0], firstTry("2 trapped", "new")
 		write.Delete = deletes
-		owner.expect(writing.Saved, write)
+		owner.expect(writing.Saved, owner.overTip(write))
 		c.run(time.Minute)
 		c.expectAnyRole("1 trapped")
 	}
@@ -61,15 +60,15 @@ func TestAResentDeletionThatNoCommitNamesErasesNothing(t *testing.T) {
 	}
 }
 
-func TestAWipedOwnersEditWithNoBaseIsNoConflictWhileNamesAreOutOfReach(t *testing.T) {
+func TestAWipedOwnersEditIsNoConflictWhileNamesAreOutOfReach(t *testing.T) { // bug 1133
 	c := newCrew(t, 1, 2)
-	owner, judge := c.devices[0], knownbug.Always(t, 1133, "^it is a conflict$")
+	owner := c.devices[0]
 	for n := range 1200 {
 		owner.save("note", fmt.Sprint(n))
 	}
 	owner.wipe()
 	c.run(time.Minute)
-	if owner.expect(writing.Saved, firstTry("2 trapped", "new")); owner.Notices.Conflict(owner.KeyOf(0)) {
-		judge.Error("it is a conflict")
+	if owner.expect(writing.Saved, owner.overTip(firstTry("2 trapped", "new"))); owner.Notices.Conflict(owner.KeyOf(0)) {
+		t.Error("it is a conflict")
 	}
 }

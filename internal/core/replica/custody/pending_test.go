@@ -103,13 +103,13 @@ func TestACorrectionThatIsQueuedAfterTheLossOfTheLogOutlastsARestart(t *testing.
 			owner, correction := c.devices[0], firstTry("gas leak", "b")
 			owner.save("note", "empty")
 			c.lose = losing(holding.OpOffer)
-			owner.expect(writing.Unconfirmed, firstTry("all clear", "a"))
+			owner.expect(writing.Unconfirmed, owner.overTip(firstTry("all clear", "a")))
 			owner.kill()
 			owner.disk.Lose("log")
 			owner.skew, correction.Seen = skew, seen
 			owner.start()
 			c.run(10 * time.Second)
-			try := owner.queue(correction)
+			try := owner.queue(owner.overTip(correction))
 			if c.run(10 * time.Second); try().Ticket.Seq == 0 {
 				t.Fatal("it is refused over its user's own write")
 			}

@@ -113,7 +113,7 @@ func TestAnOwnerLearnsOfAForgottenEditThoughTheFirstMessagesAreLost(t *testing.T
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	for _, text := range []string{"one", "two", "three"} {
-		owner.expect(writing.Saved, firstTry(text, text))
+		owner.expect(writing.Saved, owner.overTip(firstTry(text, text)))
 	}
 	owner.wipeApart(0)
 	owner.expect(writing.Saved, firstTry("one", "one"))

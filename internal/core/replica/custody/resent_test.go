@@ -194,10 +194,10 @@ func TestAFirstTryThatIsResentAfterManyEditsAndALostDiskStaysBelowThem(t *testin
 				owner.wipeApart(0)
 				owner.expect(writing.Saved, old)
 				c.devices[1].island = 0
+			} else if owner.wipe(); where == "beside its backup" { // before the names of its writes have come back
+				owner.expect(writing.Saved, old)
 			} else {
-				if owner.wipe(); where == "after a new edit" {
-					owner.save("note", "2 trapped")
-				}
+				owner.save("note", "2 trapped")
 				owner.expectUnconfirmed(writing.Superseded, old)
 			}
 			c.run(time.Minute)
@@ -236,7 +236,7 @@ func TestAResentFirstTryErasesNothingAfterTheBackupHasChanged(t *testing.T) {
 			owner.wipe()
 			if c.run(10 * time.Second); change != "away" {
 				owner.expectUnconfirmed(writing.Superseded, old)
-				owner.expect(writing.Saved, firstTry("2 rescued", "new"))
+				owner.expect(writing.Saved, owner.overTip(firstTry("2 rescued", "new")))
 				c.expectHolders(store.Displaced, "2 trapped")
 				return
 			}

@@ -115,3 +115,28 @@ func TestASlowWriteIsRefusedOnlyForAQueuedOneThatWouldGoOverItUnseen(t *testing.
 		}
 	}
 }
+
+func TestAGuardedWriteErasesNoEditThatOnlyHasALowerNumber(t *testing.T) { // bug 1601
+	for _, cause := range []string{"a repeat", "a slow clock"} {
+		t.Run(cause, func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			owner, theirs := c.devices[0], firstTry("2 trapped", "theirs")
+			c.run(time.Minute)
+			read := owner.save("note", "not searched")
+			if cause == "a repeat" {
+				owner.wipeApart(0)
+				theirs = c.repeatOf(theirs, time.Minute)
+			} else {
+				owner.wipeApart(-time.Hour)
+			}
+			if lower := owner.expect(writing.Saved, theirs).Version; lower >= read {
+				t.Fatalf("version %d is not below %d", lower, read)
+			}
+			owner.expect(writing.Saved, owner.overTip(overSeen(firstTry("empty", "mine"), read)))
+			c.devices[1].island = 0
+			c.run(time.Minute)
+			c.expectOnTop("empty")
+			c.expectConflict("2 trapped", true)
+		})
+	}
+}

@@ -7,30 +7,28 @@ import (
 
 	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/model/item"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
-func TestAHeldUpFirstTryThatLandsRightBehindItsCorrectionKeepsIt(t *testing.T) {
+func TestAHeldUpFirstTryThatLandsRightBehindItsCorrectionKeepsIt(t *testing.T) { // bug 1214
 	c := newCrew(t, 1, 2)
 	owner, held := c.devices[0], firstTry("empty", "held up")
 	c.run(time.Second)
 	held.SentOver = owner.save("note", "not searched")
 	owner.save("note", "2 trapped")
 	owner.expect(writing.Saved, held)
-	if c.run(time.Minute); owner.Displaced(owner.KeyOf(0)) == 0 {
-		knownbug.Expect(t, 1214, "^the correction is erased$").Error("the correction is erased")
-	}
+	c.run(time.Minute)
+	c.expectConflict("2 trapped", true)
 }
 
-func TestATryThatSaysWhenItLookedErasesNoCorrection(t *testing.T) { // bug 1214
-	for _, how := range []string{"plain", "with no base", "in a stall", "as a repeat", "as a repeat after a restart", "beside a waiting correction", "after a lost disk", "only racing"} {
+func TestATryErasesNoCorrectionThatItsBaseLacks(t *testing.T) { // bug 1214
+	for _, how := range []string{"plain", "with no base", "as a repeat", "as a repeat after a restart", "beside a waiting correction", "after a lost disk", "only racing"} {
 		t.Run(how, func(t *testing.T) {
 			c := newCrew(t, 1, 2)
 			owner, held := c.devices[0], firstTry("empty", "held up")
 			if c.run(time.Minute); how != "with no base" {
 				held.SentOver = owner.save("note", "not searched")
 			}
-			if held.LookedAt, held.Stalled = owner.clock(), how == "in a stall"; how != "only racing" {
+			if how != "only racing" {
 				c.run(5 * time.Second)
 			}
 			correction := owner.begin(writing.Request{Name: "note", Body: []byte("2 trapped")})
@@ -49,11 +47,8 @@ func TestATryThatSaysWhenItLookedErasesNoCorrection(t *testing.T) { // bug 1214
 				c.run(10 * time.Second)
 			}
 			owner.expect(writing.Saved, held)
-			if c.run(time.Minute); how == "only racing" {
-				c.expectAnyRole("2 trapped")
-			} else {
-				c.expectConflict("2 trapped", true)
-			}
+			c.run(time.Minute)
+			c.expectConflict("2 trapped", true)
 		})
 	}
 }
@@ -62,7 +57,7 @@ func TestAHeldUpCreationUndoesNoLaterDeletionUnflagged(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, held := c.devices[0], firstTry("empty", "held up")
 	c.run(time.Minute)
-	held.IfAbsent, held.LookedAt = true, owner.clock()
+	held.IfAbsent = true
 	c.run(5 * time.Second)
 	owner.save("note", "2 trapped")
 	owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true})
@@ -87,9 +82,9 @@ func TestACreationWithAnOldBaseUndoesNoLaterDeletionUnflagged(t *testing.T) {
 }
 
 func TestAHeldUpWriteConflictsWithACorrectionWhoseHoldersAreAway(t *testing.T) { // bug 1410
-	for _, how := range []string{"first try", "reckoned", "repeat"} {
+	for _, how := range []string{"first try", "repeat"} {
 		held := firstTry("empty", "held up")
-		if held.Reckoned = how == "reckoned"; how == "repeat" {
+		if how == "repeat" {
 			held.RepeatAfter = time.Second
 		}
 		t.Run(how, func(t *testing.T) { holdWhileHoldersAreAway(t, held) })
@@ -101,7 +96,6 @@ func TestALookFromBeforeARestartHidesNoOrderFromAWholeDisk(t *testing.T) {
 	owner, refused, edit := c.devices[0], firstTry("empty", "refused"), firstTry("2 trapped", "edit")
 	edit.SentOver = owner.save("note", "not searched")
 	sent := owner.refuse(refused)
-	edit.LookedAt = owner.clock()
 	c.run(time.Second)
 	owner.restart()
 	c.run(2 * time.Minute)
@@ -115,7 +109,6 @@ func holdWhileHoldersAreAway(t *testing.T, held writing.Request) {
 	c.devices[2].island = 1
 	c.run(5 * time.Minute)
 	held.SentOver = owner.save("note", "not searched")
-	held.LookedAt = owner.clock()
 	c.run(5 * time.Second)
 	owner.save("note", "2 trapped")
 	owner.island = 1
@@ -134,7 +127,6 @@ func TestAClockThatJumpsMakesNoConflictOfATimelyRepeat(t *testing.T) {
 	c.run(time.Minute)
 	repeat.SentOver = owner.save("note", "not searched")
 	c.run(5 * time.Second)
-	repeat.LookedAt = owner.clock()
 	sent := c.now
 	owner.restartWithClock(time.Hour)
 	c.run(3 * time.Second)
@@ -181,14 +173,13 @@ func TestASecondResentFirstTryThatNoCommitNamesErasesNothing(t *testing.T) {
 }
 
 func TestWritesAfterForgottenRefusalsPileUpNoConflicts(t *testing.T) {
-	for _, racing := range []bool{false, true} {
+	for _, plain := range []bool{false, true} {
 		c, _, _ := forgetRefusals(t)
 		owner := c.devices[0]
-		base := owner.Highest(owner.KeyOf(0))
 		for n := range 3 {
 			reading := firstTry(fmt.Sprint(n, " ppm"), fmt.Sprint("reading ", n))
-			if racing {
-				reading.SentOver = base
+			if reading.Keyless = plain; !plain {
+				reading = owner.overTip(reading)
 			}
 			owner.expect(writing.Saved, reading)
 		}
@@ -199,20 +190,20 @@ func TestWritesAfterForgottenRefusalsPileUpNoConflicts(t *testing.T) {
 }
 
 func TestAResentFirstTryThatNoCommitNamesErasesNoEditWithoutABase(t *testing.T) {
-	resendOverAnEditWithoutABase(t, t, item.MaxOvertaken)
+	resendOverAnEditWithoutABase(t, item.MaxOvertaken)
 }
 
-func TestAResentFirstTryThatNoFilterTellsErasesNoEditWithoutABase(t *testing.T) {
-	resendOverAnEditWithoutABase(t, knownbug.Always(t, 1215, "^the latest edit is erased$"), 100)
+func TestAResentFirstTryThatFollowsAHundredRefusalsErasesNoEditWithoutABase(t *testing.T) { // bug 1215
+	resendOverAnEditWithoutABase(t, 100)
 }
 
-func resendOverAnEditWithoutABase(t *testing.T, judge testing.TB, refusals int) {
+func resendOverAnEditWithoutABase(t *testing.T, refusals int) {
 	c, first, _ := forgetManyRefusals(t, refusals)
 	owner := c.devices[0]
 	latest := owner.expect(writing.Saved, firstTry("2 trapped", "latest")).Version
 	owner.expect(writing.Saved, first)
 	c.run(time.Minute)
 	if _, kept := owner.Store.Body(0, latest); !kept {
-		judge.Error("the latest edit is erased")
+		t.Error("the latest edit is erased")
 	}
 }

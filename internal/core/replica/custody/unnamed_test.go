@@ -13,19 +13,16 @@ import (
 
 func TestAFirstTryThatWasHeldUpErasesNoCorrection(t *testing.T) {
 	for _, deletes := range []bool{false, true} {
-		for after, kept := range map[time.Duration]bool{0: false, 5 * time.Second: true} {
+		for _, after := range []time.Duration{0, 5 * time.Second} {
 			c := newCrew(t, 1, 2)
 			owner, held := c.devices[0], firstTry("empty", "held up")
 			c.run(time.Second)
 			held.SentOver, held.Delete = owner.save("note", "not searched"), deletes
 			owner.save("note", "2 trapped")
-			c.run(after) // without that, two writers have only raced each other
+			c.run(after)
 			owner.expect(writing.Saved, held)
-			if c.run(time.Minute); kept {
-				c.expectConflict("2 trapped", true)
-			} else {
-				c.expectAnyRole("2 trapped")
-			}
+			c.run(time.Minute)
+			c.expectConflict("2 trapped", true)
 		}
 	}
 }
@@ -75,12 +72,12 @@ func TestAnUndatedCreationOverADeletionWhoseReceiptAnEarlierReleaseDroppedIsNoCo
 	c.must(owner.Store.Sync())
 	owner.restart()
 	c.run(time.Minute)
-	if owner.expect(writing.Saved, creation); owner.Displaced(owner.KeyOf(0)) != 0 {
+	if owner.expect(writing.Saved, owner.overTip(creation)); owner.Displaced(owner.KeyOf(0)) != 0 {
 		t.Error("readers are told of a displaced version")
 	}
 }
 
-func TestAnUndatedCreationOverAnotherDisksDeletionIsAConflict(t *testing.T) {
+func TestAnUndatedCreationOverADeletionThatItDoesNotNameIsAConflict(t *testing.T) {
 	for _, wiped := range []bool{false, true} {
 		c := newCrew(t, 1, 2)
 		owner, creation := c.devices[0], keyed("2 trapped", "old")
@@ -93,7 +90,7 @@ func TestAnUndatedCreationOverAnotherDisksDeletionIsAConflict(t *testing.T) {
 		c.run(time.Minute)
 		owner.expect(writing.Saved, creation)
 		c.run(time.Minute)
-		if told := owner.Notices.States[holding.VersionID{Key: owner.KeyOf(0), Version: deletion}]; (told == holding.Kept) != wiped {
+		if told := owner.Notices.States[holding.VersionID{Key: owner.KeyOf(0), Version: deletion}]; told != holding.Kept {
 			t.Errorf("wiped %t: the deletion's notice is %v", wiped, told)
 		}
 	}
@@ -125,16 +122,16 @@ func TestAnEarlierReleasesQueuedWriteGoesOverItsUnconfirmedOne(t *testing.T) {
 }
 
 // Its client's look at the tip has timed out in that pause, so it has sent its floor.
-func TestAnOldBaseMakesNoConflictOnAWriteThatWaitedOutAPause(t *testing.T) {
+func TestAnOldBaseErasesNothingOnAWriteThatWaitedOutAPause(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, edit := c.devices[0], firstTry("3 trapped", "last")
 	edit.SentOver = owner.save("note", "not searched")
 	owner.save("note", "2 trapped")
 	c.run(10 * time.Second)
-	edit.Arrived, edit.Stalled = owner.clock()-time.Second, true
+	edit.Arrived = owner.clock() - time.Second
 	owner.expect(writing.Saved, edit)
 	c.run(time.Minute)
-	c.expectAnyRole("2 trapped")
+	c.expectConflict("2 trapped", true)
 }
 
 func TestAFirstTryThatWasHeldUpPastTwoCorrectionsErasesNeither(t *testing.T) {

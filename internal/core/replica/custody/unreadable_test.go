@@ -73,7 +73,7 @@ func TestAWriteWaitsForTheVersionOnACardThatIsAway(t *testing.T) { // bug 1498
 		owner.disk.FailSyncs(true)
 		clear(owner.Shelf.Records)
 		owner.Shelf.Changed()
-		write := owner.begin(firstTry("two", "key"))
+		write := owner.begin(owner.overTip(firstTry("two", "key")))
 		for range away / tick {
 			owner.wanted = nil // a node fetches nothing for a disk that refuses
 			c.step()

@@ -127,8 +127,8 @@ func TestARepeatIsNotSavedUntilTheOwnerHasTheBodyBack(t *testing.T) {
 func TestRepeatAfterTheDiskIsLost(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(writing.Saved, firstTry("one", "a"))
-	second := owner.expect(writing.Saved, firstTry("two", "b"))
+	owner.expect(writing.Saved, owner.overTip(firstTry("one", "a")))
+	second := owner.expect(writing.Saved, owner.overTip(firstTry("two", "b")))
 	owner.wipe()
 	owner.expect(writing.NeedsDate, keyed("one", "a"))
 	owner.expectUnconfirmed(writing.Superseded, firstTry("one", "a"))

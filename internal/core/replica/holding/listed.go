@@ -68,12 +68,3 @@ func (s *Shelf) ListedBelow(c *item.Commit) (item.Mark, bool) {
 	q := s.inquiries[c.Key()]
 	return q.mark, q.savedAs != 0 && q.savedAs < c.Version && q.mark != c.Mark
 }
-
-// FirstAboveList returns the held commit or the witness that names only the end of an item's list, or nil.
-func (s *Shelf) FirstAboveList(key item.Key) *item.Commit {
-	isFirst := func(c *item.Commit) bool { return c != nil && c.Extra.Has(item.TagListed) }
-	if held := s.HeldOf(key); held.Version != 0 && isFirst(s.Commit(held)) {
-		return s.Commit(held)
-	}
-	return First(s.witnesses.of[key], isFirst)
-}

@@ -39,32 +39,19 @@ func (ws *witnesses) link(key item.Key, mark item.Mark) (oldest *item.Commit) {
 // MissingLink returns the low bits of the oldest write that the chain of the held version names, or 0 if none came before that.
 // It is 0 too for a chain that is as long as any is fetched.
 func (s *Shelf) MissingLink(key item.Key) item.Mark {
-	if oldest, links := s.followChain(key); links < s.Rows(maxLinks) {
-		return oldest
-	}
-	return 0
-}
-
-// NamesAllWrites reports whether the chain of the held version goes back to the first of its writes.
-func (s *Shelf) NamesAllWrites(key item.Key) bool {
-	oldest, _ := s.followChain(key)
-	return oldest == 0
-}
-
-func (s *Shelf) followChain(key item.Key) (oldest item.Mark, links int) {
 	held := s.HeldOf(key)
 	if held.Role != store.Pinned {
-		return 0, 0
+		return 0
 	}
-	for c := s.Commit(held); c != nil && len(c.Passed) == item.MaxPassed; links++ {
-		oldest = item.Mark(c.Passed[item.MaxPassed-1])
+	for c, links := s.Commit(held), 0; c != nil && len(c.Passed) == item.MaxPassed && links < s.Rows(maxLinks); links++ {
+		oldest := item.Mark(c.Passed[item.MaxPassed-1])
 		next := s.witnesses.link(key, oldest)
-		if next == nil || next.Version >= c.Version || links == s.Rows(maxLinks) {
-			return oldest, links
+		if next == nil || next.Version >= c.Version {
+			return oldest
 		}
 		c = next
 	}
-	return 0, links
+	return 0
 }
 
 // Outranked reports whether a witness shows that a write has been saved below the highest version.

@@ -84,11 +84,11 @@ const (
 // place takes versions as proof first, then the tickets of this disk, and last the times of running clocks.
 func place(run Run, w Write, tip Tip) placing {
 	t := w.Ticket
-	if tip.Version == 0 && tip.Ticket == nil || w.Names || tip.is(t.Base) {
+	if tip.Version == 0 && tip.Ticket == nil || w.Names || tip.Is(t.Base) {
 		return later
 	}
 	// It is later than whatever that write was, even if that is never saved.
-	if f := w.Follows; f != nil && (f.Kind == First || tip.is(f.Base)) && place(run, Write{Ticket: *f, Since: Unknown}, tip) == later {
+	if f := w.Follows; f != nil && (f.Kind == First || tip.Is(f.Base)) && place(run, Write{Ticket: *f, Since: Unknown}, tip) == later {
 		return later
 	}
 	if other := tip.Ticket; other != nil {
@@ -122,8 +122,8 @@ func place(run Run, w Write, tip Tip) placing {
 	return unproven
 }
 
-// is reports whether a number stands for the tip's write.
-func (tip Tip) is(v item.Version) bool {
+// Is reports whether a number stands for the tip's write.
+func (tip Tip) Is(v item.Version) bool {
 	again := tip.Commit != nil && tip.Commit.Again && (v == tip.Commit.Parent || v == tip.Same.Version && !tip.Same.Restored && tip.Same.Earlier == 0)
 	return v != 0 && (v == tip.Version || again || tip.Ticket != nil && v == tip.Ticket.Ceiling() && (tip.Ticket.Kind == First || !tip.Ticket.Restore))
 }

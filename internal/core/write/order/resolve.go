@@ -15,12 +15,19 @@ type Saved struct {
 	history.Timing
 	Latest   time.Duration // by when it had been written, whatever any wall clock said
 	Ticket   *Ticket       // of its write, or of the one that it only restores, if this disk has signed that
-	HeldUp   bool          // its request was, so it may be any amount older than its ticket and its age say
 	Revoked  bool          // written with a key that the owner's has replaced
 	Replaced bool          // some saved commit passes its write
 	Settled  bool          // an owner has ruled that a later write exists
 	// Inherited says that it was first sent before its signer took a lost device's place, so that one may have written after it.
 	Inherited bool
+	Doubt
+}
+
+// Doubt is set for a write whose request may have been held up, so that it may be any amount older than its ticket says.
+// Its arrival still puts it on top, but it stays in conflict with a version that it has not named.
+type Doubt struct {
+	HeldUp bool
+	Except []item.Version // those that it is known to follow
 }
 
 // Resolution says which of an item's versions belongs on top.
@@ -54,7 +61,8 @@ func Resolve(run Run, saved []Saved) Resolution {
 	}
 	for _, s := range rivals {
 		// A finder's write is never the last word on one that is not.
-		if !r.Again && prove(run, s, r.Top) == earlier && (s.Revoked || !r.Top.Revoked) {
+		mayBeLater := r.Top.Revoked || r.Top.HeldUp && !slices.Contains(r.Top.Except, s.Version)
+		if !r.Again && prove(run, s, r.Top) == earlier && (s.Revoked || !mayBeLater) {
 			r.Earlier = append(r.Earlier, s.Version)
 		}
 	}
@@ -88,10 +96,7 @@ func prove(run Run, lower, higher Saved) placing {
 	case l != nil && h != nil:
 		return unproven
 	}
-	if p := byClocks(run, lower, higher); p == later && !lower.HeldUp || p == earlier && !higher.HeldUp {
-		return p
-	}
-	return unproven
+	return byClocks(run, lower, higher)
 }
 
 // byClocks places two versions that no one disk has signed.

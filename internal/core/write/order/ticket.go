@@ -37,7 +37,7 @@ const (
 	Dated                 // running clocks have measured the time since the first, erring high
 	Guessed               // it is a repeat, and only a wall clock has dated it
 	Undated               // it may be a repeat
-	Unchecked             // it says that there was none, but its owner lacks the names of the writes that it has forgotten
+	Unchecked             // it says that there was none, which an earlier release has doubted
 )
 
 // Try is one request for a write.

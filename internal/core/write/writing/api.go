@@ -34,19 +34,17 @@ type Request struct {
 	Wait           time.Duration
 	Arrived        time.Duration // the device time at which Waited and RepeatAfter held; now if 0
 	Unseen         time.Duration // how much earlier it may have arrived, while the device stood still
-	Stalled        bool          // the device answered nothing when it arrived
 	Connection     uint64        // that it came on behind any earlier request with this number, or 0
 	Waited         time.Duration // since the client first handed it over; the version's age counts from then
 	Trust          history.Trust // what Waited rests on, if not on running clocks
 	RepeatAfter    time.Duration // since it was first sent, if it says that it is a repeat; else 0
 	Guessed        bool          // RepeatAfter rests on a wall clock, so it proves no order
 	SentWall       time.Time     // what a wall clock showed at its first sending, if that is known
-	SentOver       item.Version  // one that the item had before the first sending, or 0
-	LookedAt       time.Duration // the device time at which its client was told that tip, or 0
-	Reckoned       bool          // its client has had no look, and has reckoned LookedAt for its first sending
+	SentOver       item.Version  // its base: one that the item had before the first sending, or 0
+	NoBase         bool          // its client has given none, not even 0. If its key is unknown and its item exists, it needs a condition
 	Restores       *item.Commit  // that it says it brings back, unverified, or nil
 	First          bool          // it is known not to be a repeat
-	Keyless        bool          // the device has made its key, so it is nobody's request that is sent again unchanged
+	Keyless        bool          // the device has made its key, so it is a plain overwrite
 	Subject        string        // the own item that it follows up without naming a version, if any
 	Ticket         order.Ticket  // from Accept, for Queue
 	Inherited      bool          // an earlier release has queued it
@@ -69,6 +67,7 @@ const (
 	DiskFull
 	Busy
 	NeedsDate    // its key is unknown, and nothing tells it from the repeat of a forgotten write
+	NeedsBase    // its key is unknown, and it does not say what it was made over
 	Behind       // it is not queued, and an earlier write of its item is
 	SubjectWaits // the same for a write of the item that it follows up
 	Emptied      // it is a deletion of a queued creation, and has dropped that
@@ -104,13 +103,14 @@ const NoProof = "This write may have been saved before. Nothing shows that it is
 
 // Result answers the write with the same ID.
 type Result struct {
-	ID      uint64
-	Outcome Outcome
-	Reason  string
-	Cause   string // a sentence, where the reason alone would mislead
-	Version item.Version
-	Created bool
-	Labels  Labels // of the saved write, if a repeat is answered from its receipt
+	ID       uint64
+	Outcome  Outcome
+	Reason   string
+	Cause    string // a sentence, where the reason alone would mislead
+	Version  item.Version
+	Created  bool
+	Conflict bool   // it was saved beside a version that it had not named, which is kept
+	Labels   Labels // of the saved write, if a repeat is answered from its receipt
 }
 
 // Waiting describes a queued write.

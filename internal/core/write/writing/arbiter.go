@@ -281,7 +281,7 @@ func (a *arbiter) describe(s order.Saved) order.Saved {
 		r = a.writer.receipts.byVersion[holding.VersionID{Key: s.Key(), Version: item.SameAsOf(s.Type).Version}]
 	}
 	if r != nil && r.version != 0 {
-		s.Ticket, s.HeldUp = &r.ticket, r.heldUp
+		s.Ticket, s.Doubt = &r.ticket, a.writer.doubtOf(r)
 	}
 	s.Commit = a.writer.withListed(s.Commit)
 	return s

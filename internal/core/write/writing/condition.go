@@ -122,9 +122,7 @@ func (wr *Writer) Tip(name string) item.Version {
 	key := wr.keyOfName(name)
 	number := wr.Highest(key)
 	for _, w := range wr.queues[key] {
-		if w.isInTip() {
-			number = max(number, w.ticket.Ceiling())
-		}
+		number = max(number, cmp.Or(w.version, w.ticket.Ceiling()))
 	}
 	return number
 }
@@ -137,9 +135,6 @@ func (wr *Writer) Unconfirmed(name string) *item.Sealed {
 	}
 	return queue[len(queue)-1].sealed
 }
-
-// isInTip is false for a write that goes with its client.
-func (w *write) isInTip() bool { return w.queued || w.escaped }
 
 // unsavedBase returns the ticket of the write that Tip gave as another's base, if that is above a tip and was never signed.
 func (wr *Writer) unsavedBase(w *write, t tip) (base *order.Ticket) {

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"time"
 
 	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/core/write/order"
@@ -74,24 +73,6 @@ func (wr *Writer) inheritedTicket(key item.Key, r Request) order.Ticket {
 	return order.Admit(order.Run{Began: order.Unknown}, try, order.Tip{Version: try.Base}, last)
 }
 
-// leavesOutWrites reports whether a commit is an earlier release's that has replaced writes, and does not name them.
-func leavesOutWrites(c *item.Commit) bool {
-	return c != nil && (c.NamesFormat1Writes() || c.Parent != 0 && !c.Again && len(c.Passed) == 0)
-}
-
-// hidesRepeats reports whether a tip may have replaced such a write, whose client can still send it again.
-func (wr *Writer) hidesRepeats(t tip) bool {
-	return leavesOutWrites(t.Commit) && wr.Now <= t.At+history.RepeatFor && wr.receipts.first(func(r *receipt) bool { return r.version == t.Version }) == nil
-}
-
-// followsListed reports whether a tip is so close above an earlier release's list that a write which only that names can still be sent again.
-func (wr *Writer) followsListed(key item.Key, t tip) bool {
-	const within = item.Version(2*history.RepeatFor/time.Second) << item.VersionRandomBits // a day to spare for the clock
-	first := wr.shelf.FirstAboveList(key)
-	forgotten := first != nil && wr.receipts.byVersion[holding.VersionID{Key: key, Version: first.Version}] == nil
-	return forgotten && t.Version <= first.Version+within && wr.Now <= t.At+history.RepeatFor
-}
-
 // passParents names in c the writes of its parents, and then those that an old list has below them.
 func (wr *Writer) passParents(c *item.Commit, parents []*item.Commit) {
 	const room = item.MaxPassed - 1 // a full commit would ask for a witness
@@ -106,13 +87,6 @@ func (wr *Writer) passParents(c *item.Commit, parents []*item.Commit) {
 			break
 		}
 		listed, version = append(listed, mark), parent
-	}
-	if len(listed) > 0 && len(c.Passed)+len(parents)+len(below.Passed)+len(listed) > room {
-		passed := c.Passed // these take what room is left, so they come after the tag
-		c.Passed, c.Extra = nil, c.Extra.With(item.TagListed, "")
-		for _, mark := range passed {
-			c.Pass(item.Mark(mark))
-		}
 	}
 	order.Pass(c, parents...)
 	for _, mark := range listed {

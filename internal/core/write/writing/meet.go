@@ -52,7 +52,7 @@ func (wr *Writer) Note(r Request) {
 		return
 	}
 	key, known := wr.keyOfName(r.Name), wr.receiptOf(hashKey(r.IdempotencyKey))
-	if known == nil && !r.needsDate() {
+	if known == nil && !r.needsDate() && !wr.lacksBase(r) {
 		known = &receipt{name: hashKey(r.IdempotencyKey), at: wr.Now, key: key, isEdit: !r.Delete}
 	}
 	if known != nil && known.key == key && known.ending == open {
@@ -90,8 +90,12 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 		return nil, Result{Outcome: KeyReused}
 	case known == nil || known.request != fresh.request:
 		_, met := wr.metByEarlierRelease(fresh)
-		if head := wr.head(fresh.key); r.needsDate() && !met && (head == nil || head.Mark != fresh.mark() && !wr.shelf.Replaced(fresh.key, fresh.mark())) {
-			return nil, Result{Outcome: NeedsDate}
+		if head := wr.head(fresh.key); !met && (head == nil || head.Mark != fresh.mark() && !wr.shelf.Replaced(fresh.key, fresh.mark())) {
+			if r.needsDate() {
+				return nil, Result{Outcome: NeedsDate}
+			} else if wr.lacksBase(r) {
+				return nil, Result{Outcome: NeedsBase}
+			}
 		}
 		known = fresh
 	case known.ending == saved && wr.hasLost(known): // its client may never have been told, so it waits until that is back
@@ -119,7 +123,7 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 }
 
 func (r *receipt) asSaved() Result {
-	return Result{Outcome: Saved, Version: r.version, Created: r.created, Labels: r.labels}
+	return Result{Outcome: Saved, Version: r.version, Created: r.created, Conflict: r.missed, Labels: r.labels}
 }
 
 // hasLost reports whether a saved write is still its item's version, and this disk no longer has its body.
@@ -170,11 +174,11 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 		wr.noteFollowed(known, r)
 		known.lastBefore = wr.receipts.last[known.key]
 		known.ticket = order.Admit(wr.run, try, wr.tip(known.key).Tip, known.lastBefore)
-		wr.noteLateness(known, r)
 		if known.settles = nil; known.ticket.IsNewIn(wr.run) {
 			known.settles = wr.shelf.Notices.Conflicts(known.key, known.ticket.Latest)
 		}
 	}
+	known.noteBase(r, before.Seq == 0)
 	if wr.receipts.put(known); known.ticket != before && r.IdempotencyKey != "" {
 		wr.Store.Flush() // now, since it may wait for long, and after a crash nothing else need show that it is old
 	}

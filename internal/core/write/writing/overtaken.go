@@ -12,33 +12,22 @@ import (
 // A write that was refused keeps its place only on its owner's disk. So the commits that overtake it name it,
 // and its repeat stays below them after that disk is lost.
 
-// nameOvertaken names in c the unsaved writes that were sent before its own, then those that its parents name. It sums up the rest.
+// nameOvertaken names in c the unsaved writes that were sent before its own, then those that its parents name.
 func (wr *Writer) nameOvertaken(t turn, c *item.Commit, parents []*item.Commit) {
 	// A repeat that names the version which overtook it is made anew. It says so by naming itself.
 	if t.namesTip && !t.ticket.IsNewIn(wr.run) && t.tip.Commit == nil || slices.ContainsFunc(parents, func(p *item.Commit) bool { return p.Overtakes(c.Mark) }) {
 		c.Overtake(c.Mark)
 	}
-	past := item.NoPast()
-	if t.tip.Commit != nil { // even if it goes beside that
-		past = past.Through(t.tip.Commit)
-	} else if t.tip.Version != 0 {
-		past = item.Past{}
-	}
 	for _, r := range slices.Backward(wr.receipts.recent) {
 		if r.key == t.key && r.version == 0 && r.ending != found && wr.byName[r.name] == nil && r.ticket.Before(t.ticket) {
 			c.Overtake(r.mark())
-			if past.Refused = past.Refused.With(r.mark()); !r.isEdit {
-				past.Deletions = past.Deletions.With(r.mark())
-			}
 		}
 	}
 	for _, p := range parents {
 		for _, mark := range p.Overtaken() {
 			c.Overtake(mark)
 		}
-		past = past.Through(p)
 	}
-	c.SetPast(past)
 }
 
 // isOvertaken reports whether a commit, which may be nil, shows that a write was sent before its own.

@@ -156,7 +156,7 @@ func (wr *Writer) settle(w *write) {
 		if w.Delete {
 			wr.drop(slices.DeleteFunc(wr.ahead(w), func(p *write) bool { return p.Delete }), w)
 		}
-		wr.finish(w, Result{Outcome: Saved, Version: w.sealed.Version, Created: w.created})
+		wr.finish(w, Result{Outcome: Saved, Version: w.sealed.Version, Created: w.created, Conflict: w.missed})
 		wr.arbiter.written(b.Index, w)
 	})
 }

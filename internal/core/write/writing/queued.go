@@ -85,7 +85,7 @@ func (wr *Writer) accept(r Request) (*write, Result) {
 		wr.receipts.put(w.receipt)
 		wr.Store.Flush()
 	}
-	if w.queued, w.held, w.inTipAt = true, true, wr.Now; wr.byName[w.name] != w {
+	if w.queued, w.held = true, true; wr.byName[w.name] != w {
 		wr.enterInOrder(w)
 	}
 	return w, result
@@ -105,7 +105,7 @@ func (wr *Writer) Queue(id uint64, r Request) {
 	w.id, w.held, wr.changed = id, false, true
 	// A deletion that cannot be refused need not have succeeded first. Any write ahead of it may be the tip by then.
 	seesAll := wr.isOverSeen(w, wr.tip(w.key)) && !slices.ContainsFunc(wr.ahead(w), func(p *write) bool { return !wr.isOverSeen(w, p.asTip()) })
-	if w.Delete && w.IfMatch == 0 && w.After == "" && !w.IfAbsent && w.ticket.IsNewIn(wr.run) && !w.late && !wr.isPassed(w) && seesAll {
+	if w.Delete && w.IfMatch == 0 && w.After == "" && !w.IfAbsent && w.ticket.IsNewIn(wr.run) && !wr.isPassed(w) && seesAll && wr.mayEraseAhead(w) {
 		wr.drop(slices.DeleteFunc(wr.ahead(w), func(p *write) bool {
 			return !p.queued || p.sealed != nil || !p.mayBePassed() || !p.ticket.Before(w.ticket)
 		}), w)

@@ -49,28 +49,23 @@ type receipt struct {
 	ending        ending
 
 	// An earlier release noted none of these.
-	key         item.Key
-	ticket      order.Ticket
-	about       keyHash        // the queued write that it follows up, if any
-	cancels     bool           // it is a deletion that has dropped queued writes
-	overUnknown bool           // it was signed over a version that this disk had not signed
-	overUnnamed bool           // that one left out writes which could still be repeated
-	undoesSent  bool           // one of those may have left the device
-	late        bool           // it may have been held up past another write
-	heldUp      bool           // it has been held up, past any write or none
-	isEdit      bool           // it is known to be no deletion
-	lacksNames  bool           // it is overUnknown, and no commit here names all that the other disk had met
-	overSummed  bool           // it is overUnknown, and only a filter has some of the writes that the other disk refused
-	baseless    bool           // it was signed though nothing told it from a resent write, see mayBeResent
-	sawOver     bool           // it was signed as the successor of over
-	follows     bool           // it is a follow-up to an item that the device knew at its first try
-	followed    item.Version   // as this version
-	labels      Labels         // as it was signed
-	settles     []item.Version // the conflicts that the owner knew of when it met the write as new
+	key        item.Key
+	ticket     order.Ticket
+	about      keyHash        // the queued write that it follows up, if any
+	cancels    bool           // it is a deletion that has dropped queued writes
+	undoesSent bool           // one of those may have left the device
+	isEdit     bool           // it is known to be no deletion
+	sawOver    bool           // it was signed as the successor of over
+	follows    bool           // it is a follow-up to an item that the device knew at its first try
+	followed   item.Version   // as this version
+	labels     Labels         // as it was signed
+	hasBase    bool           // it is no plain overwrite
+	base       item.Version   // that its client has named
+	missed     bool           // it was signed beside over, which it had not named
+	settles    []item.Version // the conflicts that the owner knew of when it met the write as new
 
-	lastBefore order.Ticket  // what its ticket was drawn above. It is not noted on the disk
-	inTipAt    time.Duration // since when Tip has stood for it, if in this run. Nor is this
-	counted    bool          // in receipts.tickets
+	lastBefore order.Ticket // what its ticket was drawn above. It is not noted on the disk
+	counted    bool         // in receipts.tickets. Nor is this
 }
 
 // receipts are durable. The maps may lack those of earlier releases.
@@ -84,7 +79,6 @@ type receipts struct {
 	byMark    map[item.Mark]*receipt
 	byVersion map[holding.VersionID]*receipt
 	emptied   map[item.Key]*receipt     // the latest with that ending
-	forgot    map[item.Key]*receipt     // the latest that is overUnknown
 	last      map[item.Key]order.Ticket // as order.Admit takes it
 	tickets   map[item.Key]int          // how many receipts have had one
 }
@@ -123,7 +117,7 @@ func (r *receipt) mayHaveLeft() bool { return r.version != 0 || !r.ticket.IsNewI
 func loadReceipts(s *store.Store, limit int, isNeeded func(*receipt) bool) *receipts {
 	rs := &receipts{
 		store: s, limit: limit, isNeeded: isNeeded, tickets: map[item.Key]int{}, byName: map[keyHash]*receipt{}, byMark: map[item.Mark]*receipt{}, byVersion: map[holding.VersionID]*receipt{},
-		emptied: map[item.Key]*receipt{}, last: map[item.Key]order.Ticket{}, forgot: map[item.Key]*receipt{},
+		emptied: map[item.Key]*receipt{}, last: map[item.Key]order.Ticket{},
 	}
 	var all []*receipt
 	for name, note := range s.Notes(receiptNotes) {
@@ -165,9 +159,6 @@ func (rs *receipts) index(r *receipt) {
 	}
 	if r.ending == emptied {
 		rs.emptied[r.key] = r
-	}
-	if r.overUnknown {
-		rs.forgot[r.key] = r
 	}
 	last := rs.last[r.key]
 	if r.ticket.Ceiling() > last.Ceiling() {
@@ -237,10 +228,8 @@ func (rs *receipts) forget(r *receipt) {
 	delete(rs.byName, r.name)
 	delete(rs.byMark, r.mark())
 	delete(rs.byVersion, r.signed())
-	for _, latest := range []map[item.Key]*receipt{rs.emptied, rs.forgot} {
-		if latest[r.key] == r {
-			delete(latest, r.key)
-		}
+	if rs.emptied[r.key] == r {
+		delete(rs.emptied, r.key)
 	}
 	if r.counted {
 		if rs.tickets[r.key]--; rs.tickets[r.key] == 0 { // only then may the item's count begin anew
@@ -273,13 +262,14 @@ func (r *receipt) times() []*time.Duration {
 	return []*time.Duration{&r.ticket.Run.Began, &r.ticket.Earliest, &r.ticket.Sent, &r.ticket.Latest}
 }
 
+// flags has new ones in the places of those that are no longer used.
 func (r *receipt) flags() []*bool {
-	return []*bool{&r.ticket.Restore, &r.ticket.Unset, &r.cancels, &r.undoesSent, &r.overUnknown, &r.overUnnamed}
+	return []*bool{&r.ticket.Restore, &r.ticket.Unset, &r.cancels, &r.undoesSent, new(bool), new(bool)}
 }
 
 // laterFlags share one byte.
 func (r *receipt) laterFlags() []*bool {
-	return []*bool{&r.late, &r.lacksNames, &r.baseless, &r.sawOver, &r.heldUp, &r.follows, &r.isEdit, &r.overSummed}
+	return []*bool{&r.missed, new(bool), new(bool), &r.sawOver, new(bool), &r.follows, &r.isEdit, new(bool)}
 }
 
 func (r *receipt) encode() (w wire.Writer) {
@@ -318,6 +308,10 @@ func (r *receipt) encode() (w wire.Writer) {
 	for _, version := range r.settles {
 		holding.WriteVersion(&w, version)
 	}
+	if r.hasBase {
+		holding.WriteVersion(&w, 0) // which ends that list
+		holding.WriteVersion(&w, min(r.base, item.MaxVersion))
+	}
 	return w
 }
 
@@ -346,7 +340,11 @@ func (r *receipt) decode(note []byte) (ok bool) {
 		}
 	}
 	for in.More() {
-		r.settles = append(r.settles, holding.ReadVersion(&in))
+		if version := holding.ReadVersion(&in); version != 0 {
+			r.settles = append(r.settles, version)
+		} else {
+			r.hasBase, r.base = true, holding.ReadVersion(&in)
+		}
 	}
 	return in.OK()
 }

@@ -11,7 +11,7 @@ import (
 // needsReceipt reports whether the lack of a receipt would pass for a lost disk, or cost a waiting write its place.
 // So each own item keeps that of its last version, however many keys come after it.
 func (wr *Writer) needsReceipt(r *receipt) bool {
-	if wr.byName[r.name] != nil || wr.forgotLately(r.key) == r || slices.ContainsFunc(wr.writes, func(w *write) bool { return w.about == r.name }) {
+	if wr.byName[r.name] != nil || slices.ContainsFunc(wr.writes, func(w *write) bool { return w.about == r.name || r.isUnsavedBase(w.base, w.receipt) }) {
 		return true
 	}
 	i, known := wr.Store.Find(r.key)

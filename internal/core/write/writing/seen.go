@@ -8,6 +8,7 @@ import (
 
 // Seen is what a write's user has been shown of its item, or has written. As a condition, it lets the write go over nothing later.
 // Unlike a version that must match, it holds over the user's own waiting writes, and on a disk that has forgotten the item.
+// It erases only what it names.
 type Seen struct {
 	Versions []item.Version `json:"versions"`
 	Keys     []string       `json:"keys"` // of writes whose versions the user has not been told
@@ -34,12 +35,14 @@ func (wr *Writer) missesQueued(w, other *write) bool {
 
 // isOverSeen reports whether a write has no such condition, or meets it over a tip.
 func (wr *Writer) isOverSeen(w *write, t tip) bool {
-	waits := t.Version == 0 && t.receipt != nil && t.receipt.ending != emptied
-	if w.Seen == nil || t.Version == 0 && !waits {
-		return true
-	}
+	return w.Seen == nil || t.isNothing() || wr.namesSeen(w, t) || t.Version != 0 && slices.ContainsFunc(w.Seen.Versions, func(v item.Version) bool { return t.Version < v })
+}
+
+// namesSeen reports whether a write's user has seen or written that very tip. A lower number shows nothing,
+// since a disk that has lost its past, or has a slow clock, gives one to a new write.
+func (wr *Writer) namesSeen(w *write, t tip) bool {
 	repeats := func(v item.Version) bool { return v != 0 && v == t.Same.Version }
-	return slices.ContainsFunc(w.Seen.Versions, func(v item.Version) bool { return !waits && (t.Version <= v || repeats(v)) }) ||
+	return slices.ContainsFunc(w.Seen.Versions, func(v item.Version) bool { return t.Version != 0 && (t.Is(v) || repeats(v)) }) ||
 		slices.ContainsFunc(w.Seen.Keys, func(key string) bool {
 			own := wr.receiptOf(hashKey(key))
 			return own != nil && repeats(own.version) || wr.isWriteOf(key, w, t)

@@ -25,13 +25,6 @@ func (wr *Writer) sign(t turn) {
 		wr.putOff(w, Result{Outcome: NotSaved, Reason: NoRoom, Cause: "This device's catalog is full, so it takes no new item; those that it lists can still be edited."})
 		return
 	}
-	if !w.isInTip() {
-		w.inTipAt = wr.Now
-	}
-	w.baseless = w.namesNoBase(t.tip) && w.SentOver == 0
-	if t.unchecked || w.late || w.hasMissed(t.tip) { // so it proves nothing later either
-		w.ticket.Kind, w.ticket.Earliest = order.Unchecked, order.Unknown
-	}
 	c := wr.compose(t, i)
 	if c.Version == 0 {
 		wr.putOff(w, Result{Outcome: NotSaved, Reason: NoRoom, Cause: "This item has no version number left; write it under another name."})
@@ -42,15 +35,13 @@ func (wr *Writer) sign(t turn) {
 	b := store.Body{Index: i, Version: s.Version, Partner: wr.Self, SavedAt: w.timing.At}
 	wasEscaped, wasVersion := w.escaped, w.version
 	if w.again == nil {
-		w.over, w.overUnknown = e.Version, e.Version != 0 && t.tip.Ticket == nil
-		w.overUnnamed, w.sawOver = wr.hidesRepeats(t.tip), t.tip.Ticket != nil && c.Parent == e.Version
+		w.over, w.missed, w.sawOver = e.Version, t.misses, t.tip.Ticket != nil && c.Parent == e.Version
 	}
 	if !w.escaped {
 		w.created = e.Version == 0 || e.Deleted
 	}
 	w.labels = LabelsOf(c.Type, c.Place)
 	wr.receipts.sign(w.receipt, s.Version)
-	wr.noteLackOfNames(t)
 	err = wr.shelf.Move(b, life.Sign, s)
 	wr.shelf.Date(b, w.timing)
 	wr.signed[w.key] = item.Ancestor{Line: c.Line, Last: c.Version}

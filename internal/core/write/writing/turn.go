@@ -24,12 +24,12 @@ const (
 // turn is the write of an item that is next, and the ruling on it.
 type turn struct {
 	*write
-	tip       tip
-	verdict   order.Verdict
-	holds     bool     // its conditions do
-	namesTip  bool     // its request says that it was made over that very one
-	unchecked bool     // it may be among forgotten writes that no commit here names
-	passed    []*write // the writes ahead of it, which it spares the air
+	tip      tip
+	verdict  order.Verdict
+	holds    bool     // its conditions do
+	namesTip bool     // its request says that it was made over that very one
+	misses   bool     // it goes beside the tip, which it does not name
+	passed   []*write // the writes ahead of it, which it spares the air
 }
 
 func (t turn) goes() bool { return t.holds && (t.verdict == order.Over || t.verdict == order.Beside) }
@@ -54,10 +54,7 @@ func (wr *Writer) judge(w *write, over tip) turn {
 		if t.verdict == order.Unordered && wr.isBeforeBase(w, over) {
 			t.verdict = order.Superseded
 		}
-		if t.unchecked = t.verdict == order.Over && t.holds && wr.mayBeResent(w, over); t.unchecked {
-			t.verdict = order.Beside
-		}
-		if t.verdict == order.Over && w.hasMissed(over) {
+		if t.misses = t.goes() && !wr.mayErase(w, over); t.misses {
 			t.verdict = order.Beside
 		}
 	}
@@ -81,16 +78,16 @@ func (wr *Writer) turnOf(key item.Key) turn {
 	}
 	last, passed := first, []*write{first.write}
 	for _, w := range queue[1:] {
-		if !last.mayBePassed() || w.held || w.late {
+		if !last.mayBePassed() || w.held {
 			break
 		}
 		next := wr.judge(w, last.asTip())
-		if !next.goes() {
+		if !next.goes() || next.misses {
 			break
 		}
 		if w.Delete || !slices.ContainsFunc(passed, func(p *write) bool { return !wr.makesWayFor(p, w) }) {
 			if next.tip, next.passed = first.tip, passed; first.verdict == order.Beside {
-				next.verdict = order.Beside
+				next.verdict, next.misses = order.Beside, first.misses
 			}
 			return next
 		}
@@ -193,7 +190,7 @@ func (wr *Writer) prepare(t turn) bool {
 	case !wr.Host.Level():
 		w.awaitTipFrom(wr.Now)
 		return wr.Host.Alone() // then it calls out, in case somebody has just arrived
-	case w.again == nil && (wr.awaitsTip(t) || wr.awaitsWitness(t)):
+	case w.again == nil && wr.awaitsTip(t):
 	case t.verdict == order.IsTip && wr.isUnsynced(w.key): // it is not saved until it is synced here too
 		wr.Store.Flush()
 	default:

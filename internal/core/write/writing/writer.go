@@ -60,12 +60,10 @@ type write struct {
 	tipRead    item.Version // the last that has been read to see whether a condition's key names it
 	tipRequest uint64       // as in its receipt
 
-	recoverBy  time.Duration // until when it waits for the version that it will replace
-	hurriedTo  time.Duration // until when that has been asked for
-	askedAt    time.Duration // since when it has waited for witnesses, or 0
-	askListsAt time.Duration
-	behindAt   time.Duration // when it last waited for news or for that version, or 0
-	hopedAt    time.Duration // when it last had a prospect of a neighbour
+	recoverBy time.Duration // until when it waits for the version that it will replace
+	hurriedTo time.Duration // until when that has been asked for
+	behindAt  time.Duration // when it last waited for news or for that version, or 0
+	hopedAt   time.Duration // when it last had a prospect of a neighbour
 
 	claim     *chunks.Claim // nil unless it is large
 	placement *holding.Placement

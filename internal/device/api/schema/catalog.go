@@ -47,7 +47,7 @@ type Listing struct {
 	UnknownOwner bool   `json:"unknown_owner,omitempty"` // no such device has been heard of, so it may be mistyped
 	Behind       bool   `json:"behind"`                  // the catalog may lack news
 	Tip          uint64 `json:"tip,omitempty"`           // with name=, for an own item: the version that a write would go over, which may still wait
-	TipMs        int64  `json:"tip_ms,omitempty"`        // when that was so, by the device's own time
+	TipMs        int64  `json:"tip_ms,omitempty"`        // see HeaderTimeMs
 	KeyPrefix    string `json:"key_prefix,omitempty"`    // for the idempotency key of that write
 
 	Unconfirmed *UnconfirmedWrite `json:"unconfirmed,omitempty"` // with unconfirmed=ok: that write, if it is signed and waits

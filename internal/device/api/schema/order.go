@@ -3,10 +3,15 @@ package schema
 // Headers by which a write says what it comes after.
 const (
 	HeaderAfter         = "Cairn-After"                // a condition: the key of the write that it was made over
-	HeaderSentOver      = "Cairn-Sent-Over"            // a version of the item that existed before its first try
-	HeaderTipMs         = "Cairn-Tip-Ms"               // Listing.TipMs of the listing that gave that version
-	HeaderTimeMs        = "Cairn-Time-Ms"              // that time as a status gives it, or as reckoned for a first try that has had no listing
+	HeaderSentOver      = "Cairn-Sent-Over"            // its base: the item's tip before its first try, or 0 for none
 	HeaderRepeatGuessed = "Cairn-Repeat-After-Guessed" // "true" if HeaderRepeatAfter rests on a wall clock
+)
+
+// Programs were once told to send back a device's time from this header of its status, or from Listing.TipMs.
+// Both now give NoTime, and what comes back is ignored.
+const (
+	HeaderTimeMs = "Cairn-Time-Ms"
+	NoTime       = 1
 )
 
 // ReasonOrderUnknown is why a write is unconfirmed if the device cannot tell whether it is older than the item's version.

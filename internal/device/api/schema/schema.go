@@ -54,6 +54,7 @@ const (
 	ConditionFailed  = "condition failed"
 	TooLarge         = "too large"
 	KeyReused        = "key reused"
+	BaseRequired     = "base required"
 	DateRequired     = "date required"
 	Busy             = "busy"
 	Internal         = "internal error"

@@ -2,9 +2,10 @@ package schema
 
 // Saved answers a write that is on two devices.
 type Saved struct {
-	Owner   string `json:"owner"`
-	Name    string `json:"name"`
-	Version uint64 `json:"version"`
+	Owner    string `json:"owner"`
+	Name     string `json:"name"`
+	Version  uint64 `json:"version"`
+	Conflict bool   `json:"conflict,omitempty"` // it did not name the item's version, which is kept beside it
 }
 
 // States of a queued write.
