@@ -9,3 +9,5 @@
 **Fix.** Every word keeps that code, and replaces its client's earlier ones. One that was dated anew does not, nor a repeat of another's word, since neither shows what the client meant last.
 
 **Test.** `TestAPhoneDoesNotDisputeItself` in `internal/tak`.
+
+**Since** [named words](../tak-named-words.md), that holds only for words over 4 s apart. The test is now `TestAPhoneDisputesItselfOnlyWhereTheAgesShowNoOrder`.

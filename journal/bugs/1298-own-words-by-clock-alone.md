@@ -17,3 +17,5 @@
 **Cost.** About 9 bytes of type, and 8 more for a repeat that has waited. A held-up word is disputed with its phone's later one. Where two devices' clocks differ by more than the time between a phone's words across a split, it can dispute itself. So it can on a device that has guessed an age wrongly, until that gets a measured one. The server asks for such a pair's ages every 2 s.
 
 **Test.** `TestAPhonesHeldUpWordLeavesItsLaterOne`, `TestAPhonesWrongClockDoesNotOrderItsWordsAcrossASplit` and `TestTwoWrongClocksEndNoLaterEmergencyOnTheMapOrOnPhones` in `internal/tak`. `TestTwoClocksThatErrAlikeEndNoLaterEmergency` in `internal/cot` has the ages, and its last case is marked for what is left.
+
+**Closed** by [named words](../tak-named-words.md). The other answer is now the rule: across devices only measured ages over 4 s apart order a client's words, and its quick edit is a dispute. The mark is gone. `TestAcrossSplitsAPhonesWordGoesOnlyForItsLaterOneAndThenStaysGone` draws the clocks.

@@ -13,3 +13,5 @@ A word of a client that has reported itself is never replaced in this way. Nor i
 **Cost.** 6 bytes of type over TLS. A program that reads nothing now disputes the word of one on another device.
 
 **Test.** `TestProgramsOnTwoDevicesAreToldApart` and `TestClientsWithoutReportsAreToldApartByTheirCertificates` in `internal/tak`. `TestTwoClientsWithoutReportsAreToldApart` is marked for what is left. `TestAProgramThatConnectsForEachEventDisputesNothing` sends the same, and needs the opposite. Its first word used to come from another device, which asked for this bug.
+
+**Closed** by [named words](../tak-named-words.md). "No fix" held only while the feed had to raise no dispute. Both words now stay, the later is shown, and a device keeps 8 of them. The tests are in `feeds_test.go`, and the mark is gone.

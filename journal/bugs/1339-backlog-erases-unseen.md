@@ -17,3 +17,5 @@ That missed an edit behind a stall of 5 s, or behind fewer than two leaps, where
 **Cost.** For 5 s after a backlog, a phone whose clock differs from the device's disputes what it was first shown in that session. A wrong clock that is put forward before those 30 s are over brings back what its last edits had replaced. A word that is brought back is an item of the device that does so.
 
 **Test.** `TestAnEditInABacklogOfReportsReplacesNothingShownSince` and `TestTheEndOfABacklogBringsBackWhatItsEditsHadNotSeen` in `internal/tak`. `TestABacklogThatIsCutOffReplacesNothingShownSince` is marked for what is left.
+
+**Closed** by [named words](../tak-named-words.md). A word that is dated over 5 s from its device's clock replaces nobody else's, so `hindsight.go` and the leaps are deleted, and the mark is gone.

@@ -19,3 +19,5 @@ An `rm` that dropped such a put from the outbox dropped its further items too, s
 **Cost.** An item for each twelve words, and a deletion of each within the wait of an `rm`.
 
 **Test.** `many_test.go` in `internal/tak`.
+
+**The crash within an `rm`** was looked into later, and is no bug. The further items are shown on no map and no phone, and the `rm` has had no answer, so its client repeats it. That deletes them, also after a restart. `TestARemovalThatACrashHasCutShortHidesItsEventAndItsRepeatEndsIt` makes that state by discarding the later deletions from the outbox, and passes on the earlier code too. No process was killed at that instant. Until the repeat, a further item can still be read by its own name.

@@ -15,3 +15,5 @@
 **Cost.** The deletion's type is not the put's. If the put names so many words that this has no room, it keeps the put's, and the copy takes an `rm` of its own.
 
 **Test.** `TestRemovingAnEditThatWasPutOnTwoDevicesApartTakesItAway` and the two after it, in `internal/tak`.
+
+**Closed** by [named words](../tak-named-words.md). An `rm` after which the event would stand as before is refused, and names the item and its device. `TestRemovingAnEarlierCopyOfAnEventThatWasPutAgainIsRefused` has taken the marked test's place.

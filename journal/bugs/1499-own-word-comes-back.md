@@ -17,3 +17,5 @@
 **Cost.** About 25 bytes of type for each client, which is room for five names. So a word takes a further item sooner.
 
 **Test.** `TestAWordThatItsClientHasReplacedStaysSoWhateverFollows` in `internal/tak`.
+
+**Closed** by [named words](../tak-named-words.md). The option that was not chosen is now the rule: a word takes over an item only from its own client. No trace is written any more, and the mark is gone.
