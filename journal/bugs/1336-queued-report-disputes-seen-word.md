@@ -10,6 +10,6 @@
 
 **Left.** [1340](1340-late-first-report.md).
 
-**Test.** `TestAReportThatHasWaitedDisputesNothingThatItsPhoneHad` in `internal/tak`.
+**Test.** `TestAReportThatHasWaitedDisputesNothingThatItsPhoneHasSaid` in `internal/tak`.
 
 **Since** [named words](../tak-named-words.md), a server remembers nothing of a client's earlier connections, and judges no word again. Part of this is a needless dispute once more: see [1640](1640-needless-tak-disputes.md).

@@ -14,6 +14,6 @@ If the report comes later still, the session's disputed words are judged again t
 
 **Cost.** Such a first word of a program that stays connected is taken 250 ms later. A word whose report comes later than that is disputed until then, and written twice.
 
-**Test.** `TestACancellationAheadOfItsPhonesReportEndsItsEmergency` and `TestACancellationLongAheadOfItsPhonesReportEndsItsEmergency` in `internal/tak`.
+**Test.** `TestACancellationAheadOfItsPhonesReportEndsItsEmergency` and `TestACancellationLongAheadOfItsPhonesReportIsDisputedUntilItIsSentAgain` in `internal/tak`.
 
 **Since** [named words](../tak-named-words.md), a server remembers nothing of a client's earlier connections, and judges no word again. Part of this is a needless dispute once more: see [1640](1640-needless-tak-disputes.md).

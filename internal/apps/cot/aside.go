@@ -111,6 +111,16 @@ func (w Word) wasCopyOf(old Word) bool {
 	return w.id == old.id || mayHaveIt && w.said != "" && w.said == old.Says && w.At.Equal(old.At)
 }
 
+// Outliving returns the words by which an event would still stand as it does if this one's item were deleted.
+// It leaves out the other sides of a dispute, since a deletion does take one side away.
+func (w Word) Outliving(all []Word, deletion Word) []Word {
+	isReplaced := IsSettled(w, all)
+	after := append(slices.DeleteFunc(slices.Clone(all), w.sharesItemWith), deletion)
+	return slices.DeleteFunc(OnMap(after), func(left Word) bool {
+		return left.Kind != Marker && left.Kind != Emergency || !isReplaced && (left.Says == "" || left.Says != w.Says)
+	})
+}
+
 // RestsOfCopies returns what a removed word leaves in the further items of its device that have it too.
 // Each keeps only its names, or it would replace the same event if that is put again.
 func (w Word) RestsOfCopies(all []Word) (rests []Word) {

@@ -9,7 +9,6 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/device/api/schema"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 // correctApart has a phone call markers SAFE at one device, and FALLEN at the other beyond a split.
@@ -147,18 +146,53 @@ func TestAPutOverAClientsWordStaysTheSameVersionWhenItIsMadeUrgent(t *testing.T)
 	}
 }
 
-func TestRemovingAnEarlierCopyOfAnEventThatWasPutAgainTakesItAway(t *testing.T) {
+// Bug 1494.
+func TestRemovingAnEarlierCopyOfAnEventThatWasPutAgainIsRefused(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	at := time.Now().Truncate(time.Millisecond)
 	s[1].put("house", marker("house", "GAS", at), at)
-	for _, remover := range s {
-		s[0].put("house", marker("house", "GAS", at), at)
-		merge(0, s...)
-		must(remover.api.Delete(t.Context(), "tak/house", client.WriteOptions{Queue: true}))
-		merge(0, s...)
+	s[0].put("house", marker("house", "GAS", at), at)
+	s[0].removes(s, "tak/house")
+	s[0].put("house", marker("house", "GAS", at), at)
+	s[1].failsToRemove(s, "tak/house", `"tak/house" on the device ada`)
+	s[0].draws("house", "GAS")
+	s[0].removes(s, "tak/house")
+	s[1].draws("house")
+}
+
+// Bug 1494.
+func TestRemovingAWordThatAnEditHasReplacedNamesTheItemThatStands(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	crew, chief, scout := s[0].connectAs("Crew"), s[0].connectAs("Chief"), s[1].connectAs("Scout")
+	crew.say(s, marker("house", "NEW", time.Now()), marker("shed", "NEW", time.Now()))
+	for uid, editor := range map[string]*phone{"house": chief, "shed": scout} {
+		editor.see(uid, "NEW")
+		editor.say(s, marker(uid, "GAS", time.Now()))
 	}
-	if judge := knownbug.Always(t, 1494, "^it outlasts rm$"); strings.Contains(s[0].features("house"), "GAS") {
-		judge.Error("it outlasts rm")
+	s[0].failsToRemove(s, "tak/house", `"tak/house%0D2" on the device ada`)
+	s[0].failsToRemove(s, "tak/shed", `"tak/shed" on the device bo`)
+	s[0].removes(s, "tak/house%0D2")
+	s[1].removes(s, "tak/shed")
+	for _, uid := range []string{"house", "shed"} {
+		s[0].removes(s, "tak/"+uid) // its bytes can go once nothing stands
+		s[1].draws(uid)
+	}
+}
+
+func (s *station) removes(all []*station, name string) {
+	merge(0, all...)
+	must(s.api.Delete(s.t.Context(), name, client.WriteOptions{Queue: true}))
+	merge(0, all...)
+}
+
+func (s *station) failsToRemove(all []*station, name, because string) {
+	s.t.Helper()
+	merge(0, all...)
+	if _, err := s.api.Delete(s.t.Context(), name, client.WriteOptions{Queue: true}); err == nil || !strings.Contains(err.Error(), because) {
+		s.t.Errorf("the removal of %s ends in %v", name, err)
+	}
+	if merge(0, all...); must(s.api.Entry(s.t.Context(), s.name, name)).Deleted {
+		s.t.Errorf("%s is deleted", name)
 	}
 }
 

@@ -36,6 +36,23 @@ func (s *Server) keepEventType(deletion *core.WriteRequest) {
 	}
 }
 
+// checkRemoval refuses a deletion after which its event would stand as before. It has its type by now.
+func (s *Server) checkRemoval(deletion *core.WriteRequest) error {
+	if deletion.EvenIfUnknown || !isEvent(core.Listed{Name: deletion.Name, Type: deletion.Type}) || s.device.Waiting(deletion.IdempotencyKey).Saved != 0 {
+		return nil
+	}
+	self, words := s.device.Identity().Device, s.wordsBeside(deletion.Name)
+	own := slices.IndexFunc(words, func(w cot.Word) bool { return w.Owner == self && w.Name == deletion.Name && !w.IsRemoved() })
+	if own < 0 {
+		return nil
+	}
+	rest := cot.Listed(self, deletion.Name, item.MediaType(deletion.Type), 0, 0).Aged(0, true).Removed()
+	if left := words[own].Outliving(words, rest); len(left) > 0 {
+		return badRequest("Nothing changed: the event would still stand, as %q on the device %s. Remove that, or delete the event in a TAK client.", left[0].Name, left[0].Owner)
+	}
+	return nil
+}
+
 func (s *Server) stampEvent(r request, write *core.WriteRequest) {
 	self := s.device.Identity().Device
 	e, isNew := newEventOf(r, write)

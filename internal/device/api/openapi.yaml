@@ -161,7 +161,7 @@ paths:
         4XX: *refused
     delete:
       summary: Save a deletion, which is a version
-      description: With Cairn-Same-As and Cairn-Age-Ms it brings back an export's deletion, even of a name that the owner does not know.
+      description: With Cairn-Same-As and Cairn-Age-Ms it brings back an export's deletion, even of a name that the owner does not know. That of a TAK event gets 400 if the event would stand as before.
       parameters: [*queue, *key, *repeat, *guessed, *over, *after, *seen, *wrote, *now, *match, *w_same, *w_age, *w_restores, *w_at_least]
       responses: *written
   /v1/items:

@@ -146,7 +146,7 @@ func (s *Server) parseRest(r request, write *core.WriteRequest) error {
 	if write.Delete {
 		s.keepEventType(write)
 		s.keepRecordStarts(write)
-		return nil
+		return s.checkRemoval(write)
 	}
 	s.stampEvent(r, write)
 	if err := s.choosePlace(r.Header, write); err != nil {
