@@ -136,8 +136,10 @@ func (c *Commit) Check() error {
 	case len(c.Ancestry) > MaxAncestors || len(c.format1Writes) > maxFormat1Writes,
 		len(c.Passed) > MaxPassed, len(c.Passed) > 0 && len(c.Append(nil)) > MaxHeadBytes:
 		return errors.New("the commit's history is too long")
-	case !c.Extra.isWhole() || !c.hasRoomForExtra():
+	case !c.Extra.Whole() || !c.hasRoomForExtra():
 		return errors.New("the commit's further fields are cut short or too long")
+	case !c.Extra.Understood():
+		return ErrTooNew
 	case max(c.Parent, c.KeepFrom) >= c.Version:
 		return errors.New("the commit replaces a version that is not below it")
 	case c.Restore.Over > MaxVersion || c.Restore.Age < 0 || c.Restore.Age > MaxRestoredAge:

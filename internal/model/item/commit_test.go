@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"example.com/cairn/internal/model/wire/field"
 )
 
 func largestCommit() Commit {
@@ -12,7 +14,7 @@ func largestCommit() Commit {
 		Owner: strings.Repeat("o", MaxOwnerBytes), Name: strings.Repeat("n", MaxNameBytes), Type: strings.Repeat("t", MaxTypeBytes),
 		Place: Place{-339e6, -706e6, true, Extent{-34e7, -71e7, -33e7, -70e7}}, Version: MaxVersion, Size: 4, Digest: [32]byte{1}, Line: 2,
 		Ancestry: []Ancestor{MaxAncestors - 1: {3, 4}}, Mark: 5, Parent: 9, KeepFrom: 8, Again: true, Restore: Restore{MaxVersion, MaxRestoredAge, true, true}, Unvouched: true, Supplants: true,
-		Extra: Extra("").With(200, strings.Repeat("x", maxExtraBytes-2)), PublicKey: [32]byte{6}, Certificate: [64]byte{7}, Signature: [64]byte{8},
+		Extra: Extra("").With(100, strings.Repeat("x", maxExtraBytes-2)), PublicKey: [32]byte{6}, Certificate: [64]byte{7}, Signature: [64]byte{8},
 	}
 }
 
@@ -58,17 +60,38 @@ func TestACommitPassesOnlyAsManyWritesAsItHasRoomFor(t *testing.T) {
 }
 
 func TestACommitKeepsFieldsThatThisBuildDoesNotKnow(t *testing.T) {
-	c := Commit{Owner: "o", Name: "n", Version: 1, Mark: 1, Extra: Extra("").With(200, "later").With(TagUndated, "").With(201, "x")}
+	c := Commit{Owner: "o", Name: "n", Version: 1, Mark: 1, Extra: Extra("").With(100, "later").With(TagUndated, "").With(101, "x")}
 	b := c.Append(nil)
 	got, _, err := ParseHead(b)
 	if err != nil || !bytes.Equal(got.Append(nil), b) || !got.Extra.Has(TagUndated) || got.Extra.Has('l') {
 		t.Fatalf("got %+v, %v", got, err)
 	}
-	for _, bad := range []Extra{"\x01", "\x01\x02a", c.Extra.With(202, strings.Repeat("x", maxExtraBytes))} {
+	for _, bad := range []Extra{"\x01", "\x01\x02a", c.Extra.With(102, "x")[:len(c.Extra)+2], c.Extra.With(field.Must|102, "")} {
 		c.Extra = bad
 		if _, _, err := ParseHead(c.Append(nil)); err == nil {
 			t.Errorf("%q parsed", bad)
 		}
+	}
+}
+
+// The fields of this release can fill maxExtraBytes, so a later one needs more.
+func TestFurtherFieldsTakeTheRoomThatACommitLeaves(t *testing.T) {
+	for _, c := range []struct {
+		shorter, more int
+		fits          bool
+	}{{0, 2, false}, {40, 40, true}, {40, 41, false}, {254, 255 - maxExtraBytes - 1, true}, {254, 256 - maxExtraBytes, false}} {
+		commit := largestCommit()
+		commit.Name, commit.Extra = commit.Name[c.shorter:], commit.Extra.With(101, strings.Repeat("x", c.more-2))
+		if _, _, err := ParseHead(commit.Append(nil)); (err == nil) != c.fits || (commit.Check() == nil) != c.fits {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestOnlyKnownFieldsAreSignedAgain(t *testing.T) {
+	c := Commit{Extra: Extra("").With(TagUndated, "").With(100, "later").With(lastTag, "x")}
+	if got := c.KnownExtra(); got != Extra("").With(TagUndated, "").With(lastTag, "x") {
+		t.Errorf("got %q", got)
 	}
 }
 

@@ -11,12 +11,12 @@ type Hallmark uint32
 
 // Hallmark returns the commit's, or 0.
 func (c *Commit) Hallmark() Hallmark {
-	value, _ := c.Extra.value(tagHallmark)
+	value, _ := c.Extra.Value(tagHallmark)
 	f := fields{rest: []byte(value)}
 	return Hallmark(f.number(HallmarkBytes))
 }
 
 // SetHallmark replaces any that the commit has.
 func (c *Commit) SetHallmark(h Hallmark) {
-	c.Extra = c.Extra.without(tagHallmark).With(tagHallmark, string(binary.BigEndian.AppendUint32(nil, uint32(h))[4-HallmarkBytes:]))
+	c.Extra = c.Extra.Without(tagHallmark).With(tagHallmark, string(binary.BigEndian.AppendUint32(nil, uint32(h))[4-HallmarkBytes:]))
 }

@@ -1,6 +1,7 @@
 package news
 
 import (
+	"errors"
 	"time"
 
 	"example.com/cairn/internal/model/item"
@@ -134,6 +135,8 @@ func readNotice(r *wire.Reader, last *notice, now time.Duration) (v notice) {
 	case signed:
 		if c, _, err := item.ParseHead(r.Bytes(item.MaxHeadBytes)); err == nil {
 			v.Proof, v.key, v.Version = c, c.Key(), c.Version
+		} else if errors.Is(err, item.ErrTooNew) {
+			r.FailTooNew()
 		}
 	case described:
 		v.Owner, v.Name = readText(r, &last.Owner, item.MaxOwnerBytes), readText(r, &last.Name, item.MaxNameBytes)

@@ -45,7 +45,7 @@ func Compose(run Run, w Write, s Signing, parents ...*item.Commit) item.Commit {
 func Again(old *item.Commit, s Signing) item.Commit {
 	s.Last = item.Ancestor{} // what this run has signed meanwhile is not in its past
 	c := s.commit(againFrom(s.Highest), history.MarkOf(old), []*item.Commit{old})
-	c.Again, c.Restore, c.Unvouched, c.Supplants, c.Extra = true, old.Restore, old.Unvouched, old.Supplants, old.Extra
+	c.Again, c.Restore, c.Unvouched, c.Supplants, c.Extra = true, old.Restore, old.Unvouched, old.Supplants, old.KnownExtra()
 	return c
 }
 

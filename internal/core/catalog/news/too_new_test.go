@@ -1,0 +1,35 @@
+package news
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
+)
+
+func TestADeletionWhoseCommitMustBeUnderstoodIsNotSkippedInSilence(t *testing.T) {
+	for tag, tooNew := range map[field.Tag]bool{120: false, field.Must | 120: true} {
+		deletion := item.Commit{Owner: "ada", Name: "note", Version: 1, Mark: 1, Deleted: true, Extra: item.Extra("").With(tag, "")}
+		var w wire.Writer
+		writeHead(&w, 0, signed)
+		w.Bytes(deletion.Append(nil))
+		writeAge(&w, &notice{}, 0, remarks{})
+		r := wire.NewReader(w)
+		if v := readNotice(&r, &notice{}, 0); r.TooNew() != tooNew || (v.Proof == nil) != tooNew {
+			t.Errorf("with tag %d: too new %v, commit %+v", tag, r.TooNew(), v.Proof)
+		}
+	}
+}
+
+func TestOnlyAProvenSenderOfWhatIsTooNewRaisesTheAlarm(t *testing.T) {
+	const now = time.Minute
+	for _, proven := range []bool{true, false} {
+		d := newAir(t, 1, nil).devices[0]
+		d.HearTooNew(now, proven)
+		if d.alarm.standing(now) != allOwners || d.Alarmed(now) != proven || d.alarm.standing(now+alarmLasts) != 0 {
+			t.Errorf("proven %v: it doubts %x, and passes that on: %v", proven, d.alarm.standing(now), d.Alarmed(now))
+		}
+	}
+}
