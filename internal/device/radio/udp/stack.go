@@ -63,7 +63,7 @@ func isRouter(name string) bool {
 	}
 	defer unix.Close(fd)
 	info, err := unix.IoctlGetEthtoolDrvinfo(fd, name)
-	return err == nil && unix.ByteSliceToString(info.Driver[:]) == "B.A.T.M.A.N."
+	return err == nil && unix.ByteSliceToString(info.Driver[:]) == "B.A.T.M.A.N. advanced"
 }
 
 // problems has a sentence for each setting that repeats frames, or keeps them from the named interface.
