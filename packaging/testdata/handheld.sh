@@ -1,6 +1,6 @@
 #!/bin/bash
-# Runs at each boot of a virtual machine with two simulated Wi-Fi radios. It sets ada up on wlan0 as the manual says,
-# and gives the other radio to bob, in a namespace. It reboots once, and switches off after "ALL PASSED" or a failure.
+# Runs at each boot of a virtual machine with three simulated Wi-Fi radios. It sets ada up on wlan0 as the manual says,
+# and gives the others to bob and to a crowd, in a namespace. It reboots once, and switches off after "ALL PASSED" or a failure.
 set -eEu
 export HOME=/root
 cd
@@ -37,8 +37,9 @@ sleep_and_wake() {
 }
 
 plug_in() {
-	modprobe mac80211_hwsim radios=2
+	modprobe mac80211_hwsim radios=3
 	udevadm settle
+	iw phy "$(cat /sys/class/net/wlan2/phy80211/name)" set netns name bob
 	iw phy "$(cat /sys/class/net/wlan1/phy80211/name)" set netns name bob
 }
 start_bob() {
@@ -147,11 +148,12 @@ first_boot() {
 
 # Bug 1625.
 in_a_crowd() {
-	bob iw dev wlan1 interface add crowd type monitor
-	bob ip link set crowd up
-	bob timeout 130 perl crowd.pl "$(bob cat /sys/class/net/crowd/ifindex)" &
+	bob iw dev wlan2 set type monitor
+	bob ip link set wlan2 up
+	bob iw dev wlan2 set freq 2412
+	ip netns exec bob perl crowd.pl "$(bob cat /sys/class/net/wlan2/ifindex)" &
 	eventually says 'knows 128 stations' cairn status
-	bob iw dev crowd del
+	kill $!
 	echo "PASSED: crowd"
 }
 
