@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core/cache"
+	"example.com/cairn/internal/core/catalog/news"
 	"example.com/cairn/internal/core/peers/presence"
 	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/core/transport/exchange"
@@ -31,7 +32,7 @@ const (
 	RedialWithin         = uplink.RedialWithin
 	RedialAfter          = uplink.RedialAfter
 
-	// farPatience is the least time between custody's repeats on a device with no radio. A link loses nothing, but may be slow.
+	// farPatience is the least time between custody's repeats on a device that saves over links. A link loses nothing, but may be slow.
 	farPatience = 500 * time.Millisecond
 	// summaryEvery is how often far ends compare their notices of displaced versions.
 	summaryEvery = 10 * time.Second
@@ -112,7 +113,7 @@ func (n *Node) isFar(id item.DeviceID) bool {
 func (n *Node) sendCustody(message holding.Broadcast) {
 	if n.uplinks.Working() {
 		to := message.Addressee()
-		if to == holding.Anyone && (n.config.NoRadio || !message.SeeksHolder()) {
+		if to == holding.Anyone && (n.savesOverLinks() || !message.SeeksHolder()) {
 			n.tellFar(to, message)
 		} else if n.isFar(to) {
 			n.presence.Seek(n.now, message.Origin())
@@ -136,7 +137,17 @@ func (n *Node) collect(ref transfer.Ref, from item.DeviceID, eager bool) {
 	}
 }
 
-// farPeers stand in for the neighbours of a device that has no radio.
+// savesOverLinks reports whether far ends stand in for neighbours: the device has no radio, or has listened and has no neighbour.
+// Its links may have yet to come up, for as long after its start as those of a device with no radio may.
+func (n *Node) savesOverLinks() bool {
+	if n.config.NoRadio {
+		return true
+	}
+	dialling := n.config.Links != ExpectedLinks{} && n.now <= n.startedAt+RedialWithin
+	return len(n.links.Neighbours()) == 0 && n.now > n.startedAt+news.ListenFor && (n.uplinks.Working() || dialling)
+}
+
+// farPeers stand in for the neighbours of a device that savesOverLinks.
 func (n *Node) farPeers() (peers []holding.Peer) {
 	for _, id := range n.uplinks.FarEnds() {
 		pace, waiting := n.uplinks.Pace(id)

@@ -12,6 +12,14 @@ import (
 )
 
 func TestABaseShowsItsLinksAndItsBatteryAndIsAloneOnlyWithoutThem(t *testing.T) {
+	showsItsLinks(t, schema.HearingNoRadio)
+}
+
+func TestAVanWithNoNeighbourIsAloneOnlyWithoutItsLinks(t *testing.T) { // bug 1627
+	showsItsLinks(t, schema.HearingNothing)
+}
+
+func showsItsLinks(t *testing.T, hearing string) {
 	ada := newCrew(t)("ada", 0)
 	must(http.DefaultClient.Do(must(http.NewRequest(http.MethodPut, ada.URL+"/v1/battery?percent=80", nil)))).Body.Close()
 	var up atomic.Bool
@@ -27,7 +35,8 @@ func TestABaseShowsItsLinksAndItsBatteryAndIsAloneOnlyWithoutThem(t *testing.T) 
 		if json.Unmarshal(answer.Body.Bytes(), &status) != nil {
 			return // the browser has gone
 		}
-		status.Hearing, status.Links = schema.HearingNoRadio, []schema.Link{{Device: "van", Up: up.Load(), BehindMs: 50_000}, {Address: "north:7442", ForMs: 180_000, Problem: "No answer."}}
+		status.Neighbours = status.Neighbours[:0]
+		status.Hearing, status.Links = hearing, []schema.Link{{Device: "van", Up: up.Load(), BehindMs: 50_000}, {Address: "north:7442", ForMs: 180_000, Problem: "No answer."}}
 		maps.Copy(w.Header(), answer.Header())
 		w.Header().Del("Content-Length")
 		json.NewEncoder(w).Encode(status)

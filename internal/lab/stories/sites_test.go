@@ -143,17 +143,23 @@ func TestLinkAnswersAPatientReadOverSixLossyHops(t *testing.T) {
 	s.EndTogether()
 }
 
-func TestLinkMakesNoNeighbourAndNoBackup(t *testing.T) {
+func TestLinkMakesNoNeighbourAndNoBackupBesideOne(t *testing.T) {
 	t.Parallel()
 	sc := twoSites(simtest.Together, 1000)
 	sc.Items[0].Owner = westVan
 	s := begin(t, sc)
 	s.awaitLinks()
+	s.Save(westVan, 0)
+	if s.RunFor(time.Minute); s.backupsOn(eastVan) > 0 {
+		t.Error("a van that has neighbours has made a backup over its link")
+	}
 	s.walk(simtest.Away, westVan)
 	s.RunFor(40 * time.Second)
 	if status := s.Status(westVan); len(status.Neighbours) > 0 || len(status.Group) != 1 {
 		t.Errorf("a van that is alone has the neighbours %v and the group %v", status.Neighbours, status.Group)
 	}
+	s.Play(eastVan, scenario.Unlink)
+	s.RunFor(20 * time.Second)
 	s.Expect(s.Edit(westVan, 0), record.NotSaved)
 	s.End()
 }

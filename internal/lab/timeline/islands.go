@@ -61,7 +61,7 @@ func (l *Links) hears(a, b int32) bool {
 		!d.Deaf.Touch(l.from, l.to) && !d.blocks(b, l.from, l.to)
 }
 
-// Any reports whether a device has a good link, or a working one over IP if it has no radio.
+// Any reports whether a device has a good link, or a working one over IP if it can have no neighbour.
 func (l *Links) Any(device int32) bool {
 	for other := range int32(len(l.start)) {
 		if l.MayBackUp(device, other) {

@@ -15,12 +15,28 @@ func (l *Links) works(u record.Uplink) bool {
 	return !down(u.A) && !down(u.B)
 }
 
-// MayBackUp reports whether one device could make another its backup: a neighbour, or for a device with no radio a far end.
+// MayBackUp reports whether one device could make another its backup: a neighbour, or a far end if it can have no neighbour.
 func (l *Links) MayBackUp(a, b int32) bool {
-	if !slices.Contains(l.t.NoRadio, a) {
-		return l.Good(a, b)
-	}
-	return slices.ContainsFunc(l.t.Uplinks, func(u record.Uplink) bool {
+	return l.Good(a, b) || slices.ContainsFunc(l.t.Uplinks, func(u record.Uplink) bool {
 		return (u == record.Uplink{A: a, B: b} || u == record.Uplink{A: b, B: a}) && l.works(u)
-	})
+	}) && l.lone(a)
+}
+
+// farthestShare is the share of the radio's range beyond which no frame is heard, with a fade of up to a quarter.
+const farthestShare = 1.5
+
+// lone reports whether a device has no radio, or no other radio runs near enough to be heard at all.
+func (l *Links) lone(device int32) bool {
+	if slices.Contains(l.t.NoRadio, device) {
+		return true
+	}
+	wide := *l
+	wide.reach = float32(farthestShare * l.t.RangeM)
+	for other := range int32(len(l.start)) {
+		off := l.t.Device[other].Halted.Touch(l.from, l.to) || slices.Contains(l.t.NoRadio, other)
+		if other != device && !off && wide.near(l.start[device], l.start[other]) {
+			return false
+		}
+	}
+	return true
 }

@@ -6,13 +6,13 @@ import { count, duration, nameText } from "./format.js";
 
 /** @import { Link, Status } from "./api.js" */
 
-/** A device without a radio saves through its links, so it is alone only when none is up. @param {Status} status */
-export const isAlone = ({ hearing, neighbours, links }) => (hearing === "no-radio" ? !links?.some(({ up }) => up) : neighbours.length === 0);
+/** A device with no neighbour saves through its links, so it is alone only when none is up. @param {Status} status */
+export const isAlone = ({ neighbours, links }) => neighbours.length === 0 && !links?.some(({ up }) => up);
 
 /** @param {Status} status */
 export function reachText(status) {
   if (isAlone(status)) return "Alone";
-  return status.hearing === "no-radio" ? `${count(status.links?.filter(({ up }) => up).length ?? 0, "link")} up` : `${count(status.neighbours.length, "device")} in reach`;
+  return status.neighbours.length === 0 ? `${count(status.links?.filter(({ up }) => up).length ?? 0, "link")} up` : `${count(status.neighbours.length, "device")} in reach`;
 }
 
 /** @param {Link} link */

@@ -1,0 +1,78 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/simtest"
+)
+
+// loneVan has the west van own a note that is not yet written, and drive away from its site.
+func loneVan(t *testing.T) story {
+	sc := unwritten(twoSites(simtest.Together, 1000))
+	sc.Items[0].Owner = westVan
+	s := begin(t, sc)
+	s.awaitLinks()
+	s.walk(simtest.Away, westVan)
+	return s
+}
+
+func (s story) backedUpAtHome() bool { return s.backupsOn(upTo(0, westVan)...) > 0 }
+
+// Bug 1627.
+func TestALoneVanSavesOverItsLinkAndMayThenLoseItsDisk(t *testing.T) {
+	t.Parallel()
+	s := loneVan(t)
+	note := s.Save(westVan, 0)
+	if holders := s.Holders(0, note.Version); !slices.Contains(holders, eastVan) {
+		t.Errorf("it is saved on %v", holders)
+	}
+	s.Play(westVan, scenario.Kill, scenario.Wipe)
+	s.awaitNews(15*time.Second, eastReader, note)
+	s.expectToRead(note, eastReader)
+
+	s.Play(westVan, scenario.Start)
+	s.Within(time.Minute, "the van has its note back", func() bool { return slices.Contains(s.Holds(westVan, 0), note.Version) })
+	edit := s.Save(westVan, 0)
+	s.awaitNews(15*time.Second, eastReader, edit)
+	s.expectToRead(edit, eastReader)
+	s.End()
+}
+
+func TestALoneVanSavesAsItStarts(t *testing.T) {
+	t.Parallel()
+	s := loneVan(t)
+	s.Play(westVan, scenario.Kill)
+	s.RunFor(30 * time.Second)
+	s.Play(westVan, scenario.Start)
+	s.RunFor(3 * time.Second)
+	s.Save(westVan, 0)
+	s.End()
+}
+
+func TestALoneVanRepairsOverItsLink(t *testing.T) {
+	t.Parallel()
+	s := loneVan(t)
+	note := s.Save(westVan, 0)
+	for _, device := range upTo(eastReader, eastVan+1) {
+		s.Play(device, scenario.Kill, scenario.Wipe)
+	}
+	s.Play(eastVan, scenario.Start)
+	s.Within(time.Minute, "the far end has it again", func() bool { return s.backupsOn(eastVan) > 0 })
+	s.expectToRead(note, eastVan)
+	s.End()
+}
+
+func TestWhatALoneVanHasSavedIsBackedUpAtItsSiteWhenItReturns(t *testing.T) {
+	t.Parallel()
+	s := loneVan(t)
+	s.Save(westVan, 0)
+	s.walk(siteAt(0), westVan)
+	s.Within(2*time.Minute, "a neighbour keeps it", s.backedUpAtHome)
+	s.Play(eastVan, scenario.Unlink)
+	s.Expect(s.Edit(westVan, 0), record.Saved)
+	s.End()
+}
