@@ -94,8 +94,11 @@ func (s *session) printBoard(b client.Board) error {
 	fmt.Fprintln(table, "KIND\tSECTOR\tSTATUS\tRECORDS\tPEOPLE")
 	for _, c := range b.Counts {
 		doubt := ""
+		if c.Uncounted > 0 {
+			doubt = fmt.Sprintf(" or more  (not known for %s)", formatCount(c.Uncounted, "record"))
+		}
 		if c.BeforeEdit > 0 {
-			doubt = fmt.Sprintf("  (%s edited since)", formatCount(c.BeforeEdit, "record"))
+			doubt += fmt.Sprintf("  (%s edited since)", formatCount(c.BeforeEdit, "record"))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d%s\n", c.Kind, oneLine(c.Sector), c.Status, c.Records, c.People, doubt)
 	}

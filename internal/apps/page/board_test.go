@@ -296,7 +296,7 @@ func TestABoardThatIsFarBehindIsStillShown(t *testing.T) {
 	b.see("Evacuated\t30")
 	// As if a later version of each had been read before the device's disk was put back.
 	b.await(`Object.keys(localStorage).filter((key) => key.startsWith("floor/") && key.includes("ö")).map((key) => (localStorage[key] = Number(localStorage[key]) + 1))`)
-	b.see("Unknown\t30", "Found\t1", "Evacuated\t0")
+	b.see("Unknown\t≥30", "Found\t1", "Evacuated\t0")
 }
 
 func TestTAKEventsThatDisagreeAreMarkedOnTheMap(t *testing.T) {

@@ -324,7 +324,7 @@ func TestTheBoardHasWhatWaitsAndSaysWhatItCannotReach(t *testing.T) {
 	b.tap("Save")
 	b.see("Follow-up to")
 	b.tap("Board")
-	b.see("1 record could not be read", "Unknown\t1", "Found\t4", "Details out of reach", "In your outbox")
+	b.see("1 record could not be read", "Unknown\t≥1", "Found\t4", "Details out of reach", "In your outbox")
 	b.look("board-unreached")
 }
 
@@ -337,7 +337,7 @@ func TestAVictimWhoseRecordIsDeletedStaysUntilSomebodyCancelsIt(t *testing.T) {
 	b := bo.open(atStart)
 	b.awaitAt(`[aria-label="Victim 7: found?"]`, 0, 0)
 	b.tap("Board")
-	b.see("1 record disputed", "Found\t1", "Deleted by its owner")
+	b.see("1 record disputed", "Found\t≥1", "Deleted by its owner")
 	b.tap("Victim 7")
 	b.seeInOrder("Found", "says bo", "Deleted, said ada")
 	b.look("deleted-victim")

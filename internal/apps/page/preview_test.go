@@ -23,12 +23,19 @@ func TestALargePhotoShowsItsPreviewUntilItHasCome(t *testing.T) {
 		if !come.Load() && strings.HasPrefix(r.URL.Path, "/v1/items/") && !r.URL.Query().Has("preview") {
 			w.WriteHeader(http.StatusBadGateway)
 			return
+		} else if !come.Load() && r.URL.Path == "/v1/transfers" {
+			rewrite(w, r, device, `"transfers":.*]`, `"transfers":[{"owner":"ada","name":"photo","bytes":300000,"done_bytes":100000}]`)
+			return
+		} else if !come.Load() && r.URL.Path == "/v1/items" {
+			rewrite(w, r, device, `"held":true`, `"held":false`)
+			return
 		}
 		device.ServeHTTP(w, r)
 	})+"/#/item?owner=ada&name=photo")
-	b.see("A preview")
+	b.see("A preview", "KB here")
 	b.await(`document.querySelector(".picture img")?.naturalWidth === 80`)
 	b.look("large-coming")
+	b.seeNo("Cannot be read")
 	come.Store(true)
 	b.seePhoto()
 	b.seeNo("A preview")

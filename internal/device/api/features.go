@@ -82,6 +82,9 @@ func (s *Server) features(w http.ResponseWriter, r request) error {
 	out.WriteString(`{"type":"FeatureCollection","features":[` + "\n")
 	t, outbox := threads{Server: s}, s.threads() // what waits is not shown, but is told of
 	for _, l := range g.Items {
+		if t.isLeftBehind(listedEntry(l), item.IsUrgent(l.Type)) {
+			continue
+		}
 		features, problem := g.featuresOf(t, l)
 		waits := outbox.changes(l)
 		sum.count(l, problem, len(features) > 0)

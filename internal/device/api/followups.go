@@ -46,7 +46,7 @@ func (s *Server) threads() threads {
 func (t threads) itemJSON(l core.Listed) schema.Item {
 	listed := itemJSON(l)
 	if !l.Threadless || len(t.following) > 0 {
-		listed.Thread = t.of(listedEntry(l))
+		listed.Thread = t.of(listedEntry(l), item.IsUrgent(l.Type))
 	}
 	return listed
 }
@@ -57,7 +57,7 @@ func (t threads) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
 	record := t.queuedEntry(queued)
 	last := t.standing(queued.Owner, queued.Name)
 	record.After, record.Kinship, record.Bounds, record.BeganAt = last.After, last.Kinship, last.Bounds, last.BeganAt
-	queued.Thread = t.of(record)
+	queued.Thread = t.of(record, queued.Urgent)
 	return queued
 }
 
@@ -73,12 +73,12 @@ func (t threads) describe(header http.Header, c *item.Commit) {
 	}
 }
 
-func (t threads) of(entry followup.Entry) schema.Thread {
+func (t threads) of(entry followup.Entry, isUrgent bool) schema.Thread {
 	thread := schema.Thread{FollowUps: schema.FollowUpsOf(t.followUps(entry))}
 	if owner, name, follows := item.Followed(entry.Name); follows {
 		record := t.standing(owner, name)
 		thread.Bearing = new(followup.Judge(entry, record))
-		thread.Bearing.RecordVersion = uint64(record.Version)
+		thread.Bearing.RecordVersion, thread.Bearing.LeftBehind = uint64(record.Version), t.isLeftBehind(entry, isUrgent)
 	}
 	return thread
 }

@@ -4,7 +4,7 @@
 import { actions, el, notice, show, toggles } from "./dom.js";
 import { count, link, nameText } from "./format.js";
 import { keepFresh, remember } from "./live.js";
-import { Records, capital, mayBeOpen, recordButtons, recordRow } from "./records.js";
+import { Records, capital, headCount, mayBeOpen, recordButtons, recordRow } from "./records.js";
 import { noteVanished } from "./vanished.js";
 
 /** @import { View } from "./live.js" */
@@ -43,7 +43,7 @@ export function boardView(view) {
     const choices = [...new Set([...sectors, choice.sector])].filter(Boolean);
     show(content,
       toggles(board.kinds.map(({ name }) => [name, `${capital(name)}s`]), kind.name, (name) => choose({ kind: name, sector: "" })),
-      unread > 0 && notice("warning", `${count(unread, "record")} could not be read`, "Such a record may have another status, be in any sector, and be about more people than the one that is counted."),
+      unread > 0 && notice("warning", `${count(unread, "record")} could not be read`, "Such a record may have another status, be in any sector, and be about any number of people. It counts as one, and its total has a ≥."),
       disputed > 0 && notice("warning", `${count(disputed, "record")} disputed`, "Crews have reported different things. The status that leaves more to do is counted."),
       edited > 0 && notice("warning", `${count(edited, "record")} edited after it was dealt with`, "The edit may have added to it, so the counts with a ? may be too high. Check it, and mark it again."),
       all.length > 0 ? countsTable(kind, counts, sectors) : notice("plain", `This device knows of no ${kind.name}`),
@@ -73,7 +73,8 @@ function countsTable({ name, statuses, open }, counts, sectors) {
     const cells = counts.filter((cell) => cell.status === status && cell.sector === (sector ?? cell.sector));
     const total = cells.reduce((total, cell) => total + (name === "victim" ? cell.people : cell.records), 0);
     const doubt = statuses.indexOf(status) >= open && cells.some((cell) => cell.before_edit) ? "?" : "";
-    return total === 0 && sector !== undefined ? "–" : `${total}${doubt}`;
+    const uncounted = name === "victim" ? cells.reduce((total, cell) => total + (cell.uncounted ?? 0), 0) : 0;
+    return total === 0 && sector !== undefined ? "–" : headCount(total, uncounted > 0) + doubt;
   }
   const rows = [...(counts.some(({ status }) => status === "unknown") ? ["unknown"] : []), ...statuses];
   return el("div", { className: "counts" }, el("table", {},

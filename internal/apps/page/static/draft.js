@@ -14,8 +14,9 @@ import { dropFile, loadFile, storeFile } from "./draftfiles.js";
  * where is the person's choice of place, if they have made one. spot is a place other than the device's, and typedAt where the device was.
  * position is the text of a typed place, which goes before those for as long as there is one.
  * base is what the writer saw: the fingerprint of what an edit began from, or a follow-up's Seen, after its original if the name is typed out.
+ * givenName is the name that the form had by itself.
  * edits names what the person has changed. The rest follows the item, if that changes meanwhile.
- * @typedef {{name: string, text: string, hasFile: boolean, urgent: boolean, where?: Where, spot: Place | null, typedAt: Place | null, position?: string,
+ * @typedef {{name: string, givenName?: string, text: string, hasFile: boolean, urgent: boolean, where?: Where, spot: Place | null, typedAt: Place | null, position?: string,
  *   located?: Located, base: string, edits?: {text: boolean, file: boolean, urgent: boolean}, sent?: Sent}} Fields
  */
 /**
@@ -98,6 +99,8 @@ export class Draft {
     this.key = key;
     [this.#file, this.#fileID] = [file?.body, file?.id ?? 0];
     this.subject = subject;
+    /** When it was last typed in, if it has been taken up again. @type {number | undefined} */
+    this.leftAt = JSON.parse(localStorage.getItem(key) ?? "null")?.at;
     this.address = location.hash;
   }
 

@@ -7,14 +7,14 @@ import { parameter, unknownType, withParameter } from "./contenttype.js";
 import { actions, button, el, notice, show, swapButton, table } from "./dom.js";
 import { Draft } from "./draft.js";
 import { Form, utf8 } from "./form.js";
-import { area, count, degrees, itemLink, link, nameText, way } from "./format.js";
+import { ago, area, count, degrees, itemLink, link, nameText, way } from "./format.js";
 import { extentText, parsePlace, placeText } from "./geo.js";
 import { isAlone } from "./links.js";
 import { keepFresh, refreshMs, remember, sleep } from "./live.js";
 import { Marking } from "./marking.js";
 import { queuedBody, standing, threadOf } from "./outbox.js";
 import { Reader } from "./reader.js";
-import { kindIn, useRecordControls } from "./recordfields.js";
+import { kindIn, spokenName, useRecordControls } from "./recordfields.js";
 import { Records, recordButtons } from "./records.js";
 import { title } from "./rows.js";
 import { aboutFor, seenOf, wasSeen } from "./seen.js";
@@ -75,12 +75,13 @@ export async function recordView(view) {
   if (!kind || kind instanceof Error) return show(view.root, notice("warning", "No form", "There is no such kind of record."));
   show(view.root);
   const form = new Form(view, await Draft.open(view, `record/${kind.name}/${at}`), { place: parsePlace(at), urgent: kind.name === "hazard" }, "");
-  form.name.value ||= newID();
+  form.suggestName(newID());
   form.element.prepend(el("label", {}, "ID", form.name));
   useRecordControls(form, kind, true);
   open(view, form, [el("h1", {}, `New ${kind.name}`)], {
     leave: link("board", { kind: kind.name }),
     async target() {
+      if (!form.isTouched) return `Nothing is filled in. Tap a status, or add what you know of the ${kind.name}.`;
       const name = `records/${kind.name}/${form.name.value.trim()}`;
       const named = kindIn(name) ? await newItem(view, name) : "It needs an ID.";
       return typeof named === "string" ? named : { ...named, body: { bytes: utf8(form.fields.text || "{}"), type: "application/json" } };
@@ -128,7 +129,7 @@ export async function followUpView(view) {
   form.element.prepend(
     el("label", {}, "In a few words, which everyone sees in the list", form.name),
     marking?.prepare(form) ?? actions(...commonFollowUps.map((words) => button(words, () => ((form.name.value = words), form.changed())))));
-  open(view, form, [el("h1", {}, "Add a follow-up"), el("p", {}, "To ", el("b", {}, nameText(original.name)), ", by ", nameText(original.owner)), changed], {
+  open(view, form, [el("h1", {}, "Add a follow-up"), el("p", {}, "To ", el("b", {}, spokenName(original.name)), ", by ", nameText(original.owner)), changed, marking?.newerStatus(form, original)], {
     leave: itemLink(original),
     about: async () => marking?.given.about ?? aboutFor(form.fields.base, await standing(original)),
     async target(content) {
@@ -257,13 +258,24 @@ function open(view, form, heading, { leave, about, target, onSaved }) {
   const outcome = el("div", { id: "outcome", role: "status" });
   form.onchange = () => show(outcome); // it was about the text as it stood
   form.element.append(actions(button("Cancel", cancel), el("button", { className: "primary" }, "Save")));
-  view.root.append(el("div", {}, ...heading), el("form", { onsubmit: (event) => (event.preventDefault(), whileDisabled(submit)) }, form.element), outcome);
+  view.root.append(el("div", {}, ...heading, reopened()), el("form", { onsubmit: (event) => (event.preventDefault(), whileDisabled(submit)) }, form.element), outcome);
   if (form.fields.sent) whileDisabled(() => settle(true));
 
-  function cancel() {
-    if (form.isTouched && !confirm("Throw away what you have typed?")) return;
+  /** A draft brings its place and its ID along, so it must not pass for a new form. */
+  function reopened() {
+    const { leftAt } = form.draft;
+    return leftAt !== undefined && !form.fields.sent && notice("warning", `This is your draft from ${ago(Math.max(Date.now() - leftAt, 0))}`,
+      "It has not been saved. Check its place too.", actions(button("Start afresh", () => throwAway() && location.reload())));
+  }
+
+  function throwAway() {
+    if (form.isTouched && !confirm("Throw away what you have typed?")) return false;
     form.draft.clear();
-    location.replace(leave);
+    return true;
+  }
+
+  function cancel() {
+    if (throwAway()) location.replace(leave);
   }
 
   /** @returns {Promise<Write | string>} */

@@ -63,7 +63,6 @@ export class Form {
     this.draft = draft;
     this.start = start;
     const restored = draft.load();
-    this.isTouched = restored !== undefined;
     const { text, file } = partsOf(start);
     /** @type {Fields} */
     this.fields = restored?.fields ?? { name: "", text, hasFile: file !== undefined, urgent: start.urgent ?? false, spot: start.place ?? null, typedAt: null, base };
@@ -90,6 +89,23 @@ export class Form {
     keepFresh(view.signal, async () => this.#show());
   }
 
+  /** Reports whether the person has typed or chosen anything that is still there. Until then there is no draft, whose place or base would be that of another time. */
+  get isTouched() {
+    const { name, givenName, edits, where, position, sent } = this.fields;
+    const hasChosenPlace = this.#place.parentNode !== null && Boolean(where || position);
+    return Boolean(sent) || ![givenName, ""].includes(name) || hasChosenPlace || Object.values(edits ?? {}).some(Boolean);
+  }
+
+  /** Fills in a name, unless the draft has one. @param {string} name */
+  suggestName(name) {
+    if (!this.name.value) this.name.value = this.fields.givenName = name;
+  }
+
+  #keep() {
+    if (this.isTouched) this.draft.store(this.fields, this.#file);
+    else this.draft.clear();
+  }
+
   /** Makes the form an edit of this, and takes from it all that the person has not changed. @param {Content} start */
   follow(start) {
     const { fields } = this;
@@ -112,7 +128,7 @@ export class Form {
     const { body, ...rest } = write ?? { name: "", over: 0 };
     this.fields.sent = sending && body && { sending, write: rest, type: body.type, checksum: checksum(body), base64: body.bytes === this.#file?.bytes ? undefined : base64(body) };
     this.#sentFile = this.#file;
-    this.draft.store(this.fields, this.#file);
+    this.#keep();
   }
 
   /** Returns the write that was noted as sent, unless the browser had no room for its file. @returns {Write | undefined} */
@@ -127,8 +143,7 @@ export class Form {
     Object.assign(this.fields, { name: this.name.value, text: this.#text.value, urgent: this.#urgent.checked, position: this.#position.text(), typedAt: this.view.status().place }, change);
     const old = partsOf(this.start);
     this.fields.edits = { text: this.fields.text !== old.text, file: this.#file !== old.file, urgent: this.fields.urgent !== (this.start.urgent ?? false) };
-    this.draft.store(this.fields, this.#file);
-    this.isTouched = true;
+    this.#keep();
     if ("hasFile" in change) show(this.#choice);
     this.#show();
     this.onchange();

@@ -8,13 +8,13 @@ import { actions, button, el, linkButton, notice, show, swapButton, table } from
 import { adoptFloor, atFloor, raiseOpened } from "./floors.js";
 import { FollowUps, caveatNotice } from "./followups.js";
 import { age, ago, area, degrees, itemLink, link, nameText, size, way } from "./format.js";
-import { placeText } from "./geo.js";
+import { placeText, sides } from "./geo.js";
 import { keepFresh, remember, sleep } from "./live.js";
 import { QueuedWrites, queuedActions, queuedNotice, threadOf, unseenNotice, writesOf } from "./outbox.js";
 import { blockOffer } from "./plans.js";
 import { usngOf } from "./position.js";
 import { Reader } from "./reader.js";
-import { kindIn } from "./recordfields.js";
+import { kindIn, spokenName } from "./recordfields.js";
 import { statusPanel } from "./records.js";
 import { firstWritten, reachWords, tag } from "./rows.js";
 import { parseFollowUp } from "./threads.js";
@@ -51,8 +51,8 @@ export function itemView(view) {
   let unseen = false;
   let deleting = false;
   view.root.append(
-    el("h1", {}, nameText(original?.label ?? name)),
-    original ? el("p", {}, "Follow-up to ", el("a", { href: itemLink(original) }, nameText(original.name))) : "",
+    el("h1", {}, original ? nameText(original.label) : spokenName(name)),
+    original ? el("p", {}, "Follow-up to ", el("a", { href: itemLink(original) }, spokenName(original.name))) : "",
     kindIn(name) ? statusPanel(view, { owner, name }) : "",
     followUps?.headline ?? "", outcome, el("div", { id: "item" }, content, known, buttons), followUps?.section ?? "", blockOffer(view, name));
 
@@ -118,7 +118,7 @@ export function itemView(view) {
       settled && (entry?.one_holder
         ? notice("warning", "Perhaps on this device only", "It was saved, but no other device is known to hold it now. This one looks for a second holder.")
         : notice("saved", got?.deleted ? "Deletion saved on two devices" : "Saved on two devices")),
-      ...(onlyQueued ? [] : availability(reader, listed, refresh)),
+      ...(onlyQueued ? [] : availability(reader, listed, Boolean(progress) && !waiting, refresh)),
       listed && !got && preview.of(view, listed, refresh),
       got && (got.deleted ? !listed && notice("plain", "Deleted by its owner") : bodyElement(got, name)),
       captionElement(got?.type ?? listed?.type ?? ""),
@@ -127,18 +127,18 @@ export function itemView(view) {
     showFacts();
     const over = waiting ? !waiting.delete && waiting.idempotency_key : listed?.version;
     show(buttons, actions(
-      listed?.place && linkButton("Map", link("map", { at: placeText(listed.place) })),
+      listed?.place && linkButton("Map", link("map", { at: placeText(listed.place), ...(listed.extent && { across: String(Math.ceil(Math.max(...sides(listed.extent)))) }) })),
       ...(mine && over ? [swapButton("Edit", link("edit", { name })), button("Delete", () => remove(over), "danger")] : [])));
   });
 }
 
-/** Says why the current version is not on the screen. @param {Reader} reader @param {Item | undefined} listed @param {() => void} refresh */
-function availability(reader, listed, refresh) {
+/** Says why the current version is not on the screen. @param {Reader} reader @param {Item | undefined} listed @param {boolean} isArriving @param {() => void} refresh */
+function availability(reader, listed, isArriving, refresh) {
   if (reader.isCurrent(listed)) return [];
   const { got, failure } = reader;
   const hasOlder = !got && listed && !listed.held && listed.held_version !== undefined && listed.held_version >= reader.floor();
   return [
-    failure
+    failure && !isArriving
       ? notice("warning", "Cannot be read here yet", failure.message, (listed || !(failure instanceof Refusal)) && "It appears by itself once it can be reached.")
       : notice("plain", "Fetching…"),
     hasOlder && actions(button("Show the older version", () => reader.readOlder().then(refresh), "primary")),
@@ -147,7 +147,7 @@ function availability(reader, listed, refresh) {
 }
 
 /** Describes the version on the screen, or else the one that is awaited. @param {Reader} reader @param {Item | undefined} listed @param {Status} status @param {string} usng */
-function facts({ owner, got: read }, listed, { device, place: here }, usng) {
+function facts({ owner, name, got: read }, listed, { device, place: here }, usng) {
   const got = read?.deleted && listed ? undefined : read; // the item has been written again since
   const since = (/** @type {Moment} */ { at, atLeast, guessed }) => ({ age_ms: Date.now() - at, age_at_least: atLeast, age_guessed: guessed });
   const shown = got && got.version !== listed?.version ? { ...got, ...since(got.saved) } : listed;
@@ -162,6 +162,6 @@ function facts({ owner, got: read }, listed, { device, place: here }, usng) {
     ["USNG", usng],
     ["Covers", listed?.extent && area(listed.extent)],
     ["Copy", listed && tag(listed.reach, reachWords[listed.reach])],
-    ["Size", got ? !got.deleted && size(got.bytes.length) : listed && size(listed.bytes)],
+    ["Size", got ? !got.deleted && !(parseFollowUp(name) && got.bytes.length === 0) && size(got.bytes.length) : listed && size(listed.bytes)],
   ]);
 }

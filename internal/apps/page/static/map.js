@@ -1,7 +1,7 @@
 // @ts-check
 // The map: markers over layers, a basemap and a grid in metres, with north up.
 
-import { entryOf, list, listAll } from "./api.js";
+import { list, listAll } from "./api.js";
 import { actions, button, el, linkButton, notice, searchBox, show, toggles } from "./dom.js";
 import { count, distance, link, nameText, unplacedText, unsearchedText, whereabouts } from "./format.js";
 import { metres, metresTo, moved, offset, parsePlace, placeText } from "./geo.js";
@@ -10,10 +10,9 @@ import { Layers } from "./layers.js";
 import { keepFresh, remember } from "./live.js";
 import { crewMarkers, itemMarkers, legend, notLoadedBeyond, peopleMarkers, shadeBeyond } from "./markers.js";
 import { PositionBox, usngOf } from "./position.js";
-import { kindIn } from "./recordfields.js";
 import { Records, markedBy, recordRow } from "./records.js";
 import { rows } from "./rows.js";
-import { keyOf, parseFollowUp } from "./threads.js";
+import { keyOf } from "./threads.js";
 import { noteVanished } from "./vanished.js";
 import { Waiting, unplaced, withWaiting } from "./waiting.js";
 
@@ -26,6 +25,7 @@ import { Waiting, unplaced, withWaiting } from "./waiting.js";
 const squarePx = 80;
 const squaresM = [10, 25, 50, 100, 250, 500, 1000, 2500, 5000, 10000];
 const defaultSquareM = 100;
+const squaresOnAPhone = 4;
 const mostItems = 1000;
 const mostRows = 50;
 
@@ -34,7 +34,9 @@ export function mapView(view) {
   const { root, parameters, status, signal } = view;
   let centre = parsePlace(parameters.get("at"));
   let following = !centre;
-  let squareM = squaresM.find((m) => String(m) === parameters.get("square")) ?? defaultSquareM;
+  const acrossM = Number(parameters.get("across"));
+  const fitting = acrossM > 0 ? squaresM.find((m, i) => m * squaresOnAPhone >= acrossM || i === squaresM.length - 1) : undefined;
+  let squareM = squaresM.find((m) => String(m) === parameters.get("square")) ?? fitting ?? defaultSquareM;
   /** Where the grid's lines cross, so that they move with the ground. @type {Place | undefined} */
   let origin;
   /** @type {Set<string>} */
@@ -97,7 +99,8 @@ export function mapView(view) {
   /** A crowd of other items hides no record, though a search does. */
   function entries() {
     const listed = new Set(items.map(keyOf));
-    return search && !only ? items : items.concat([...records].filter(([key]) => !listed.has(key)).flatMap(([, record]) => markedBy(record) ?? []));
+    const standing = items.filter(({ bearing }) => !bearing?.left_behind);
+    return search && !only ? standing : standing.concat([...records].filter(([key]) => !listed.has(key)).flatMap(([, record]) => markedBy(record) ?? []));
   }
 
   function draw() {
@@ -186,7 +189,7 @@ export function mapView(view) {
       usngOf(middle), layers.load(area, middle, waiting.byKey())]);
     usng = { of: placeText(middle), text };
     const isInArea = (/** @type {Entry} */ item) => metresTo(middle, item) <= Number(area.within);
-    const listed = await withoutLeftBehind([...urgent, ...(nearest?.items ?? []).filter((item) => !item.urgent)]);
+    const listed = [...urgent, ...(nearest?.items ?? []).filter((item) => !item.urgent)];
     const before = asked === (asked = `${only}/${search}`) && nearest?.next === undefined ? items.filter(isInArea) : [];
     items = withWaiting(listed, queued.filter(isInArea));
     loaded.items = { centre: middle, radiusM: Number(area.within) };
@@ -199,16 +202,6 @@ export function mapView(view) {
   });
   // Ages go on while the device is silent. A drag that is under way keeps its sheet.
   keepFresh(signal, async () => void (sheet.style.translate === "" && draw()));
-}
-
-/** Leaves out the follow-ups to records that have been moved out of the area, since they have the old place. @param {Item[]} items */
-async function withoutLeftBehind(items) {
-  const listed = new Set(items.map(keyOf));
-  const recordOf = (/** @type {Item} */ item) => (item.bearing?.counts && item.bearing.subject !== "current" && !item.urgent ? parseFollowUp(item.name) : null);
-  const absent = new Map(items.flatMap((item) => ((record) => (record && kindIn(record.name) && !listed.has(keyOf(record)) ? [[keyOf(record), record]] : []))(recordOf(item))));
-  const placed = new Set();
-  for (const [key, { owner, name }] of absent) if ((await entryOf(owner, name))?.place) placed.add(key);
-  return items.filter((item) => ((record) => !record || !placed.has(keyOf(record)))(recordOf(item)));
 }
 
 async function anyPlace() {

@@ -4,7 +4,7 @@
 import { pictureType } from "./contenttype.js";
 import { button, el } from "./dom.js";
 import { ago, count, nameText } from "./format.js";
-import { capital, mayBeOpen } from "./records.js";
+import { capital, headCount, mayBeOpen, peopleWord } from "./records.js";
 import { keyOf, parseFollowUp } from "./threads.js";
 
 /** @import { Entry, Place, Status } from "./api.js" */
@@ -49,12 +49,35 @@ function placed(element, [x, y]) {
   return element;
 }
 
+/** @param {BoardRecord} record */
+const isInDoubt = (record) => record.disputes.length > 0 || Boolean(record.outdated && !record.problem) || mayBeOpen(record);
+
 /** @param {Entry} item @param {BoardRecord} [record] */
 function signOf(item, record) {
   if (!record) return { className: kindOf(item), label: `${kinds[kindOf(item)]}: ${item.name}`, words: item.name.replace(/^.*\/(?=.)/s, "") };
-  const { kind, id, open, fields, present, disputes } = record;
-  const status = present.status + (disputes.length > 0 || (record.outdated && !record.problem) || mayBeOpen(record) ? "?" : "");
-  return { className: `${kind} ${open || present.before_edit ? "open" : "closed"}`, label: `${capital(kind)} ${id}: ${status}`, words: kind === "victim" && fields?.people ? `${fields.people} ${status}` : status };
+  const { kind, id, open, fields, present } = record;
+  const status = present.status + (isInDoubt(record) ? "?" : "");
+  return { className: `${kind} ${open || present.before_edit ? "open" : "closed"}`, label: `${capital(kind)} ${id}: ${status}`, words: kind === "victim" && (!fields || fields.people) ? victimsWords([record]) : status };
+}
+
+/** Gives the people of these records, and their status if they have but one. @param {BoardRecord[]} victims */
+function victimsWords(victims) {
+  const people = victims.reduce((sum, { fields }) => sum + (fields?.people ?? 1), 0);
+  const [status, ...otherStatuses] = new Set(victims.map(({ present }) => present.status));
+  return `${headCount(people, victims.some(({ fields }) => !fields))} ${otherStatuses.length > 0 ? peopleWord(people) : status}${victims.some(isInDoubt) ? "?" : ""}`;
+}
+
+/** A cluster's label gives the people who may still need help, or else those who are dealt with. @param {Entry[]} things @param {Map<string, BoardRecord>} records */
+function clusterWords(things, records) {
+  const first = records.get(keyOf(things[0]));
+  const all = things.flatMap((item) => records.get(keyOf(item)) ?? []).filter(({ kind }) => kind === "victim");
+  const inNeed = all.filter((record) => record.open || mayBeOpen(record));
+  const victims = inNeed.length > 0 || first?.kind !== "victim" ? inNeed : all;
+  if (!first && victims.length === 0) return `×${things.length}`;
+  // Under a victim's sign a bare number would pass for more victims.
+  const lead = first && first.kind !== "victim" ? [signOf(things[0], first).words] : [];
+  const others = things.length - lead.length - victims.length;
+  return [...lead, victims.length > 0 && victimsWords(victims), others > 0 && `+${count(others, "item")}`].filter(Boolean).join("\n");
 }
 
 /**
@@ -73,8 +96,7 @@ export function itemMarkers(items, records, project, picked, pick) {
   return clusters(marked, project).map(({ at, things }) => {
     const record = records.get(keyOf(things[0]));
     const sign = signOf(things[0], record);
-    // Under a victim's sign, ×9 would pass for nine victims.
-    const words = things.length === 1 ? nameText(sign.words) : record ? `${sign.words} +${things.length - 1}` : `×${things.length}`;
+    const words = things.length === 1 ? nameText(sign.words) : clusterWords(things, records);
     const marker = button("", () => pick(things), "marker");
     marker.classList.toggle("out-of-reach", things.some((item) => "reach" in item && item.reach === "out-of-reach"));
     marker.classList.toggle("queued", things.some((item) => "state" in item || records.get(keyOf(item))?.waiting));
@@ -82,7 +104,7 @@ export function itemMarkers(items, records, project, picked, pick) {
     marker.ariaLabel = things.length > 1 ? count(things.length, "item") : sign.label;
     // Neither a victim nor a hazard hides the other.
     const hidden = new Set(things.flatMap((item) => ((other) => (other?.open && other.kind !== record?.kind ? other.kind : []))(records.get(keyOf(item)))));
-    marker.append(el("i", { className: `sign ${sign.className}` }), el("small", {}, words),
+    marker.append(el("i", { className: `sign ${sign.className}` }), el("small", { className: things.length > 1 ? "cluster" : "" }, words),
       ...[...hidden].sort().map((kind, i) => el("i", { className: `sign ${kind} open ${i === 0 ? "beside" : "before"}` })));
     return placed(marker, at);
   });

@@ -3,11 +3,12 @@
 
 import { expected } from "./api.js";
 import { maxTypeBytes, withParameter } from "./contenttype.js";
-import { el, show } from "./dom.js";
+import { actions, el, notice, show, swapButton } from "./dom.js";
 import { utf8 } from "./form.js";
 import { parsePlace } from "./geo.js";
+import { keepFresh } from "./live.js";
 import { kindIn } from "./recordfields.js";
-import { Records, statusWord } from "./records.js";
+import { Records, recordLink, statusLine, statusWord } from "./records.js";
 
 /** @import { Content, Form } from "./form.js" */
 /** @import { View } from "./live.js" */
@@ -37,6 +38,21 @@ export class Marking {
     this.given = given;
   }
 
+  /** Warns of a status that has come since the form was opened, which this one will not replace. @param {Form} form @param {{owner: string, name: string}} item */
+  newerStatus(form, item) {
+    const [box, records, seen] = [el("div", { id: "newer" }), new Records(form.view), this.given.saw.split(".")];
+    keepFresh(form.view.signal, async () => {
+      const rows = (await records.get(item)).records;
+      const record = rows.find((row) => this.given.about && String(row.about) === this.given.about) ?? rows.at(0);
+      // The device's own word gets another name as it leaves the outbox.
+      const isOwnAlone = record?.present.by === form.view.status().device && record.disputes.length === 0;
+      const isNewer = !isOwnAlone && record?.saw.split(".").some((name) => !seen.includes(name));
+      show(box, record && isNewer && this.#statusIn(form) && !form.fields.sent && notice("warning", "Its status may have changed",
+        el("p", { className: "tags" }, ...statusLine(record)), "Yours takes back nothing that you had not seen.", actions(swapButton("Look at it again", recordLink(record)))));
+    });
+    return box;
+  }
+
   /** @param {Form} form */
   #statusIn(form) {
     const words = statusWord(form.name.value.trim());
@@ -47,14 +63,15 @@ export class Marking {
   prepare(form) {
     const { say, at } = this.given;
     if (say) {
-      Object.assign(form.name, { value: say, readOnly: true }).parentElement?.setAttribute("hidden", "");
+      form.suggestName(say);
+      Object.assign(form.name, { readOnly: true }).parentElement?.setAttribute("hidden", "");
       const place = at === undefined ? form.start.place : parsePlace(at);
       if (place) form.fixPlace(place); // otherwise the follow-up's is all that the map has
     }
     const effect = el("p", { id: "effect" });
     const tell = () => {
       const status = this.#statusIn(form);
-      show(effect, ...(status ? [`This marks the ${this.kind} as `, el("b", {}, status), ". Only its owner can move it."]
+      show(effect, ...(status ? [`This marks the ${this.kind} as `, el("b", {}, status), ". Its place on the map stays as it is."]
         : [this.statuses && `These words leave the ${this.kind}'s status and place as they are.`]));
     };
     form.name.addEventListener("input", tell);

@@ -16,6 +16,12 @@ const labels = new Map(Object.entries({ status: "First status", sector: "Sector"
 /** Returns the kind, if this is a record's name. @param {string} name */
 export const kindIn = (name) => (parseFollowUp(name) ? undefined : /^records?\/(victim|hazard|worksite)s?\/./is.exec(name)?.[1].toLowerCase());
 
+/** Gives a record's name as "Victim 7", and any other as it is. @param {string} name */
+export function spokenName(name) {
+  const kind = kindIn(name);
+  return nameText(kind ? `${kind[0].toUpperCase()}${kind.slice(1)} ${name.split("/").slice(2).join("/")}` : name);
+}
+
 /** @param {string} text @returns {Record<string, unknown> | undefined} */
 function objectIn(text) {
   try {
@@ -41,7 +47,11 @@ export function useRecordControls(form, kind, isNew) {
   if (!objectIn(form.fields.text)) return;
   const fields = () => objectIn(form.fields.text) ?? {};
   /** @param {string} name @param {unknown} value */
-  const set = (name, value) => (form.setText(writeExactly({ ...fields(), [name]: value === "" ? undefined : value })), showChoices());
+  function set(name, value) {
+    const text = writeExactly({ ...fields(), [name]: value === "" ? undefined : value });
+    form.setText(isNew && text === "{}" ? "" : text);
+    showChoices();
+  }
   const inputs = {
     people: el("input", { id: "people", type: "number", min: "0", max: "100000", inputMode: "numeric" }),
     sector: el("input", { id: "sector", autocapitalize: "characters", autocomplete: "off" }),

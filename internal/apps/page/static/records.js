@@ -8,6 +8,7 @@ import { followUpFloors, raiseOpened, raiseUnlabelled } from "./floors.js";
 import { age, count, duration, itemLink, link, nameText, way } from "./format.js";
 import { placeText } from "./geo.js";
 import { keepFresh, oldMs } from "./live.js";
+import { spokenName } from "./recordfields.js";
 import { followUpRow, tag } from "./rows.js";
 import { firstVersion, keyOf } from "./threads.js";
 
@@ -23,7 +24,7 @@ import { firstVersion, keyOf } from "./threads.js";
  *   after?: number, about?: number, waiting?: boolean, outdated?: boolean, heard: {owner: string, name: string, version: number}[]}
  *   & ({item: Item, queued?: undefined} | {item?: undefined, queued: QueuedWrite})} BoardRecord
  */
-/** @typedef {{kind: string, sector: string, status: string, records: number, people: number, before_edit?: number}} Count */
+/** @typedef {{kind: string, sector: string, status: string, records: number, people: number, uncounted?: number, before_edit?: number}} Count */
 /** @typedef {{kinds: Kind[], counts: Count[], records: BoardRecord[], ended?: BoardRecord[], missing: number, broken: number, disputed: number, behind: boolean}} Board */
 
 /** @param {string} word */
@@ -43,7 +44,7 @@ const mostFloorBytes = 8192;
 function withhold({ counts }, record) {
   const { kind, fields, present } = record;
   const [sector, people] = [fields?.sector ?? "", fields?.people ?? 1];
-  counts.push({ kind, sector, status: present.status, records: -1, people: -people }, { kind, sector: "", status: "unknown", records: 1, people: 1 });
+  counts.push({ kind, sector, status: present.status, records: -1, people: -people, uncounted: fields ? 0 : -1 }, { kind, sector: "", status: "unknown", records: 1, people: 1, uncounted: 1 });
   Object.assign(record, { fields: null, present: { ...present, status: "unknown" }, disputes: [], open: true, outdated: true, problem: { reason: "only-older", detail: "" } });
 }
 
@@ -116,8 +117,17 @@ const isUnheardOf = ({ item }) => item !== undefined && item.checked_ms > oldMs;
 /** Reports whether there may be something to do, though the status says that there is not. An edit may have added people. @param {BoardRecord} record */
 export const mayBeOpen = (record) => !record.open && Boolean(record.present.before_edit || isUnheardOf(record));
 
+/** @param {number} people */
+export const peopleWord = (people) => (people === 1 ? "person" : "people");
+
 /** @param {BoardRecord} record */
-export const peopleText = ({ fields }) => (fields?.people === undefined ? "" : `${fields.people} ${fields.people === 1 ? "person" : "people"}`);
+function peopleText({ kind, fields }) {
+  if (!fields) return kind === "victim" ? "number of people not known" : "";
+  return fields.people === undefined ? "" : `${fields.people} ${peopleWord(fields.people)}`;
+}
+
+/** Gives a number of people, which is only the least if some records do not tell theirs. @param {number} people @param {boolean} isLeast */
+export const headCount = (people, isLeast) => `${isLeast ? "≥" : ""}${people}`;
 
 /** @param {BoardRecord} record */
 function statusTags(record) {
@@ -138,11 +148,17 @@ function statusTags(record) {
 /** @param {Claim} claim */
 const source = (claim) => [el("b", {}, nameText(claim.by)), `, ${age(claim)}`];
 
+/** @param {BoardRecord} record */
+export const statusLine = (record) => [...statusTags(record), record.present.status !== "unknown" && el("span", {}, "says ", ...source(record.present))];
+
+/** @param {BoardRecord} record */
+export const recordLink = (record) => (isDeleted(record) ? link("deleted", { owner: record.owner, name: record.name, after: String(record.after ?? 0) }) : itemLink(record));
+
 /** @param {BoardRecord} record @param {Place | null} here */
 export function recordRow(record, here) {
-  const { kind, id, owner, name, fields, place, usng, present } = record;
+  const { kind, id, fields, place, usng, present } = record;
   const facts = [peopleText(record), fields?.triage && `triage ${fields.triage}`, fields?.sector && `sector ${fields.sector}`].filter(Boolean).join(" · ");
-  return el("li", {}, el("a", { className: "row", href: isDeleted(record) ? link("deleted", { owner, name, after: String(record.after ?? 0) }) : itemLink(record) },
+  return el("li", {}, el("a", { className: "row", href: recordLink(record) },
     el("strong", {}, `${capital(kind)} `, nameText(id)), facts && " · ", nameText(facts),
     fields?.note && el("p", { className: "caption" }, nameText(fields.note.slice(0, 200))),
     el("p", { className: "facts tags" }, ...statusTags(record), present.status !== "unknown" && el("span", {}, ...source(present))),
@@ -180,7 +196,7 @@ function panelOf(view, record, statuses, isAlone) {
     ...((rank < statuses.indexOf(furthest) || say === "cancelled") && { over: furthest }),
   }));
   return [
-    el("p", { className: "tags" }, ...statusTags(record), present.status !== "unknown" && el("span", {}, "says ", ...source(present))),
+    el("p", { className: "tags" }, ...statusLine(record)),
     problem?.reason === "broken" ? notice("warning", "Broken", problem.detail) : problem && fields && notice("warning", "This device is behind", problem.detail),
     disputes.length > 0 && notice("warning", `${count(disputes.length + 1, "report")} disagree`,
       ...disputes.map((claim) => el("p", {}, `${capital(claim.status)}, said `, ...source(claim), ".")), "Find out which is right, and say so below."),
@@ -194,5 +210,5 @@ function panelOf(view, record, statuses, isAlone) {
 /** Shows what is left of a deleted record. @param {View} view */
 export function deletedView(view) {
   const item = { owner: view.parameters.get("owner") ?? "", name: view.parameters.get("name") ?? "" };
-  view.root.append(el("h1", {}, nameText(item.name)), statusPanel(view, item, true), actions(linkButton("What has this name now", itemLink(item))));
+  view.root.append(el("h1", {}, spokenName(item.name)), statusPanel(view, item, true), actions(linkButton("What has this name now", itemLink(item))));
 }

@@ -5,13 +5,15 @@ import { expected, listAll } from "./api.js";
 import { el } from "./dom.js";
 import { raiseOpened } from "./floors.js";
 import { age, itemLink, link, nameText, wayTo } from "./format.js";
-import { kindIn } from "./recordfields.js";
+import { kindIn, spokenName } from "./recordfields.js";
 import { Records, isDeleted, statusWord } from "./records.js";
 import { title } from "./rows.js";
 import { caveat, keyOf, newestFirst, parseFollowUp } from "./threads.js";
 
 /** @import { Item, Status } from "./api.js" */
 /** @import { Board, BoardRecord } from "./records.js" */
+
+const mostNoteLetters = 100;
 
 /** @param {{owner: string, name: string}} item */
 function isOnScreen(item) {
@@ -44,10 +46,12 @@ export async function urgentBanner({ device, incident_id, place }) {
   if (!alarm) return [];
   const { item: newest, news } = alarm;
   const distance = wayTo(place, newest);
+  const note = records.get(keyOf(newest))?.record.fields?.note;
+  const name = kindIn(newest.name) ? spokenName(newest.name) : title(newest);
   const doubt = caveat(newest.bearing)?.headline;
   return [
-    el("a", { href: itemLink(newest) }, el("strong", {}, "Urgent: ", title(newest)),
-      el("small", {}, doubt && `${doubt} · `, distance && `${distance} · `, news !== newest && `${parseFollowUp(news.name)?.label} · `, nameText(news.owner), ` · ${age(news)}`)),
+    el("a", { href: itemLink(newest) }, el("strong", {}, "Urgent: ", note ? nameText(note.slice(0, mostNoteLetters)) : name),
+      el("small", {}, note && name, note && " · ", doubt && `${doubt} · `, distance && `${distance} · `, news !== newest && `${parseFollowUp(news.name)?.label} · `, nameText(news.owner), ` · ${age(news)}`)),
     others.length > 0 && el("a", { href: link("items", { scope: "urgent" }) }, el("strong", {}, `+${others.length}`)),
   ];
 }

@@ -16,6 +16,9 @@ type Bearing struct {
 	Subject string `json:"subject"`
 	Counts  bool   `json:"counts"` // it is about this record, perhaps before an edit, and not about another of the same name
 
+	// LeftBehind says that the board has no record at its place any more, so that it belongs on no map. It is not given under its record.
+	LeftBehind bool `json:"left_behind,omitempty"`
+
 	RecordVersion uint64 `json:"record_version,omitempty"` // that it was judged by, unless it is listed under that
 }
 

@@ -10,9 +10,12 @@ import (
 // None, as a write's HeaderPlace or HeaderExtent, removes it.
 const None = "none"
 
-// ParsePlace reads the form that String writes.
+// ParsePlace reads the form that String writes, or two decimal numbers with a space between.
 func ParsePlace(text string) (Place, error) {
-	latText, lonText, _ := strings.Cut(text, ",")
+	latText, lonText, hasComma := strings.Cut(text, ",")
+	if words := strings.Fields(text); !hasComma && len(words) == 2 && strings.Count(text, ".") == 2 { // two whole numbers may be a part of a grid reference
+		latText, lonText = words[0], words[1]
+	}
 	lat, latErr := strconv.ParseFloat(strings.TrimSpace(latText), 64)
 	lon, lonErr := strconv.ParseFloat(strings.TrimSpace(lonText), 64)
 	if errors.Join(latErr, lonErr) == nil && math.Abs(lat) <= 90 && math.Abs(lon) <= 180 {

@@ -93,6 +93,9 @@ func BoardOf(records []Record) Board {
 		} else if r.Kind == "victim" {
 			count.People++
 		}
+		if r.Fields == nil && r.Kind == "victim" {
+			count.Uncounted++
+		}
 		if r.Present.BeforeEdit {
 			count.BeforeEdit++
 		}
