@@ -42,6 +42,7 @@ func TestClientCommands(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"device": scriptDevice, "exits": scriptExits, "until": scriptUntil, "fill": scriptFill, "capture": scriptCapture, "noise": scriptNoise,
+			"another-incident": scriptAnotherIncident,
 		},
 	})
 }
@@ -82,6 +83,13 @@ func scriptDevice(ts *testscript.TestScript, _ bool, args []string) {
 	default:
 		ts.Fatalf("no such verb: %s", args[1])
 	}
+}
+
+// scriptAnotherIncident makes the devices that are added from now on those of a new incident.
+func scriptAnotherIncident(ts *testscript.TestScript, _ bool, _ []string) {
+	crew := crewtest.New()
+	ts.Defer(crew.Close)
+	ts.Value("crew").(*scriptCrew).Crew = crew
 }
 
 // scriptExits is "exits CODE COMMAND...".

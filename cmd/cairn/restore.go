@@ -26,6 +26,8 @@ const (
 	unchanged    = "unchanged"
 	exists       = "exists"      // it has another version, which can be read or is on its way
 	unreachable  = "unreachable" // it has another version, which cannot
+	nameTaken    = "name-taken"  // it is another device's, and this one has or had something else of that name
+	noSubject    = "no-subject"  // it is another incident's follow-up, and its item has not been restored
 	noFile       = "no-file"
 	badFile      = "bad-file"    // it, or its entry in the index, is not as it was unpacked
 	deleted      = "deleted"     // as in the export, and the device had an earlier version or has signed it anew
@@ -39,13 +41,14 @@ type restored struct {
 	client.Written
 	Outcome string `json:"outcome"`
 	Vouched bool   `json:"vouched,omitempty"` // a revoked key had signed it, and its new version is not flagged
+	Was     string `json:"was,omitempty"`     // its name in the export, if that was taken here
 
-	exported     uint64 // its version in the index
-	indexAt      int
-	hasFile      bool // of any version
-	deletion     bool
-	first, about uint64 // the version that it repeats, or its own; the one that it follows up
-	needsBackup  bool   // it was given back as its owner signed it, now or earlier
+	exported    uint64 // its version in the index
+	indexAt     int
+	hasFile     bool // of any version
+	deletion    bool
+	takenOver   bool // it was another device's, or is of another incident
+	needsBackup bool // it was given back as its owner signed it, now or earlier
 }
 
 func init() {
@@ -61,7 +64,11 @@ It leaves alone, and names, the items that have another version. It exits 3 if
 such a version is out of reach, since the item then cannot be read. It exits 1 if
 a file or its entry in the index is cut or changed, and leaves that one out. It also
 brings back the export's deletions, and exits 1 if an item stays that one of them
-had deleted.`,
+had deleted.
+
+Another incident's record whose ID is taken gets a number, as in "7 (2)". Its
+follow-ups go with it, so restore its owner's items before theirs. It exits 1 if
+it has to leave out an item of another device or incident.`,
 		Example: "  cairn restore shift1\n  cairn restore shift1 --owner crew1-ada --prefix victims/ --overwrite",
 		Args:    cobra.ExactArgs(1),
 	}, o.run)
@@ -95,8 +102,7 @@ func (o *restoreOptions) run(s *session, args []string) error {
 	for _, it := range folder.items {
 		it.Owner = status.Device
 	}
-	folder.takeOverFollowUps(o.Owner, status.Device)
-	failure := (&restorer{restoreOptions: o, session: s, folder: folder, device: status}).restore()
+	failure := (&restorer{restoreOptions: o, session: s, folder: folder, device: status, chosen: map[string]bool{}}).restore()
 	failure = cmp.Or(failure, reportRestored(s, folder))
 	if s.asJSON {
 		return errors.Join(failure, printJSON(s.out, map[string]any{"items": folder.items, "other_owners": folder.others}))
@@ -107,7 +113,7 @@ func (o *restoreOptions) run(s *session, args []string) error {
 // reportRestored accounts for all that is in the folder. It fails if an item is left that cannot be read.
 func reportRestored(s *session, folder *unpacked) error {
 	names := map[string][]string{}
-	var vouched, deletedHere []string
+	var vouched, deletedHere, renamed, namesakes []string
 	for _, it := range folder.items {
 		if names[it.Outcome] = append(names[it.Outcome], it.Name); it.Outcome == restoreSaved && !s.asJSON {
 			fmt.Fprintln(s.out, describeWrite("Saved", it.Written))
@@ -115,12 +121,18 @@ func reportRestored(s *session, folder *unpacked) error {
 		if it.deletion && it.Outcome == oneHolder {
 			deletedHere = append(deletedHere, it.Name)
 		}
+		if it.Was != "" && it.Outcome == restoreSaved {
+			renamed = append(renamed, it.Name)
+		}
+		if it.Outcome == nameTaken || it.Outcome == exists && it.takenOver {
+			namesakes = append(namesakes, it.Name)
+		}
 		if it.Vouched {
 			vouched = append(vouched, it.Name)
 		}
 	}
 	fmt.Fprintf(s.log, "%s: %d saved, %d unchanged, %d without a file, %d left.\n", formatCount(len(folder.items), "item"),
-		len(names[restoreSaved]), len(names[unchanged]), len(names[noFile]), len(names[restoreFails])+len(names[notTried])+len(names[unreachable])+len(names[exists])+len(names[badFile])+len(names[notDeleted]))
+		len(names[restoreSaved]), len(names[unchanged]), len(names[noFile]), len(names[restoreFails])+len(names[notTried])+len(names[unreachable])+len(names[exists])+len(names[badFile])+len(names[notDeleted])+len(names[nameTaken])+len(names[noSubject]))
 	say := func(names []string, format string) {
 		if len(names) > 0 {
 			fmt.Fprintf(s.log, format+"\n", formatCount(len(names), "item"), firstFew(names))
@@ -128,7 +140,10 @@ func reportRestored(s *session, folder *unpacked) error {
 	}
 	say(deletedHere, "Deleted, but perhaps on this device only: %s, %s.")
 	say(slices.DeleteFunc(names[oneHolder], func(name string) bool { return slices.Contains(deletedHere, name) }), "Back, but perhaps on this device only: %s, %s.")
-	say(names[exists], "NOT restored: %s with another version, which --overwrite writes over: %s.")
+	say(renamed, "Numbered, since the name was taken: %s, %s.")
+	say(slices.DeleteFunc(names[exists], func(name string) bool { return slices.Contains(namesakes, name) }), "NOT restored: %s with another version, which --overwrite writes over: %s.")
+	say(namesakes, "NOT restored: %s whose name this device has used, perhaps for something else: %s. Restore those on another device.")
+	say(names[noSubject], "NOT restored: %s from another incident, following up what has not been restored here: %s. Restore what they follow, and repeat this.")
 	say(names[deleted], "Deleted, as in the export: %s, %s.")
 	say(names[noFile], "NOT restored: %s without a file: %s.")
 	say(slices.DeleteFunc(slices.Clone(names[badFile]), func(name string) bool { return slices.Contains(folder.badEntries, name) }), "NOT restored: %s whose file is cut or changed: %s.")
@@ -149,6 +164,9 @@ func reportRestored(s *session, folder *unpacked) error {
 	}
 	if len(names[badFile]) > 0 {
 		return errors.New("not every file is as the export had it: unpack it again, or save an edited one with \"cairn put\"")
+	}
+	if left := len(namesakes) + len(names[noSubject]); left > 0 {
+		return fmt.Errorf("%s of another device or incident could not be taken over", formatCount(left, "item"))
 	}
 	if len(names[restoreSaved])+len(names[deleted]) > 0 {
 		return s.floors.unkept()

@@ -34,7 +34,10 @@ func (r *restorer) deleteAgain() error {
 		return err
 	}
 	absent := slices.DeleteFunc(slices.Clone(deletions), func(e archive.Entry) bool { return before[e.Name].Name == e.Name })
-	deletions = slices.DeleteFunc(deletions, func(e archive.Entry) bool { return !isBefore(before[e.Name], e) })
+	deletions = slices.DeleteFunc(deletions, func(e archive.Entry) bool {
+		isNamesake := before[e.Name].SameAs == nil && (e.Owner != r.device.Device || r.isForeign(e)) // which was never restored from anything
+		return isNamesake || !isBefore(before[e.Name], e)
+	})
 	// A deletion that the disk has refused is in force too, until the next start.
 	taken, err := r.offer(slices.DeleteFunc(slices.Clone(deletions), func(e archive.Entry) bool { return r.catalog[e.Name].Name == e.Name }))
 	if err == nil && taken.Refused > 0 {

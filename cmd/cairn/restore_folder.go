@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path"
 	"slices"
 	"strings"
 
@@ -24,22 +23,26 @@ type unpacked struct {
 	items      []*restored
 	byName     map[string]*restored
 	deletions  map[string]archive.Entry // the highest of each name
+	firsts     map[item.Key]repeat      // likewise, of those that are none
 	others     map[string]int           // how many of the selected entries each other owner has
 	badEntries []string                 // the names in entries that have been changed
 	unsigned   bool                     // an earlier release unpacked it, without urgency or signatures
 }
 
+type repeat struct{ version, first uint64 }
+
 // openUnpacked reads every file before any is saved. Of several versions of an item it takes the highest that is no deletion, from any of its files.
 func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*unpacked, error) {
-	u := &unpacked{root: root, items: []*restored{}, byName: map[string]*restored{}, others: map[string]int{}, deletions: map[string]archive.Entry{}}
+	u := &unpacked{root: root, items: []*restored{}, byName: map[string]*restored{}, others: map[string]int{}, deletions: map[string]archive.Entry{}, firsts: map[item.Key]repeat{}}
 	at, changed := 0, map[string]uint64{}
 	for e, err := range archive.ReadIndex(root) {
+		u.noteFirst(e)
 		switch at++; {
 		case err != nil:
 			return nil, fmt.Errorf("%s is no folder as \"cairn unpack\" wrote it: %w", root.Name(), err)
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
-		case len(u.items) > store.MaxItems || len(u.deletions) > store.MaxEntries || len(u.others) > store.MaxOwners:
+		case len(u.items) > store.MaxItems || max(len(u.deletions), len(u.firsts)) > store.MaxEntries || len(u.others) > store.MaxOwners:
 			return nil, fmt.Errorf("%s lists more than any device can hold: %d items, of %d owners", archive.IndexName, store.MaxItems, store.MaxOwners)
 		case e.IsChanged(): // nor can its owner and name be trusted to leave it out
 			u.items = append(u.items, &restored{Written: client.Written{Name: e.Name}, Outcome: badFile})
@@ -80,8 +83,7 @@ func (u *unpacked) choose(e archive.Entry, at int) {
 	hasFile := !errors.Is(err, fs.ErrNotExist) // reading it reports any other failure
 	it.hasFile = it.hasFile || hasFile
 	if it.indexAt == 0 || e.Version > it.exported || e.Version == it.exported && hasFile {
-		about, _ := item.About(e.Type)
-		it.exported, it.indexAt, it.first, it.about = e.Version, at, firstOf(e).Version, uint64(about)
+		it.exported, it.indexAt = e.Version, at
 	}
 }
 
@@ -96,16 +98,10 @@ func (u *unpacked) leaveOutBelow(changed map[string]uint64) {
 	u.items = slices.DeleteFunc(u.items, isBelow)
 }
 
-// takeOverFollowUps names the new owner in follow-ups from before their item's last edit.
-// Others are tied to it by the version that it repeats, but nothing would tell these from follow-ups to another's item of that name.
-func (u *unpacked) takeOverFollowUps(from, to string) {
-	for _, it := range u.items {
-		owner, name, _ := item.Followed(it.Name)
-		if record := u.byName[name]; record != nil && item.Look(owner) == item.Look(from) && it.about != 0 && it.about < record.first {
-			if renamed := name + "/@" + to + "/" + path.Base(it.Name); item.CheckName(renamed) == nil && u.byName[renamed] == nil {
-				it.Name = renamed
-			}
-		}
+// noteFirst keeps which version an entry repeats, of any owner, since that is how its follow-ups find it once it is restored.
+func (u *unpacked) noteFirst(e archive.Entry) {
+	if key := item.KeyOf(item.Look(e.Owner), item.Look(e.Name)); !e.Deleted && e.Version > u.firsts[key].version {
+		u.firsts[key] = repeat{e.Version, firstOf(e).Version}
 	}
 }
 
@@ -129,11 +125,8 @@ func (u *unpacked) each(ctx context.Context, use func(*restored, archive.Entry, 
 			return fmt.Errorf("the file of %s: %w", e.Name, err)
 		} else if !e.Describes(body) {
 			it.Outcome = badFile
-		} else {
-			e.Name = it.Name
-			if err := use(it, e, body); err != nil {
-				return err
-			}
+		} else if err := use(it, e, body); err != nil {
+			return err
 		}
 	}
 	return nil

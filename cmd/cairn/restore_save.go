@@ -24,13 +24,16 @@ import (
 type restorer struct {
 	*restoreOptions
 	*session
-	folder *unpacked
-	device client.Status
+	folder      *unpacked
+	device      client.Status
+	incidentKey []byte
 
 	catalog  map[string]client.Item // the device's own items, by name and by its look
 	listedAt time.Time
 	clocks   map[int]exporterClock // by export, where it can be known
 	ahead    writesAhead
+	repeats  map[uint64][]client.Item // all devices' items, by the version that they repeat; nil until it is needed
+	chosen   map[string]bool          // the looks of the names that items which are taken over have got
 }
 
 // restore first gives the device the versions that it lacks as they were signed, which changes nothing about
@@ -56,8 +59,10 @@ func (r *restorer) restore() error {
 	if err := r.timeExport(); err != nil {
 		return err
 	}
-	if err = r.giveBack(); err == nil {
-		err = r.saveAll()
+	// A follow-up that is taken over goes by where its item has come to stand, and that may be a follow-up too.
+	err = r.giveBack()
+	for depth := 0; depth <= r.folder.deepest() && err == nil; depth++ {
+		err = r.saveAll(depth)
 	}
 	if err == nil {
 		err = r.deleteAgain()
@@ -96,7 +101,7 @@ func (r *restorer) listed(name string) client.Item {
 func (r *restorer) giveBack() error {
 	var lacked []*restored
 	var readErr error
-	_, err := r.send(func(yield func(archive.Entry, *item.Sealed) bool) {
+	answer, err := r.send(func(yield func(archive.Entry, *item.Sealed) bool) {
 		readErr = r.folder.each(r.ctx, func(it *restored, e archive.Entry, body []byte) error {
 			listed := r.listed(it.Name)
 			if e.Owner != r.device.Device || r.ahead.has(it.Name) || listed.Version > e.Version {
@@ -112,6 +117,7 @@ func (r *restorer) giveBack() error {
 			return nil
 		})
 	})
+	r.incidentKey = answer.IncidentKey
 	if err = cmp.Or(err, readErr, r.list()); err != nil {
 		return err
 	}
@@ -166,11 +172,19 @@ func (r *restorer) awaitBackups(failure error) error {
 		fmt.Errorf("%s not on two disks so far; the device goes on trying, and \"cairn status\" says what is in the way", formatCount(left, "item"))}))
 }
 
-func (r *restorer) saveAll() error {
+func (r *restorer) saveAll(depth int) error {
 	var done atomic.Int64
+	r.repeats = nil
 	defer showWaiting(r.rawLog, func() string { return fmt.Sprintf("%d of up to %d items", done.Load(), len(r.folder.items)) })()
 	batch := newWriteBatch(r.ctx)
 	err := r.folder.each(batch.failed, func(it *restored, e archive.Entry, body []byte) error {
+		if depthOf(e.Name) != depth {
+			return nil
+		}
+		if err := r.settleName(it, e); err != nil || it.Outcome != notTried {
+			return err
+		}
+		e.Name = it.Name
 		return batch.start(len(body), func() (err error) {
 			if it.Outcome, err = r.save(it, e, body); err != nil {
 				return fmt.Errorf("%s: %w", it.Name, err)

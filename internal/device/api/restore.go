@@ -22,7 +22,7 @@ func (s *Server) restore(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return badRequest("Stopped because %v.", err)
 	}
-	return writeJSON(w, http.StatusOK, schema.Restored{Imported: imported, WithoutBackup: s.device.WithoutBackup()})
+	return writeJSON(w, http.StatusOK, schema.Restored{Imported: imported, WithoutBackup: s.device.WithoutBackup(), IncidentKey: s.device.Identity().IncidentKey()})
 }
 
 // restores reports whether a write says that it brings back a version from an export.

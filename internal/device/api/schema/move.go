@@ -14,6 +14,8 @@ type Imported struct {
 type Restored struct {
 	Imported
 	WithoutBackup int `json:"without_backup"` // its own current versions that no second device holds yet
+	// IncidentKey is public. It tells the incident's versions from those of another, whose devices may have the same names.
+	IncidentKey []byte `json:"incident_key"`
 }
 
 // Handover says how much that only this device's group holds is still to be copied out.

@@ -38,9 +38,12 @@ func KindUnder(name string) (kind Kind, id string, found bool) {
 // repeatMark is what the page adds to a label that its device has used before.
 var repeatMark = regexp.MustCompile(` \(\d+\)$`)
 
+// WithoutNumber returns a label without what NthLabel has added.
+func WithoutNumber(label string) string { return repeatMark.ReplaceAllString(label, "") }
+
 // StatusWord returns the status that a follow-up's label gives, if it is one.
 func StatusWord(label string) string {
-	return strings.ToLower(strings.TrimSpace(repeatMark.ReplaceAllString(label, "")))
+	return strings.ToLower(strings.TrimSpace(WithoutNumber(label)))
 }
 
 // HasStatus reports whether a follow-up with this label gives one of the kind's.
