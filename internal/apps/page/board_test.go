@@ -205,7 +205,7 @@ func TestAHazardHasItsBannerWhileItIsOpenAndAnewWhenItIsActiveAgain(t *testing.T
 	marker.tap("Save")
 	unopened.seeGone("#banner a")
 	marker.see("Follow-up to")
-	marker.tap("records/hazard/gas")
+	marker.tap("Hazard gas")
 	marker.tap("Active")
 	marker.tap("Save")
 	for _, b := range []browser{unopened, opened} {

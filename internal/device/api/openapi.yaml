@@ -716,6 +716,7 @@ components:
           properties: &bears
             subject: {type: string, enum: [current, earlier, newer, unknown], description: "The version that its writer saw, beside the record's. Unknown is current or earlier."}
             counts: {type: boolean, description: "It is about this record, perhaps before an edit, and not about another of the same name."}
+            left_behind: {type: boolean, description: "The board has no record at its place any more, so it belongs on no map."}
             record_version: {type: integer, format: int64, description: "The saved version that it was judged by, unless it is listed under that."}
     FollowUp:
       type: object
@@ -755,7 +756,8 @@ components:
               triages: {type: array, items: *text}
         counts:
           type: array
-          items: {type: object, properties: {kind: *text, sector: *text, status: *text, records: *count, people: *count, before_edit: *count}}
+          items: {type: object, properties: {kind: *text, sector: *text, status: *text, records: *count, people: *count, before_edit: *count,
+            uncounted: {type: integer, description: "Victims' records that cannot be read or are deleted. Each counts as one person, and may be more."}}}
         records:
           type: array
           items:
@@ -776,7 +778,7 @@ components:
               after: {type: integer, description: "Versions up to this one were other records of its name. A follow-up about one of those does not count for it."}
               about: {type: integer, description: "If it is deleted, what a follow-up to it gives as about=."}
               furthest: {type: string, description: "The furthest status of those. Whoever has seen them gives it as over= in a follow-up's type."}
-              saw: {type: string, description: "Names the follow-ups that give a status, parted by dots. Whoever has seen them gives it as saw= in a follow-up's type. If that is too long, leave off the last names."}
+              saw: {type: string, description: "Names the follow-ups that give a status, parted by dots, and says if the body was out of reach. Whoever has seen them gives it as saw= in a follow-up's type. If that is too long, leave off the last names."}
               waiting: {type: boolean, description: "It, a follow-up with a status, or the deletion of one is in this device's outbox."}
               outdated: {type: boolean, description: "The catalog is below the floor of a follow-up with a status. A status that would leave nothing to do is then unknown."}
               heard:
@@ -922,7 +924,7 @@ components:
       properties: {fresh: *count, news: {type: integer, description: "Of the fresh ones, those that the device had not even listed."}, known: *count, refused: *count, reasons: &texts {type: array, items: *text}, revoked: *texts}
     Restored:
       type: object
-      required: [fresh, known, refused, reasons, without_backup]
+      required: [fresh, known, refused, reasons, without_backup, incident_key]
       properties:
         fresh: *count
         news: *count
@@ -930,6 +932,7 @@ components:
         refused: *count
         reasons: *texts
         without_backup: {type: integer, description: This device's own current versions that no second device holds yet. Send an export without versions to ask again.}
+        incident_key: {type: string, description: "The incident's public key in base64, which tells its versions from another's."}
     Handover:
       type: object
       required: [safe, items, left, bytes_left, outsiders, missing, queued, refused, leaving, full]

@@ -10,7 +10,7 @@ import { reasons } from "./reasons.js";
 /** @typedef {{place: Place | null, extent?: Extent | null}} Placed */
 /** With age_at_least, it may be older by any amount, and with age_guessed older or younger. @typedef {{age_ms: number, age_at_least?: boolean, age_guessed?: boolean}} Age */
 /** The version that another only repeats, and how much older it is. @typedef {{version: number, earlier_ms: number}} SameAs */
-/** What a follow-up means for its record. @typedef {{subject: "current" | "earlier" | "newer" | "unknown", counts: boolean, record_version?: number}} Bearing */
+/** What a follow-up means for its record. @typedef {{subject: "current" | "earlier" | "newer" | "unknown", counts: boolean, left_behind?: boolean, record_version?: number}} Bearing */
 /** @typedef {Bearing & {label: string, latest: boolean} & ({item: Item, queued?: undefined} | {item?: undefined, queued: QueuedWrite})} FollowUp */
 /** @typedef {{follow_ups?: FollowUp[], bearing?: Bearing}} Thread */
 /**

@@ -16,7 +16,7 @@ import { keyOf } from "./threads.js";
 import { noteVanished } from "./vanished.js";
 import { Waiting, unplaced, withWaiting } from "./waiting.js";
 
-/** @import { Entry, Item, Place } from "./api.js" */
+/** @import { Entry, Place } from "./api.js" */
 /** @import { View } from "./live.js" */
 /** @import { Projection } from "./markers.js" */
 /** @import { BoardRecord } from "./records.js" */
