@@ -120,12 +120,11 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 
 // serve runs an open device until ctx ends and it has handed over. Without the lab's air it uses the interface.
 func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.Radio, log io.Writer) error {
-	queued, folder, err := openOutbox(o.config.DataDir, watchingNames, log)
+	queued, folder, err := resumeOutbox(device, o.config.DataDir, log)
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	queued.Resume(device)
 	listener, err := api.Listen(o.listen, o.access)
 	if err != nil {
 		return blameInput(err, api.ErrBadAddress)

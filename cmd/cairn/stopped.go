@@ -56,7 +56,7 @@ func (d *stoppedDevice) countQueued(log io.Writer) (int, error) {
 	if _, err := os.Stat(filepath.Join(d.dataDir, outbox.Folder)); errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
-	queued, folder, err := openOutbox(d.dataDir, disk.Draft, log)
+	queued, folder, _, err := openOutbox(d.dataDir, disk.Draft, log)
 	if err != nil {
 		return 0, err
 	}

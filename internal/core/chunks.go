@@ -41,6 +41,9 @@ func (n *Node) Claim(r WriteRequest) *Claim {
 	return n.chunks.Claim(r.Parts(n.config.Identity.Device), chunks.Pinned)
 }
 
+// ClaimUnlisted is for a start at which some queued write cannot be read. It keeps the chunks that may be of that one.
+func (n *Node) ClaimUnlisted() { n.chunks.ClaimUnlisted() }
+
 // Release ends a claim.
 func (n *Node) Release(c *Claim) { n.chunks.Release(c) }
 

@@ -65,6 +65,9 @@ func (d *Device) Claim(request core.WriteRequest) (release func()) {
 	return func() { d.do(func(core.Clock) { d.core.Release(claim) }) }
 }
 
+// ClaimUnlisted is as in package core.
+func (d *Device) ClaimUnlisted() { d.do(func(core.Clock) { d.core.ClaimUnlisted() }) }
+
 // Chunk returns one chunk of an item.
 func (d *Device) Chunk(owner, name string, c item.Chunk) (s *item.Sealed, err error) {
 	d.withBody(func(clock core.Clock) { s, err = d.core.Chunk(clock, owner, name, c) })

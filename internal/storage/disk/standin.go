@@ -44,11 +44,11 @@ func OpenInside(parent, name string) (*Dir, error) {
 	return Open(path)
 }
 
-// Mended returns the folders that this one stands in for, and that can be opened again.
-func (d *Dir) Mended() (paths []string) {
+// Earlier returns the folders that this one stands in for, whether or not they can be opened again.
+func (d *Dir) Earlier() (paths []string) {
 	for path := d.path; strings.HasSuffix(path, standIn); {
 		path = strings.TrimSuffix(path, standIn)
-		if info, err := os.Lstat(path); err == nil && info.IsDir() {
+		if info, err := os.Lstat(path); isDamage(err) || err == nil && info.IsDir() {
 			paths = append(paths, path)
 		}
 	}

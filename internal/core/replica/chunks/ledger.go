@@ -90,6 +90,17 @@ func (l *Ledger) Claim(parts []Part, standing Standing) *Claim {
 	return c
 }
 
+// ClaimUnlisted holds, for the rest of this run, the own chunks that nothing names now.
+func (l *Ledger) ClaimUnlisted() {
+	var parts []Part
+	for _, i := range l.Store.Chunks() {
+		if key := l.Store.Entry(i).Key; l.owns(i) && l.Standing(key) == Unlisted {
+			parts = append(parts, Part{Key: key})
+		}
+	}
+	l.Claim(parts, Pinned)
+}
+
 // Extend adds a part to a claim.
 func (l *Ledger) Extend(c *Claim, p Part) {
 	c.Parts, l.standings[p.Key], l.settled = append(c.Parts, p), max(l.standings[p.Key], c.standing), false
