@@ -26,7 +26,7 @@ func readBodyArgument(s *session, name, file string) ([]byte, error) {
 		if file, ok := s.in.(*os.File); ok {
 			return readSettled(file, "the input")
 		}
-		return readBody(s.in, "the input")
+		return readStream(s.in, "the input")
 	})
 	if err == nil && len(body) == 0 && missing == nil {
 		return nil, slip
@@ -66,7 +66,7 @@ func unlessInterrupted(ctx context.Context, read func() ([]byte, error)) ([]byte
 func readSettled(file *os.File, what string) ([]byte, error) {
 	before, err := file.Stat()
 	if err != nil || !before.Mode().IsRegular() {
-		return readBody(file, what)
+		return readStream(file, what)
 	}
 	if err := checkDatabase(file); err != nil {
 		return nil, err

@@ -5,13 +5,13 @@ import (
 	"io"
 	"os"
 	"strings"
+
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // A GeoPackage, an MBTiles file or any other SQLite database keeps edits in files beside it, while it is open and after a crash.
 
 const (
-	sqliteMagic = "SQLite format 3\x00"
-
 	walSuffix     = "-wal"     // edits that the database may not have yet
 	journalSuffix = "-journal" // what undoes an edit of which the database has only a part
 	indexSuffix   = "-shm"
@@ -19,7 +19,7 @@ const (
 
 // checkDatabase refuses a database that is not whole without a file beside it.
 func checkDatabase(file *os.File) error {
-	if headOf(file) != sqliteMagic {
+	if headOf(file) != schema.DatabaseMagic {
 		return nil
 	}
 	// This finds the file behind a link or the standard input.
@@ -38,12 +38,21 @@ func checkDatabase(file *os.File) error {
 	return nil
 }
 
+// readStream refuses a database whose log it cannot look for.
+func readStream(r io.Reader, what string) ([]byte, error) {
+	body, err := readBody(r, what)
+	if schema.NamesDatabaseLog(body) {
+		return nil, fmt.Errorf("%s is an SQLite database that may have its latest edits in a %s file beside it: close it, and name its file in place of a pipe", what, walSuffix)
+	}
+	return body, err
+}
+
 // servesDatabase reports whether a file is one of those. A reader's SQLite would apply it to any later version of the database.
 func servesDatabase(path string) bool {
 	for _, suffix := range []string{walSuffix, journalSuffix, indexSuffix} {
 		if database, ok := strings.CutSuffix(path, suffix); ok {
 			head, _ := headAt(database) // its own turn reports that
-			return head == sqliteMagic
+			return head == schema.DatabaseMagic
 		}
 	}
 	return false
@@ -63,7 +72,7 @@ func headAt(path string) (string, error) {
 }
 
 func headOf(file io.ReaderAt) string {
-	head := make([]byte, len(sqliteMagic))
+	head := make([]byte, len(schema.DatabaseMagic))
 	size, _ := file.ReadAt(head, 0) // a file may be shorter
 	return string(head[:size])
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/apps/board"
+	"example.com/cairn/internal/device/api/schema"
 	"example.com/cairn/internal/geo/preview"
 	"example.com/cairn/internal/model/item"
 )
@@ -115,6 +116,7 @@ func (s *session) write(ctx context.Context, name string, c content, options cli
 	if err != nil {
 		return written, err
 	}
+	options.DatabaseClosed = schema.NamesDatabaseLog(c.body) // the command has checked that as it read it
 	own, fresh, callers := ownKeys{id}, "", options.Sending
 	options.Sending = func(key string) {
 		if callers != nil {

@@ -79,3 +79,19 @@ func TestAFileThatCannotBeAttachedLeavesTheOneThatIs(t *testing.T) {
 		})
 	}
 }
+
+func TestADatabaseThatMayLackItsLogIsRefusedAsAFileButNotAsAnItemThatIsEdited(t *testing.T) { // bug 1610
+	ada, _ := newPair(t)
+	database := []byte("SQLite format 3\x00\x10\x00\x02\x02\xff")
+	b := ada.open("write")
+	b.fill("#name", "triage")
+	b.chooseFile("triage.gpkg", database)
+	b.tap("Save")
+	b.seeInOrder("Not saved", "-wal file")
+
+	must(ada.Put(t.Context(), "checked", database, client.WriteOptions{DatabaseClosed: true}))
+	b = ada.open("edit?name=checked")
+	if b.tickUrgent(); !b.saveAndFind(ada, "checked").Urgent {
+		t.Error("the edit is not saved")
+	}
+}

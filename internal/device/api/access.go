@@ -98,7 +98,7 @@ func allowOrigin(w http.ResponseWriter, r *http.Request, origin string) (preflig
 	}
 	header.Set("Access-Control-Allow-Methods", "GET, HEAD, PUT, POST, DELETE")
 	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Cairn-Age-At-Least, Cairn-Age-Ms, Cairn-Extent, Cairn-Place, Cairn-Preview, "+
-		"Cairn-After, Cairn-Repeat-After-Guessed, Cairn-Repeat-After-Ms, Cairn-Same-As, Cairn-Sent-Over, Cairn-Tip-Ms, Cairn-Time-Ms, Cairn-Urgent, Idempotency-Key, If-Match, If-None-Match, If-Range, Last-Event-ID, Prefer, Range")
+		"Cairn-After, Cairn-Database-Closed, Cairn-Repeat-After-Guessed, Cairn-Repeat-After-Ms, Cairn-Same-As, Cairn-Sent-Over, Cairn-Tip-Ms, Cairn-Time-Ms, Cairn-Urgent, Idempotency-Key, If-Match, If-None-Match, If-Range, Last-Event-ID, Prefer, Range")
 	header.Set("Access-Control-Max-Age", "600")
 	w.WriteHeader(http.StatusNoContent)
 	return true

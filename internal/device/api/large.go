@@ -28,7 +28,12 @@ func (s *Server) takeBody(w http.ResponseWriter, r request, write *core.WriteReq
 		return nil, badRequest("%s must be a JPEG of up to %d bytes, in base64.", schema.HeaderPreview, item.MaxPreviewBytes)
 	}
 	body := http.MaxBytesReader(w, r.Body, item.MaxLargeBytes)
-	if write.Body, err = io.ReadAll(io.LimitReader(body, item.MaxBodyBytes+1)); err == nil && len(write.Body) > item.MaxBodyBytes {
+	write.Body, err = io.ReadAll(io.LimitReader(body, item.MaxBodyBytes+1))
+	if schema.NamesDatabaseLog(write.Body) && r.Header.Get(schema.HeaderDatabaseClosed) != "true" && !restores(r.Header) {
+		return nil, badRequest("This SQLite database may have its latest edits in a -wal file beside it. Close it, and save it with cairn put, which checks that. "+
+			"A program that has checked sends %s: true.", schema.HeaderDatabaseClosed).because(schema.ReasonDatabaseLog)
+	}
+	if err == nil && len(write.Body) > item.MaxBodyBytes {
 		var list item.List
 		list, release, err = s.device.Stage(write.Name, io.MultiReader(bytes.NewReader(write.Body), body))
 		list.Preview = preview

@@ -83,3 +83,16 @@ func TestAnUploadThatIsTooLargeOrCutOffSavesNothing(t *testing.T) {
 		t.Errorf("queued %+v", queued)
 	}
 }
+
+func TestADatabaseThatMayLackItsLogIsRefusedUnlessItsClientHasChecked(t *testing.T) { // bug 1610
+	r := loneDevice(t)
+	for _, size := range []int{4096, 400_000} {
+		const put = "PUT /v1/items/me/triage?queue=ok&wait=0"
+		withLog, without := schema.DatabaseMagic+"\x10\x00\x02\x02"+noise(1, size), schema.DatabaseMagic+"\x10\x00\x01\x01"+noise(1, size)
+		if e := decode[schema.Error](r.want(400, put, withLog)); e.Reason != schema.ReasonDatabaseLog {
+			t.Errorf("it gets %+v", e)
+		}
+		r.want(202, put, withLog, "Cairn-Database-Closed: true")
+		r.want(202, put, without)
+	}
+}

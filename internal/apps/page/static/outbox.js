@@ -7,6 +7,7 @@ import { parameter, unknownType } from "./contenttype.js";
 import { actions, button, el, linkButton, notice, show } from "./dom.js";
 import { age, count, itemLink, link } from "./format.js";
 import { keepFresh } from "./live.js";
+import { storedBytes } from "./reader.js";
 import { reasons } from "./reasons.js";
 import { title } from "./rows.js";
 import { firstAge, firstVersion, keyOf, parseFollowUp } from "./threads.js";
@@ -22,7 +23,11 @@ import { discards } from "./writer.js";
 const mostListedBytes = 4096;
 
 /** @param {QueuedWrite} write @returns {Promise<Body>} */
-export const queuedBody = async (write) => ({ type: write.type, bytes: (await send(`/v1/outbox/${write.id}`)).bytes });
+export async function queuedBody(write) {
+  const { bytes } = await send(`/v1/outbox/${write.id}`);
+  storedBytes.add(bytes);
+  return { type: write.type, bytes };
+}
 
 /**
  * Returns the last thing written under a name, with its follow-ups. That is a write that waits, or else the catalog's entry. A deleted item has neither.

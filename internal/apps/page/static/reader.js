@@ -12,6 +12,9 @@ import { refreshMs } from "./live.js";
 /** A time on this browser's clock, or with atLeast the latest that it can be. @typedef {{at: number, atLeast: boolean, guessed: boolean}} Moment */
 /** @typedef {Body & Placed & {version: number, same_as?: SameAs, urgent: boolean, deleted: boolean, saved: Moment, checked: Moment}} Version */
 
+/** The bytes of bodies that have come from the device, and not from a file. @type {WeakSet<Uint8Array>} */
+export const storedBytes = new WeakSet();
+
 /** Reader gets an item's body, and goes on trying until it has the version that the catalog lists. */
 export class Reader {
   /** @type {Version | undefined} */
@@ -64,6 +67,7 @@ export class Reader {
     try {
       const path = itemPath(this.owner, this.name);
       const { status, headers, bytes } = await send(path, { ...query, min: String(this.floor()) }, { signal: this.view.signal });
+      storedBytes.add(bytes);
       /** @type {Version} */
       const got = {
         version: Number(headers.get("Cairn-Version")), bytes, type: fromHeader(headers.get("Content-Type")), deleted: status === 410,

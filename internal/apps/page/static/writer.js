@@ -8,6 +8,7 @@ import { actions, button, notice } from "./dom.js";
 import { raiseFloor } from "./floors.js";
 import { extentText, placeText } from "./geo.js";
 import { refreshMs, sleep } from "./live.js";
+import { storedBytes } from "./reader.js";
 
 /** @import { Extent, Place, Status } from "./api.js" */
 /** @import { Body } from "./reader.js" */
@@ -111,6 +112,7 @@ function headersOf({ body, place, extent, urgent, over }, { key, tip }) {
   const headers = new Headers({ "Idempotency-Key": key });
   if (tip) headers.set("Cairn-Sent-Over", String(tip));
   if (body?.type) headers.set("Content-Type", toHeader(body.type));
+  if (body && storedBytes.has(body.bytes)) headers.set("Cairn-Database-Closed", "true"); // only a file can have a log beside it
   if (urgent) headers.set("Cairn-Urgent", "true");
   if (place !== undefined) headers.set("Cairn-Place", place ? placeText(place) : "none");
   if (place && extent !== undefined) headers.set("Cairn-Extent", extent ? extentText(extent) : "none");
