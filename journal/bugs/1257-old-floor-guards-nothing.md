@@ -10,4 +10,6 @@ It also tries labels such as `found (2)`, until two numbers in a row have no flo
 
 **Cost.** A record's notes are read for each of its follow-ups. With floors from before the upgrade, a board also takes a status request, and six hashes for each closed victim and known device. A program's own `Floors` get six look-ups for each writer of a closed victim.
 
-**Open** for a name that none of these tries: above all, a writer that the device has never heard of. No whole fix is possible. A hash may as well be that of any item out of reach, and taking every such floor for a find would leave no record closed. A program's `Floors` cannot be listed at all. `TestAFollowUpThatWasLastSeenBeforeTheUpgradeIsMissed` in `client` is marked.
+**It stayed open** for a name that none of these tries: above all, a writer that the device has never heard of. No whole fix is possible. A hash may as well be that of any item out of reach, and taking every such floor for a find would leave no record closed. A program's `Floors` cannot be listed at all.
+
+**Fixed** by taking that cost after all, for the floors from before the notes alone. The guesses are deleted. [The entry](../board-named-status.md) has the options and the cost. `TestAFollowUpThatWasLastSeenBeforeTheUpgradeIsMissed` and `TestAnEarlyFloorThatTheCatalogHasNoNameForLeavesNoRecordClosed` in `client` show it.

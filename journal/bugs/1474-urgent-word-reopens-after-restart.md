@@ -15,3 +15,5 @@
 **Cost.** About 7 bytes of type, which are left out if they do not fit. The dispute after a mended age is new.
 
 **Test.** `board_urgent_restarted.txtar` in `cmd/cairn`.
+
+**Later.** A version that names no guess could still hide a find. That is ended, and only the needless dispute is open. [The entry](../board-named-status.md) has the options and the cost. `TestAnAgeThatWasOnlySignedHidesNoLaterFind` in `board` shows it.

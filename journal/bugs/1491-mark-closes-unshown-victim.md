@@ -15,3 +15,5 @@
 **Cost.** One more empty file for each new version of a record that `get` reads, and a look-up for each follow-up on a board. A user who knows a deleted record only from their own queued write and its row is refused a mark once the ID is taken, until they read the board.
 
 **Test.** `board_unshown.txtar` in `cmd/cairn`.
+
+**Later.** A row whose body could not be read had the same fault, and now has notes of its own. [The entry](../board-named-status.md) has the options and the cost. `board_row_without_body.txtar` in `cmd/cairn` and `TestABoardDoesNotGoBackFromARowWithoutItsBody` in `client` show it.
