@@ -43,7 +43,7 @@ The first idea was to compare all floors with the catalog on each board. But the
 
 ## A row without its body (the lead of 1491)
 
-Reproduced in two ways. A mark went to the record that had since taken the ID, and a later board showed an older version as evacuated. Raising the floor was not chosen: that stands for a reading, so a mark would no longer be flagged as "before the last edit". Such a row has notes of its own. The page marks only from the row on its screen; it keeps no such note, so across devices it is as in bug 1323.
+Reproduced in two ways. A mark went to the record that had since taken the ID, and a later board showed an older version as evacuated. Raising the floor was not chosen: that stands for a reading, so a mark would no longer be flagged as "before the last edit". Such a row has notes of its own, in the client, the commands and the page.
 
 ## An age that was only signed (1474)
 

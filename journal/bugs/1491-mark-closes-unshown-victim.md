@@ -16,4 +16,4 @@
 
 **Test.** `board_unshown.txtar` in `cmd/cairn`.
 
-**Later.** A row whose body could not be read had the same fault, and now has notes of its own. [The entry](../board-named-status.md) has the options and the cost. `board_row_without_body.txtar` in `cmd/cairn` and `TestABoardDoesNotGoBackFromARowWithoutItsBody` in `client` show it.
+**Later.** A row whose body could not be read had the same fault, and now has notes of its own. [The entry](../board-named-status.md) has the options and the cost. `board_row_without_body.txtar` in `cmd/cairn`, `TestABoardDoesNotGoBackFromARowWithoutItsBody` in `client` and `TestThePageDoesNotGoBackFromARowWithoutItsBody` in `page` show it.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/cairn/client"
@@ -199,4 +200,22 @@ func TestALayersMapButtonShowsAllOfIt(t *testing.T) {
 	b := ada.open("item?owner=ada&name=road.geojson")
 	b.await(`((button) => (button?.click(), button))([...document.querySelectorAll("#item a")].find((a) => a.innerText === "Map"))`)
 	b.see("squares of 1\u00a0km")
+}
+
+// Lead from bug 1491.
+func TestThePageDoesNotGoBackFromARowWithoutItsBody(t *testing.T) {
+	ada, _ := newPair(t)
+	ada.save("records/victim/7", `{"status": "evacuated"}`, at(0, 0))
+	version := ada.get("records/victim/7").Version
+	var isPutBack atomic.Bool
+	b := openBrowser(t, ada.behindProxy(func(w http.ResponseWriter, r *http.Request, device http.Handler) {
+		if isPutBack.Load() {
+			device.ServeHTTP(w, r)
+			return
+		}
+		rewrite(w, r, device, fmt.Sprintf(`"fields":\{.*?\}(.*?)"version":%d`, version), fmt.Sprintf(`"fields":null${1}"version":%d`, version+1))
+	})+"/#/board")
+	b.see("number of people not known")
+	isPutBack.Store(true)
+	b.see("Unknown\t≥1", "Evacuated\t0")
 }

@@ -59,6 +59,9 @@ export function raiseFloor(id, seen) {
 /** As raiseFloor, for what is read by the thousand, whose labels would take the room of the drafts. @param {ItemID} id */
 export const raiseUnlabelled = (id, version = 0) => Math.max(raise(key("floor", id), version), raiseFloor(id));
 
+/** As raiseFloor, for a record whose row has been shown without its body. That is no reading, but no later board may go below it. @param {ItemID} id */
+export const raiseListed = (id, version = 0) => raise(key("listed", id), version);
+
 /** As raiseFloor, for the versions that the person has opened. The page also reads some unasked. @param {ItemID} id */
 export const raiseOpened = (id, version = 0) => raise(key("opened", id), version);
 

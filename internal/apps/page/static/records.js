@@ -4,7 +4,7 @@
 import { ageing } from "./ageing.js";
 import { send, waitSeconds } from "./api.js";
 import { actions, el, linkButton, notice, show } from "./dom.js";
-import { followUpFloors, raiseOpened, raiseUnlabelled } from "./floors.js";
+import { followUpFloors, raiseListed, raiseOpened, raiseUnlabelled } from "./floors.js";
 import { age, count, duration, itemLink, link, nameText, way } from "./format.js";
 import { placeText } from "./geo.js";
 import { keepFresh, oldMs } from "./live.js";
@@ -78,7 +78,8 @@ export class Records {
     this.isWhole = true;
     /** @param {{owner: string, name: string, version: number}} listed @param {boolean} isRead */
     const check = ({ owner, name, version }, isRead) => {
-      const floor = raiseUnlabelled({ incident, owner, name }, isRead ? version : 0);
+      const id = { incident, owner, name };
+      const floor = Math.max(raiseUnlabelled(id, isRead ? version : 0), raiseListed(id, isRead ? 0 : version));
       if (floor <= Math.max(version, this.#floors.get(`${owner}/${name}`) ?? 0)) return;
       const bytes = String(new URLSearchParams({ min: `${floor},${owner}/${name}` })).length + 1;
       if (bytes > this.#room) return void (isUnsent = true);
