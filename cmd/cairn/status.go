@@ -68,6 +68,12 @@ func printDevice(out io.Writer, status client.Status) {
 	row("outbox", "%s", formatCount(storage.Queued, "write"))
 	row("channel", "%.3g Mbit/s", float64(status.BitsPerSecond)/1e6)
 	row("airtime", "%s", strings.Join(airtime, ", "))
+	if status.Releases.Own > 0 { // an earlier node tells none
+		row("release", "%d", status.Releases.Own)
+	}
+	if behind := status.Releases.Behind; len(behind) > 0 {
+		row("upgrade", "%s behind release %d: %s", formatCount(len(behind), "device"), status.Releases.Latest, strings.Join(behind, ", "))
+	}
 	for _, r := range status.Revoked {
 		row("revoked", "%s, up to generation %d", r.Device, r.Generation)
 	}

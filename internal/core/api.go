@@ -190,6 +190,7 @@ type Status struct {
 	Counters                 map[string]uint64        // "frames_foreign" counts frames that the incident's key did not open
 	Risks                    []string                 // sentences, one for each thing that puts a promise at risk
 	Revoked                  []identity.Revoked
+	Releases                 Releases
 	Unsettled                []string // own items that have a write under way
 	Battery                  Battery
 	BatteryLow               bool     // so the device hands over

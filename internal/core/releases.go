@@ -2,19 +2,15 @@ package core
 
 import (
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 	"time"
 
-	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 )
 
-const (
-	// releasesFor is how long a device's release is reported after the last word of it. That outlasts the pauses of word over links.
-	releasesFor = 10 * time.Minute
-	namedBehind = 10
-)
+// releasesFor is how long a device's release is reported after the last word of it. That outlasts the pauses of word over links.
+const releasesFor = 10 * time.Minute
 
 // hearTooNew follows up a live frame with something that must be understood, and that this release does not know.
 func (n *Node) hearTooNew(h wire.Header) {
@@ -25,30 +21,29 @@ func (n *Node) hearTooNew(h wire.Header) {
 	n.radio.tooNewFrom, n.radio.tooNewUntil = h.From, n.now+mismatchFor
 }
 
-// releaseRisks names the devices that need an upgrade.
-func (n *Node) releaseRisks() (risks []string) {
-	if n.now < n.radio.tooNewUntil {
-		risks = append(risks, fmt.Sprintf("%s sends something that only a later release can use, so this device cannot tell whether its copies are current. "+
-			"Upgrade Cairn on this device.", n.nameOf(n.radio.tooNewFrom)))
+func (n *Node) tooNewRisks() []string {
+	if n.now >= n.radio.tooNewUntil {
+		return nil
 	}
-	releases, latest := map[item.DeviceID]int{}, wire.Release
-	for id, release := range n.presence.Releases(n.now - releasesFor) {
-		releases[id], latest = release, max(latest, release)
-	}
-	var behind []string
-	for id, release := range releases {
-		if release < latest {
-			behind = append(behind, fmt.Sprintf("%s (release %d)", n.nameOf(id), release))
+	return []string{fmt.Sprintf("%s sends something that only a later release can use, so this device cannot tell whether its copies are current. "+
+		"Upgrade Cairn on this device.", n.nameOf(n.radio.tooNewFrom))}
+}
+
+// Releases says which releases of Cairn are in use.
+type Releases struct {
+	Own, Latest int
+	Behind      []string // the devices that are known to run an earlier one than the latest, which may include this one
+}
+
+func (n *Node) releases() Releases {
+	known := maps.Collect(n.presence.Releases(n.now - releasesFor))
+	known[n.self] = wire.Release
+	r := Releases{Own: wire.Release, Latest: slices.Max(slices.Collect(maps.Values(known)))}
+	for id, release := range known {
+		if release < r.Latest {
+			r.Behind = append(r.Behind, n.bestName(id, n.noteOfDevice(heardNote(id)).name))
 		}
 	}
-	if slices.Sort(behind); wire.Release < latest {
-		behind = slices.Insert(behind, 0, fmt.Sprintf("this device (release %d)", wire.Release))
-	}
-	if more := len(behind) - namedBehind; more > 0 {
-		behind = append(behind[:namedBehind], fmt.Sprintf("and %d more", more))
-	}
-	if len(behind) > 0 {
-		risks = append(risks, fmt.Sprintf("Release %d of Cairn is in use, and these are behind: %s. Upgrade them when you can.", latest, strings.Join(behind, ", ")))
-	}
-	return risks
+	slices.Sort(r.Behind)
+	return r
 }

@@ -34,7 +34,7 @@ func (n *Node) Status(clock Clock) Status {
 	s := Status{
 		Device: n.config.Identity.Device, Incident: n.config.Identity.Incident, Policy: n.config.Policy, BitsPerSecond: n.config.BitsPerSecond,
 		Level: n.news.Level(), Behind: n.behind(), Backups: custody.Backups, UsedBytes: n.usedBytes(), BudgetBytes: n.config.BudgetBytes,
-		Airtime: maps.Clone(n.radio.airtime), Counters: maps.Clone(n.counters), Risks: slices.Concat(custody.Risks, n.store.Problems(), n.mismatchRisks(), n.releaseRisks(), n.keepRisks(), n.memoryRisks()),
+		Airtime: maps.Clone(n.radio.airtime), Counters: maps.Clone(n.counters), Risks: slices.Concat(custody.Risks, n.store.Problems(), n.mismatchRisks(), n.tooNewRisks(), n.keepRisks(), n.memoryRisks()),
 	}
 	if n.links.HasFix(now) { // after a pause, a request may come before the word that the fix is lost
 		s.Place = n.beacons.place
@@ -51,6 +51,7 @@ func (n *Node) Status(clock Clock) Status {
 		s.Risks = append(s.Risks, "Another running device has this one's name, so neither saves anything. Switch one of them off.")
 	}
 	s.Risks = append(s.Risks, n.newsRisks()...)
+	s.Releases = n.releases()
 	s.Uplinks = n.uplinks.Statuses(now)
 	s.Base, s.BaseLacks = n.uplinks.Base(n.holdsWhole)
 	for _, id := range n.view.Members {

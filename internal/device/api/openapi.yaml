@@ -1051,4 +1051,9 @@ components:
           type: array
           description: Names whose keys are revoked, up to a generation.
           items: {type: object, required: [device, generation], properties: {device: *text, generation: *count}}
+        releases:
+          type: object
+          description: The releases of Cairn on this device and on those heard of in the last 10 minutes.
+          required: [own, latest, behind]
+          properties: {own: *count, latest: *count, behind: {type: array, items: *text, description: The devices that run an earlier one than the latest.}}
         displaced: *items

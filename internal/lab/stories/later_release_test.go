@@ -239,8 +239,9 @@ func TestAnOfferThatMustBeUnderstoodAndIsNotSavesNothing(t *testing.T) {
 func TestStatusNamesTheDevicesThatAreBehind(t *testing.T) {
 	t.Parallel()
 	s := onDemand(t, twoSites(simtest.Hop, 300))
-	if s.RunFor(time.Minute); s.risks(eastReader, "Upgrade") {
-		t.Errorf("among equals, the risks are %q", s.Status(eastReader).Risks)
+	behind := func(device int) []string { return s.Status(device).Releases.Behind }
+	if s.RunFor(time.Minute); len(behind(eastVan)) > 0 {
+		t.Errorf("among equals, %q are behind", behind(eastVan))
 	}
 	s.speakAsLater(func(m wire.Message, _ bool) []wire.Message {
 		if m.Kind == wire.Presence && m.Fields != "" {
@@ -251,14 +252,14 @@ func TestStatusNamesTheDevicesThatAreBehind(t *testing.T) {
 	s.Play(owner, scenario.Kill, scenario.Start)
 	for _, device := range []int{backup, westVan, eastVan} {
 		s.Within(time.Minute, fmt.Sprint("device ", device, " knows that it is behind"), func() bool {
-			return s.risks(device, fmt.Sprintf("Release %d of Cairn is in use, and these are behind: this device (release %d), ", wire.Release+1, wire.Release))
+			return s.Status(device).Releases.Latest == wire.Release+1 && slices.Contains(behind(device), s.Identities[device].Device)
 		})
 	}
-	if named := func(device int) bool { return s.risks(backup, s.Identities[device].Device+" (release") }; named(owner) || !named(colleague) {
-		t.Errorf("the risks are %q", s.Status(backup).Risks)
+	if named := func(device int) bool { return slices.Contains(behind(backup), s.Identities[device].Device) }; named(owner) || !named(colleague) {
+		t.Errorf("%q are behind", behind(backup))
 	}
 	s.Drop = nil
 	s.Play(owner, scenario.Kill, scenario.Start)
-	s.Within(time.Minute, "its next run counts", func() bool { return !s.risks(westVan, "Upgrade") && !s.risks(eastVan, "Upgrade") })
+	s.Within(time.Minute, "its next run counts", func() bool { return len(behind(westVan))+len(behind(eastVan)) == 0 })
 	s.End()
 }

@@ -101,4 +101,12 @@ type Status struct {
 	Unsettled     []string           `json:"unsettled"` // own items with a write under way, which may yet land above what a read gives
 	Displaced     []Item             `json:"displaced"`
 	Revoked       []Revoked          `json:"revoked"`
+	Releases      Releases           `json:"releases"`
+}
+
+// Releases says which releases of Cairn are in use, among the devices that have lately been heard of.
+type Releases struct {
+	Own    int      `json:"own"`
+	Latest int      `json:"latest"`
+	Behind []string `json:"behind"` // the devices that run an earlier one than the latest
 }
