@@ -16,8 +16,6 @@ const (
 	// surveyEvery is how often some of each guess are, while a neighbour has fewer guessed ages.
 	surveyEvery = 4 * time.Second
 	maxSurveyed = 64 // guesses
-	// oldestAwaitedFor is the time for a few surveys, after which no neighbour is taken to have measured the oldest.
-	oldestAwaitedFor = 3 * surveyEvery
 	// hopError is what rounding and a frame's usual wait may do to an age.
 	hopError = ageUnit + transit
 )
@@ -27,7 +25,6 @@ type ages struct {
 	guessed            big.Int // a bit for each item
 	count              int
 	sampleAt, surveyAt time.Duration
-	awaited            map[store.Guess]time.Duration // since when a measured age for the oldest of each
 }
 
 func (a *ages) note(i store.Index, guessed bool) {
@@ -150,14 +147,16 @@ func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
 		n.Store.Redate(same, by, corrected)
 		mine = corrected
 	}
-	if n.awaitsOldest(now, i, same) {
-		return
-	}
 	m := v.remarks
 	m.blur += max((v.SavedAt-n.Store.Entry(i).SavedAt).Abs()-hopError, 0) // what is too little to correct adds up from start to start
 	// The drift of two clocks over a long age is too much for a far shorter one.
-	vouchedUpTo := max(now-(now-v.SavedAt)/4, n.Store.Entry(i).SavedAt)
-	n.redate(now, func(other store.Index) bool { return same(other) && n.Store.Entry(other).SavedAt <= vouchedUpTo }, 0, m)
+	// And an older version may have been through more starts, whose small errors add up, so it keeps its mark.
+	from := n.Store.Entry(i).SavedAt
+	upTo := max(now-(now-v.SavedAt)/4, from)
+	n.redate(now, func(other store.Index) bool {
+		at := n.Store.Entry(other).SavedAt
+		return same(other) && from <= at && at <= upTo
+	}, 0, m)
 	n.noteGuesses()
 }
 
@@ -169,22 +168,4 @@ func (n *News) redate(now time.Duration, chosen func(store.Index) bool, by time.
 		}
 	}
 	n.Store.Redate(chosen, by, m.guess)
-}
-
-// awaitsOldest reports whether an item's age is not yet to vouch for those with the same guess. An older one has been
-// through more starts, and the errors of those add up, though each was too small to be told from a hop's.
-func (n *News) awaitsOldest(now time.Duration, i store.Index, same func(store.Index) bool) bool {
-	guess, older := n.Store.Guess(i), false
-	for other := range store.Index(n.Store.Len()) {
-		older = older || same(other) && n.Store.Entry(other).SavedAt < n.Store.Entry(i).SavedAt
-	}
-	since, awaited := n.ages.awaited[guess]
-	switch {
-	case !older:
-		delete(n.ages.awaited, guess)
-		return false
-	case !awaited:
-		since, n.ages.awaited[guess] = now, now
-	}
-	return now < since+oldestAwaitedFor
 }

@@ -57,3 +57,24 @@ func TestOfTwoLowerBoundsTheLongerHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestAYoungerVersionsAgeNeverVouchesForAnOlderOnes(t *testing.T) { // bug 1611
+	a := settled(t, 1, catalogOf(10), inChain)
+	d, savedAt := a.devices[0], map[store.Index]time.Duration{3: a.now - time.Hour, 4: a.now - 10*time.Second}
+	for i, at := range savedAt {
+		edit := listing(int(i), 100)
+		edit.SavedAt = at
+		if err := d.AnnounceGuessed(a.now, edit, store.GuessFor(time.Second)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 3 {
+		d.takeAge(a.now, 4, &notice{Listing: store.Listing{SavedAt: savedAt[4]}, remarks: remarks{guess: store.Measured}})
+		if a.runFor(20 * time.Second); !d.isGuessed(4) {
+			break
+		}
+	}
+	if !d.isGuessed(3) || d.isGuessed(4) {
+		t.Errorf("the older has the guess %d, and the younger %d", d.Store.Guess(3), d.Store.Guess(4))
+	}
+}

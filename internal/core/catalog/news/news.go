@@ -138,7 +138,6 @@ func New(c Config, now time.Duration) *News {
 	n.start, n.calls.due = newStart(now, c.Rand), wire.Never
 	n.lateness = lateness{arrivals: map[store.Index]arrival{}, copy: arrival{wire.LongAgo, wire.Never}, last: arrival{wire.LongAgo, wire.LongAgo}}
 	n.tallies = tallies{askedAt: wire.LongAgo, sentAt: wire.LongAgo}
-	n.ages.awaited = map[store.Guess]time.Duration{}
 	n.lifelines, n.tellings = map[item.DeviceID]*lifeline{}, 1
 	n.filling = filling{askedAt: wire.LongAgo, mergingAt: wire.LongAgo}
 	n.feedingAt, n.forgotten.lacked = wire.LongAgo, map[item.DeviceID]lateVersion{}
