@@ -54,6 +54,7 @@ func (c *Checker) Visitor() func(*timeline.Item) {
 		j.noteRepairs()
 		j.checkDisplaced()
 		j.checkNeedlessConflicts()
+		j.checkUnnamed()
 		j.checkDisks()
 		if survived := j.checkSurvival(); survived && c.t.Calm {
 			j.checkCalm()

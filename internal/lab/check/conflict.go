@@ -11,6 +11,7 @@ import (
 var (
 	conflictUntold   = rule{Survives, "conflict-untold"}
 	needlessConflict = rule{Survives, "needless-conflict"}
+	erasedUnnamed    = rule{Survives, "erased-unnamed"}
 )
 
 // checkConflictTold makes sure that an earlier write which ends on top of a saved one is flagged to every final reader.
@@ -33,6 +34,22 @@ func (j *judge) checkNeedlessConflicts() {
 		if op := &j.it.Ops[i]; op.Told != 0 && !j.lostTrack(op.End) && !j.sharedPause(op.End) && !j.wentUnnamed(0, math.MaxUint64, op.End) {
 			j.flag(needlessConflict, op.End, op.Device, "told of a displaced version, though the owner's disk is whole")
 			return
+		}
+	}
+}
+
+// checkUnnamed finds a saved body that is gone from a whole owner's disks, though the next write was made over an earlier version.
+// A base that is no version may stand for that body's write while it waited.
+func (j *judge) checkUnnamed() {
+	for n := 1; n < len(j.it.Versions) && j.t.Inspected && !j.lostTrack(j.t.End); n++ {
+		below, v := j.it.Versions[n-1].Number, j.it.Versions[n]
+		lost, w := j.madeBy(below), j.madeBy(v.Number)
+		mayName := func(op record.Op) bool {
+			return op.Kind.Writes() && j.writeOf(&op) == w && (op.Min >= below || op.Min != record.OverNothing && j.it.Version(op.Min) == nil)
+		}
+		if lost != nil && w != nil && lost != w && lost.acked != timeline.Never && j.t.RunsAtEnd(w.device) &&
+			!slices.ContainsFunc(j.it.Ops, mayName) && !j.mayBeDeletion(below) && !j.onAnyDisk(below) {
+			j.flag(erasedUnnamed, v.Seen, w.device, "erased version %d by version %d, whose base lacks it", below, v.Number)
 		}
 	}
 }

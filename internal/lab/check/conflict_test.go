@@ -50,3 +50,25 @@ func TestOnlyALostDiskMakesAConflict(t *testing.T) {
 		{name: "which displaces nothing either", broken: breaks(needlessConflict), play: reads(record.OfDisplaced, backup)},
 	})
 }
+
+func TestAWriteKeepsTheVersionThatItsBaseLacks(t *testing.T) {
+	writes := func(base uint64, kept bool) func(*script) {
+		return func(s *script) {
+			s.save(1000, 20)
+			s.save(5000, 30).Min = base
+			if s.onDisks(30, 30, owner, backup); kept {
+				s.onDisks(20, 20, owner, backup)
+				s.read(9000, backup, 30, 5000).Told = record.OfConflict
+			}
+		}
+	}
+	tell(t, []story{
+		{name: "kept and told of", play: writes(10, true)},
+		{name: "erased", broken: breaks(erasedUnnamed), play: writes(10, false)},
+		{name: "erased by a creation", broken: breaks(erasedUnnamed), play: writes(record.OverNothing, false)},
+		{name: "named", play: writes(20, false)},
+		{name: "named, and yet kept", broken: breaks(needlessConflict), play: writes(20, true)},
+		{name: "overwritten", play: writes(0, false)},
+		{name: "overwritten, and yet kept", broken: breaks(needlessConflict), play: writes(0, true)},
+	})
+}

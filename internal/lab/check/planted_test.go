@@ -20,6 +20,7 @@ const (
 	search      = "lab search --seeds 200 --jobs 2"
 	midSearch   = "lab search --seeds 600 --jobs 2"
 	longSearch  = "lab search --seeds 2000 --jobs 2"
+	orderSearch = "lab search --seeds 200 --jobs 2 --order"
 	busyReaders = "lab sim small --crews 2 --seconds 180 --measure-from 0 --read-rate 600 --out run"
 	tightBudget = "lab sim small --crews 2 --seconds 90 --measure-from 0 --budget 8000000 --out run" // the search's budgets hold every item
 )
@@ -54,6 +55,7 @@ var plantedBugs = []struct {
 	{"take a repeat for a new write", "core/write/writing", "Write", `r.IdempotencyKey = ""`, latestNotOnTop, search},
 	{"let every repeat go over the tip", "core/write/order", "place", `return later`, savedOverLater, search},
 	{"flag no conflict", "core/write/order", "prove", `return earlier`, conflictUntold, midSearch},
+	{"erase what a write does not name", "core/write/writing", "mayErase", `return true`, erasedUnnamed, orderSearch},
 	{"forget what a write has replaced", "model/history", "Outlives", `return false`, needlessConflict, search},
 	{"stop the news", "core/catalog/news", "HearNotices", `return`, stillServing, search},
 	{"hear no want", "core/transport/exchange", "HearWants", `return`, starved, busyReaders},

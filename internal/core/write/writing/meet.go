@@ -313,7 +313,7 @@ func placeIn(queue []*write, w *write) (at int) {
 	return at
 }
 
-// staysBehind reports whether another write can no longer wait for w. Nor can a signed deletion, but that drops the queued edits ahead of it.
+// staysBehind reports whether another write can no longer wait for w. Nor can a signed deletion, but a plain one drops the queued edits ahead of it.
 func (w *write) staysBehind(other *write) bool {
-	return other.again != nil || other.escaped && !(other.Delete && w.queued && !w.Delete)
+	return other.again != nil || other.escaped && !(other.Delete && !other.hasBase && w.queued && !w.Delete)
 }
