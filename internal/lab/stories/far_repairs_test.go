@@ -8,7 +8,7 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/testing/longtest"
 	"example.com/cairn/internal/testing/noise"
 )
@@ -97,7 +97,7 @@ func TestABaseRepairsOverItsSlowLinkIfTheFasterLeadsToNoRoom(t *testing.T) {
 	s.Within(time.Minute, "two have the photo", func() bool { return len(s.pinners(bytes)) >= 2 })
 }
 
-// Bug 1448. They need about three quarters of what the link carries in the minute.
+// Bugs 1448 and 1496. They need about three quarters of what the link carries in the minute.
 func TestABaseRepairsManyNotesOverASlowLinkAndSavesMeanwhile(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
@@ -120,10 +120,31 @@ func TestABaseRepairsManyNotesOverASlowLinkAndSavesMeanwhile(t *testing.T) {
 			s.RunFor(20 * time.Second)
 			s.Save(owner, hazard)
 			s.Within(40*time.Second, "the far end keeps all", func() bool { return s.backupsOn(backup) > count })
-			if c.rate == 19_200 && c.limit == 0 {
-				s.T = knownbug.Expect(t, 1496, `^violations: [12]?\d, survives/late-repair \d+\n`)
-			}
 			s.End()
 		})
 	}
+}
+
+// Bug 1496. The base's own disk goes as soon as its minute for the repairs is over.
+func TestNotesOutliveBothEndsOfASlowLinkWithNoRate(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	sc := baseWithFarEnds()
+	items := addItems(sc, owner, "n", 140, 100)
+	sc.Links[0].RoundTrip = 600 * time.Millisecond
+	s := onDemand(t, unwritten(sc))
+	var writes []*sim.Call
+	for _, n := range items {
+		writes = append(writes, s.Save(owner, n))
+	}
+	s.Play(backup, scenario.Kill, scenario.Wipe)
+	s.Paths[0].BitsPerS = 19_200
+	s.Play(backup, scenario.Start)
+	s.Within(30*time.Second, "the base knows of the loss", func() bool { return s.singles(owner) > 0 })
+	s.RunFor(time.Minute)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	for _, write := range writes {
+		s.expectToRead(write, backup)
+	}
+	s.End()
 }

@@ -24,6 +24,8 @@ const (
 	maxOpenLarge = 64
 	// The shortest note takes about leastRepairBytes of a link, and its three round trips take up to linkRound.
 	leastRepairBytes, linkRound = 500, 5 * time.Second
+	// A link that has shown no limit begins with the places of one of 19.2 kbit/s.
+	firstPlaces = 24
 	// What can wait has one part in so many, since every neighbour may have some.
 	calmPart = 4
 	// Transfers at the pace aim.Fair take one part in fairPart of the channel, among all neighbours, or a burst of writes would shut out reads.
@@ -64,6 +66,7 @@ type spread struct {
 	listed     []job
 	upcoming   []job // the first of those that need not wait
 	underWay   []*Placement
+	placed     int                       // since none was under way or waiting
 	resting    map[attempt]time.Duration // that have just failed, and until when
 	backlog    int                       // see Holder.Backlog
 	levelAt    time.Duration             // when the device last was level, or started
@@ -186,6 +189,9 @@ func (s *spread) reconsider(channel Channel) {
 }
 
 func (s *spread) measureBacklog(jobs []job) {
+	if s.backlog == 0 && len(s.underWay) == 0 {
+		s.placed = 0
+	}
 	s.backlog = 0
 	for _, j := range jobs {
 		if j.Pace == aim.Due && !j.Free() && s.of(s.idOf(j.Body)) == nil && j.Bytes <= item.MaxSealedBytes { // a large one has time of its own
@@ -260,13 +266,18 @@ func (s *spread) load(n aim.Need) float64 {
 
 // shareOfLink returns how much of a link's places a placement takes. With more than it carries in linkRound, their handshakes
 // would wait so long that it carried little but repeats. One that has yet to choose counts as on the slowest link.
+// Until a link shows its limit, each placement that succeeds adds a place, as in TCP's slow start.
 func (s *spread) shareOfLink(p *Placement) (share float64) {
 	if len(s.peers) == 0 || !s.isFar(s.peers[0].ID) { // all are far ends, or none
 		return 0
 	}
 	for _, peer := range s.peers {
+		places := float64(peer.BytesPerSecond) * linkRound.Seconds() / leastRepairBytes
+		if peer.BytesPerSecond == 0 {
+			places = float64(firstPlaces + s.placed)
+		}
 		if !p.engaged || peer.ID == p.peer {
-			share = max(share, leastRepairBytes/(float64(s.placer.pace(peer))*linkRound.Seconds()))
+			share = max(share, 1/places)
 		}
 	}
 	return share
@@ -436,6 +447,7 @@ func (s *spread) stillCallsFor(p *Placement, b store.Body) bool {
 }
 
 func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
+	s.placed++
 	if b := s.shelf.Find(s.idOf(p.body)); p.Motive == forThird || p.need.Step == aim.Third && b.Partner != 0 {
 		if s.shelf.Bound(b) {
 			s.noteHolder(b, by, p.countedOn)
