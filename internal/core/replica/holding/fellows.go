@@ -199,7 +199,7 @@ func (s *Shelf) tellFellows(w *wire.Writer, b store.Body, to item.DeviceID) {
 func (s *Shelf) overhearStored(m Heard) {
 	version, _, _ := ReadVersion(&m.Reader), readIncarnation(&m.Reader), ReadFlag(&m.Reader)
 	key := item.Key(m.Fixed(8))
-	s.endSwap(key)
+	s.swap.noteRoom(VersionID{key, version})
 	if b, countedOn := s.Find(VersionID{key, version}), ReadFlag(&m.Reader); m.OK() && s.Bound(b) && s.fellows.holds(b, m.To) && !s.isExtra(b) {
 		if s.confirm(b, m.From, countedOn); countedOn {
 			SetBounded(s.burdens.placedAt, m.To, s.Now)

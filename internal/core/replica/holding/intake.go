@@ -166,7 +166,7 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 	// A crew that is past its share must be able to delete or edit its way back. An unsigned write is counted with the largest commit.
 	frees := v.motive == ForWrite && (total <= before || v.size <= item.MaxHeadBytes && version == 0)
 	fits := (frees || in.hasRoom(v, version != 0, total+in.reservedBeside(v))) && in.makeRoom(v, in.roomFor(v))
-	if in.shelf.noteAnswer(v, fits); !fits {
+	if in.shelf.noteAnswer(v, version, fits); !fits {
 		if v.motive != forRelief {
 			in.fullUntil = in.Now + TurnedAwayFor
 		}

@@ -22,7 +22,8 @@ const (
 type swap struct {
 	// The largest repair that it has lately had no room for.
 	from         item.DeviceID
-	key          item.Key
+	id           VersionID
+	motive       motive
 	bytes        int
 	since, until time.Duration
 
@@ -38,22 +39,22 @@ func (s *Shelf) roomOwed() int64 {
 }
 
 // noteAnswer takes note of whether there was room for a request.
-func (s *Shelf) noteAnswer(v *reservation, fits bool) {
+func (s *Shelf) noteAnswer(v *reservation, version item.Version, fits bool) {
 	switch {
 	case fits:
-		s.endSwap(v.key)
+		s.swap.noteRoom(VersionID{v.key, version})
 	case !fits && v.motive.isRepair() && v.terms&termLastRoom != 0 && int64(v.size) >= s.roomOwed() && int64(v.size) <= s.uncrowdedBytes():
 		if s.roomOwed() == 0 {
 			s.swap.since = s.Now
 		}
-		s.swap.from, s.swap.key, s.swap.bytes, s.swap.until = v.from, v.key, v.size, s.Now+swapFor
+		s.swap.from, s.swap.id, s.swap.motive, s.swap.bytes, s.swap.until = v.from, VersionID{v.key, version}, v.motive, v.size, s.Now+swapFor
 	}
 }
 
-// endSwap takes note that an item has found room, here or elsewhere.
-func (s *Shelf) endSwap(key item.Key) {
-	if key == s.swap.key {
-		s.swap.bytes = 0
+// noteRoom takes note that a version has found room, here or elsewhere. A later one ends the need of a repair too, but not that of a displaced body.
+func (s *swap) noteRoom(id VersionID) {
+	if id == s.id || id.Key == s.id.Key && id.Version > s.id.Version && s.motive != forDisplaced {
+		s.bytes = 0
 	}
 }
 
