@@ -6,7 +6,7 @@
 
 **Cause.** Each later version of a listed copy was new cargo.
 
-**Fix** (`holding/cargo.go`). A copy that was saved after the handover began is left out, if its owner has answered that it stays, and has been heard in the last 10 s. That owner is not asked to show the bytes.
+**Fix** (`holding/cargo.go`). A copy that was saved after the handover began is left out, if its owner has answered that it stays, and has been heard in the last 10 s. That owner was not asked to show the bytes, which was [bug 1671](1671-handover-trusts-a-later-edit.md).
 
 **Still slow.** A second tester's seven handovers all ended, after 24 to 133 s on a busy machine. Edits of backups remain cargo, as do those of an owner that `--to` does not name, and each needs a new stocktake.
 
