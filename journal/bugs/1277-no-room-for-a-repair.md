@@ -1,6 +1,6 @@
 # 1277. Writes take the room that a repair needs
 
-**Fixed in part.** This is R1.10. **Found** by a model that [filled small budgets](../failing-together.md#full-budgets) and then lost a disk.
+**Fixed**, at last by [one rule with no exceptions](../room-for-repairs.md). The rest of this file is the earlier history. This is R1.10. **Found** by a model that [filled small budgets](../failing-together.md#full-budgets) and then lost a disk.
 
 **Showed.** In a story, twelve devices fill 88% of their budgets with photos, and one is lost for good. A minute later 26 photos have one holder.
 
@@ -39,7 +39,7 @@ With budgets of 50 MB that is 1.25 MB for each survivor. Urgent writes, deletion
 The rule added up all survivors' room, but a survivor cannot back up what it has already. With three handhelds and a van, the van's empty budget hid that the handhelds were full, and a lost handheld left 5 photos on one disk.
 Each device now also checks its own pairs: what it shares with a partner must fit the rest. That crew saves 114 to 119 photos where it saved 131, and repairs all.
 
-## Still open
+## What stayed open until then
 
 **One or two budgets that far outweigh the rest.** Once the only van is gone, every backup must be on a handheld. So a crew that has saved more than its handhelds hold cannot be repaired, however it placed its backups.
 The same goes for one of two vans, and for one of two handhelds beside a van. At the write, nobody knows whether that loss will come. Only a refusal is safe, and it makes the large budgets useless, which was [bug 1397](1397-large-budget-did-not-help.md) and [bug 1329](1329-small-third-holds-back-pair.md).
@@ -54,4 +54,4 @@ We then took out all three exceptions. Every marked case is repaired, but both o
 
 Urgent notes can also take the room, by choice.
 
-**Tests.** `TestWritesLeaveACrewTheRoomToRepairALostMember` and `TestWritesLeaveASmallCrewThatRoomToo` fail without the rules, and `TestAFewWhoWalkAwayCountOnTheirCrewsRoom` without the room of those away. `TestNotesLeaveACrewThatRoomToo`, `TestNotesOutlastPhotosAndAHazardOutlastsNotes` and `TestACrewWhoseVanWritesTooSavesWhatItCanRepair` failed before their parts. The three cases of `TestACrewThatLeansOnOneLargeBudgetRepairsAnyLoss` are marked.
+**Tests.** `TestWritesLeaveACrewTheRoomToRepairALostMember` and `TestWritesLeaveASmallCrewThatRoomToo` fail without the rules, and `TestAFewWhoWalkAwayCountOnTheirCrewsRoom` without the room of those away. `TestNotesLeaveACrewThatRoomToo`, `TestNotesOutlastPhotosAndAHazardOutlastsNotes` and `TestACrewWhoseVanWritesTooSavesWhatItCanRepair` failed before their parts. The three cases of `TestACrewThatLeansOnOneLargeBudgetRepairsAnyLoss` were marked, and now pass.

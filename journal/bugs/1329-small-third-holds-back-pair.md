@@ -1,6 +1,6 @@
 # 1329. A tiny third device had a pair's writes refused
 
-**Found** by a model testing the fix of [bug 1277](1277-no-room-for-a-repair.md) from outside. A pair with 6 MB each saved 53 photos, and only 46 beside a device with 500 KB.
+**Back by choice**, for a third device whose budget can hold an item: see [room for repairs](../room-for-repairs.md). **Found** by a model testing the fix of [bug 1277](1277-no-room-for-a-repair.md) from outside. A pair with 6 MB each saved 53 photos, and only 46 beside a device with 500 KB.
 
 **Cause.** That fix holds writes back only where a repair could fit at all, and took every neighbour's budget to be this device's own.
 

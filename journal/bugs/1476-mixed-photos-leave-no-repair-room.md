@@ -1,6 +1,6 @@
 # 1476. Photos of mixed sizes leave an unequal crew no room for a repair
 
-**Fixed** but for about one round in a hundred. **Found** by a model testing the fix of bug 1423 from outside.
+**Fixed.** The last round in a hundred went with [the exception for the largest budget](../room-for-repairs.md). **Found** by a model testing the fix of bug 1423 from outside.
 
 **Showed** on real nodes with budgets of 5, 10, 5 and 5 MB. Three of them saved photos of 60 to 900 KB until they were refused. A small one was then lost, and 90 s later one or two photos had one holder, in 3 of 8 runs.
 
@@ -21,6 +21,6 @@ On real nodes it repaired the last row in 9, 17 and 17 s, against 10, 35 and 64 
 
 **Cost.** Each moved backup is sent once more, and can evict the sender's copies, kept ones too.
 
-**Still open.** Nobody can move or release the backups of the lost owner. If those and the sender's own fill the small devices, a photo stays on one.
+**What remained.** Nobody can move or release the backups of the lost owner. If those and the sender's own fill the small devices, a photo stays on one.
 
-**Tests.** `TestHandheldsMoveBackupsToTheVanToTakeItsRepairs` plays the last row. `TestNoBackupsAreMovedForARepairThatWouldStillNotFit` fails with the first form. `TestPhotosOfMixedSizesLeaveAnUnequalCrewTheRoomForARepair` stays marked, for one photo in one round. These stories no longer count a bare list as a holder.
+**Tests.** `TestHandheldsMoveBackupsToTheVanToTakeItsRepairs` plays the last row. `TestNoBackupsAreMovedForARepairThatWouldStillNotFit` fails with the first form. `TestPhotosOfMixedSizesLeaveAnUnequalCrewTheRoomForARepair` has lost its mark. These stories no longer count a bare list as a holder.

@@ -102,7 +102,11 @@ const photoBytes = 400_000
 // photosInAnOutage has a crew save its first items as photos, while its van has lost the link to a base. One more item is still to be written.
 func photosInAnOutage(t *testing.T, photos int, vanBudget int64) (_ story, base int) {
 	t.Parallel()
-	sc := simtest.Row(3, 10, notes(photos+1, 20_000)...)
+	devices := 3
+	if vanBudget < int64(photos)*photoBytes {
+		devices++ // to take the repairs that the van could not
+	}
+	sc := simtest.Row(devices, 10, notes(photos+1, 20_000)...)
 	sc.Seed = seed
 	for i := range sc.Items {
 		sc.Items[i].Exists = false

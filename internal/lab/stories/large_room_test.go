@@ -123,14 +123,23 @@ func TestALargeEditThatItsKeeperHasNoRoomForIsNotSigned(t *testing.T) { // bug 1
 	s.End()
 }
 
+// strandPhoto has a pair sign a photo that the small budget could not take. Its keeper then leaves, and that budget comes in its place.
+func (s story) strandPhoto() *sim.Call {
+	s.walk(harbour, colleague)
+	s.RunFor(time.Minute)
+	photo := s.putLarge(otherPhoto(2*smallBudget), time.Minute)
+	s.Within(time.Minute, "a part has crossed", func() bool { return s.chunkBytes(backup) > smallBudget/2 })
+	s.Place(colleague, beside(camp, colleague))
+	s.walk(harbour, backup)
+	return photo
+}
+
 func TestAWriteThatHasLostItsKeeperHoldsUpNoEditThatFits(t *testing.T) { // bug 1234
 	t.Parallel()
 	for name, faults := range map[string][]scenario.FaultKind{"running": nil, "restarted": {scenario.Kill, scenario.Start}} {
 		t.Run(name, func(t *testing.T) {
 			s := besideSmallBudget(t, noise.Bytes(smallBudget/4))
-			photo := s.putLarge(otherPhoto(2*smallBudget), time.Minute)
-			s.Within(time.Minute, "a part has crossed", func() bool { return s.chunkBytes(backup) > smallBudget/2 })
-			s.walk(harbour, backup)
+			photo := s.strandPhoto()
 			s.Play(owner, faults...)
 			note := s.Edit(owner, largeItem)
 			note.WriteRequest.Wait = 2 * time.Minute
@@ -152,9 +161,7 @@ func TestAWriteThatHasLostItsKeeperHoldsUpNoEditThatFits(t *testing.T) { // bug 
 
 func TestAQueuedEditIsTriedOnceAWriteWithoutAKeeperMakesWay(t *testing.T) {
 	s := besideSmallBudget(t, noise.Bytes(smallBudget/4))
-	s.putLarge(otherPhoto(2*smallBudget), time.Minute)
-	s.Within(time.Minute, "a part has crossed", func() bool { return s.chunkBytes(backup) > smallBudget/2 })
-	s.walk(harbour, backup)
+	s.strandPhoto()
 	note := s.Edit(owner, largeItem)
 	note.Queue = true
 	s.Within(3*time.Minute, "the edit is saved", func() bool { return note.Dequeued.Version != 0 })

@@ -2,25 +2,25 @@ package stories
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/testing/longtest"
 	"example.com/cairn/internal/testing/noise"
 )
 
-// Bug 1476. What remains of it shows in about one round of two hundred, so only one may fail.
+// Bug 1476.
 func TestPhotosOfMixedSizesLeaveAnUnequalCrewTheRoomForARepair(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
 	const rounds = 8
-	var judge testing.TB = knownbug.Expect(t, 1476, `^1 photos have one holder$`)
 	for round := range uint64(rounds) {
 		if single := fillWithMixedPhotosAndLoseOne(t, seed*rounds+round, scenario.Special{Device: backup, CopyBudgetBytes: 10_000_000}); single > 0 {
-			judge.Errorf("%d photos have one holder", single)
-			judge = t
+			t.Errorf("%d photos have one holder", single)
 		}
 	}
 }
@@ -48,14 +48,7 @@ func fillWithMixedPhotosAndLoseOne(t *testing.T, seed uint64, large scenario.Spe
 	}
 	s := beginUnder(t, "lru", unwritten(sc))
 	defer s.Close()
-	for n, bytes := range sizes {
-		if bytes == s.Items[n].Bytes {
-			s.Await(s.Write(n%3, n%3, n, bytes))
-		} else if write, err := s.WriteLarge(n%3, n%3, n, noise.Bytes(bytes), 5*time.Second, time.Minute); err == nil {
-			s.Await(write)
-		}
-		s.RunFor(time.Second / 2)
-	}
+	s.savePhotos(sizes)
 	return s.loseForGood(owner, time.Minute)
 }
 
@@ -83,7 +76,7 @@ func TestNoBackupsAreMovedForARepairThatWouldStillNotFit(t *testing.T) {
 	}
 }
 
-// Each writer has asked for the room of all its photos before it hears the others ask.
+// Bug 1505. Each writer has asked for the room of all its photos before it hears the others ask.
 func TestBurstsThatBeginInTheSameInstantLeaveThatRoomToo(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
@@ -94,12 +87,13 @@ func TestBurstsThatBeginInTheSameInstantLeaveThatRoomToo(t *testing.T) {
 	s := beginUnder(t, "lru", unwritten(sc))
 	t.Cleanup(s.Close)
 	s.RunFor(20 * time.Second)
+	var writes []*sim.Call
 	for n, photo := range photos {
-		s.Write(n%3, n%3, photo, bytes)
+		writes = append(writes, s.Write(n%3, n%3, photo, bytes))
 	}
 	s.RunFor(time.Minute)
-	judge := knownbug.Expect(t, 1505, `^[12]?\d photos have one holder$`)
-	if single := s.loseForGood(owner, time.Minute); single > 0 {
-		judge.Errorf("%d photos have one holder", single)
+	saved := len(slices.DeleteFunc(writes, func(w *sim.Call) bool { return w.Outcome != record.Saved }))
+	if single := s.loseForGood(owner, 0); single > 0 || saved < 15 {
+		t.Errorf("%d photos were saved, and %d have one holder", saved, single)
 	}
 }

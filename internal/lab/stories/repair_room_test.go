@@ -6,10 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/testing/longtest"
 	"example.com/cairn/internal/testing/noise"
 )
@@ -149,10 +150,9 @@ func TestACrewThatHasShrunkFarPastThatRoomStillSavesNotes(t *testing.T) {
 	photos, marks := inTurn(sc, 3, "photos/", 79, 100_000), inTurn(sc, 3, "marks/", 30, 2000)
 	s := beginUnder(t, "lru", unwritten(sc))
 	t.Cleanup(s.Close)
-	s.walk(hill, upTo(0, 3)...)
-	s.RunFor(time.Minute)
 	saved := s.saveUntilRefused(photos[1:])
-	s.RunFor(31 * time.Minute)
+	s.walk(hill, upTo(0, 3)...)
+	s.RunFor(33 * time.Minute) // by when they have made up for the backups that stayed behind
 	if late, notes := s.saveUntilRefused(photos[:1]), s.saveUntilRefused(marks); saved != len(photos)-1 || late > 0 || notes != len(marks) {
 		t.Errorf("%d photos were saved, and half an hour later %d and %d notes", saved, late, notes)
 	}
@@ -206,8 +206,8 @@ func TestLargePhotosLeaveThatRoomInOnePiece(t *testing.T) {
 	}
 }
 
-// Only the van could ever hold it, so a refusal would gain nothing.
-func TestAPhotoThatOnlyOneOtherCouldHoldIsSaved(t *testing.T) {
+// Only the van could ever hold it. Beside the van alone there is nobody to repair to, so a refusal would gain nothing.
+func TestAPhotoThatOnlyOneOtherCouldHoldIsSavedOnlyByAPair(t *testing.T) {
 	t.Parallel()
 	for _, budget := range []int64{3_000_000, 10_000_000} {
 		sc := crew(4, 1000)
@@ -215,8 +215,23 @@ func TestAPhotoThatOnlyOneOtherCouldHoldIsSaved(t *testing.T) {
 		sc.Specials = []scenario.Special{{Device: backup, CopyBudgetBytes: 2 * budget}}
 		s := beginUnder(t, "lru", unwritten(sc))
 		s.RunFor(20 * time.Second) // in which all tell their room
-		s.saveLarge(noise.Bytes(int(budget) * 11 / 10))
+		photo := noise.Bytes(int(budget) * 11 / 10)
+		write, err := s.WriteLarge(owner, owner, theMap, photo, time.Minute, 2*time.Minute)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.expectNoRoom(write)
+		s.walk(hill, owner, backup)
+		s.RunFor(time.Minute)
+		s.saveLarge(photo)
 		s.End()
+	}
+}
+
+func (s story) expectNoRoom(write *sim.Call) {
+	s.T.Helper()
+	if s.Expect(write, record.NotSaved); write.WriteResult.Reason != core.NoRoom {
+		s.T.Fatalf("the write was refused as %q", write.WriteResult.Reason)
 	}
 }
 
@@ -245,8 +260,8 @@ func crewWithVan(devices, budget int) *scenario.Scenario {
 	return sc
 }
 
-// Bug 1397. After a handheld's loss, each of its items and of the van's needs a backup on another handheld.
-// So two thirds of all budgets cannot be saved safely, but most of what those handhelds could take must be.
+// Bug 1397. After the van's loss, every photo needs a backup on a handheld, and each of the van's own needs two.
+// So two thirds of all budgets cannot be saved safely, but most of what the handhelds could take must be.
 func TestACrewWhoseVanWritesTooSavesWhatItCanRepair(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
@@ -255,7 +270,7 @@ func TestACrewWhoseVanWritesTooSavesWhatItCanRepair(t *testing.T) {
 		sc := crewWithVan(devices, budget)
 		photos := inTurn(sc, devices, "photos/", (devices+3)*budget*2/3/bytes, bytes)
 		s := beginUnder(t, "lru", unwritten(sc))
-		saved, most := s.saveUntilRefused(photos), min((devices-2)*budget*devices/2/bytes, len(photos))
+		saved, most := s.saveUntilRefused(photos), (devices-1)*budget*devices/(devices+1)/bytes
 		if single := s.loseForGood(owner, 0); single > 0 || saved < most*2/3 {
 			t.Errorf("%d devices saved %d photos of a possible %d, and %d have one holder", devices, saved, most, single)
 		}
@@ -263,7 +278,7 @@ func TestACrewWhoseVanWritesTooSavesWhatItCanRepair(t *testing.T) {
 	}
 }
 
-// The van has let the handhelds save more than those that are left could back up.
+// Bug 1277. The van has room for more than those that are left could back up.
 func TestACrewThatLeansOnOneLargeBudgetRepairsAnyLoss(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
@@ -280,30 +295,26 @@ func TestACrewThatLeansOnOneLargeBudgetRepairsAnyLoss(t *testing.T) {
 			photos := inTurn(sc, c.writers, "photos/", c.photos, 100_000)
 			s := beginUnder(t, "lru", unwritten(sc))
 			t.Cleanup(s.Close)
-			s.saveUntilRefused(photos)
-			judge := knownbug.Always(t, 1277, `^[12]?\d photos have one holder$`)
-			if single := s.loseForGood(c.lost, time.Minute); single > 0 {
-				judge.Errorf("%d photos have one holder", single)
+			saved := s.saveUntilRefused(photos)
+			if single := s.loseForGood(c.lost, time.Minute); single > 0 || saved < c.photos/2 {
+				t.Errorf("%d photos were saved, and %d have one holder", saved, single)
 			}
 		})
 	}
 }
 
-// Bug 1397. The handhelds could never take what the van is there to carry.
-func TestALargeBudgetOnOneMemberLetsASmallCrewSave(t *testing.T) {
+// Bug 1397. All photos must fit the handhelds once the van is lost. Up to most of that, its backups hold nobody back.
+func TestALargeBudgetOnOneMemberLetsASmallCrewSaveWhatTheOthersCouldKeep(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
 	const budget, bytes = 4_000_000, 100_000
 	for _, devices := range []int{3, 4} {
 		sc := crewWithVan(devices, budget)
-		photos := (devices + 3) * budget * 9 / 20 / bytes // from about half, the loss of a handheld would not fit
-		for n := range photos {
-			addItems(sc, n%(devices-1), "photos/", 1, bytes)
-		}
+		most := (devices - 1) * budget / bytes
+		photos := inTurn(sc, devices-1, "photos/", most+1, bytes)
 		s := beginUnder(t, "lru", unwritten(sc))
-		for n := range photos {
-			s.Expect(s.Write(n%(devices-1), n%(devices-1), n, bytes), record.Saved)
-			s.RunFor(time.Second)
+		if saved := s.saveUntilRefused(photos); saved < most*2/3 || saved > most {
+			t.Errorf("%d devices saved %d photos of a possible %d", devices, saved, most)
 		}
 		s.End()
 	}
@@ -334,45 +345,112 @@ func TestAQuickWriterInACrewOfThreeIsRepairedWithoutAPause(t *testing.T) {
 	s.Within(25*time.Second, "both keep every photo", func() bool { return min(s.Status(backup).Backups, s.Status(colleague).Backups) == saved })
 }
 
-// By themselves the three could repair the loss of one only up to half of their budgets.
-func TestAFewWhoWalkAwayCountOnTheirCrewsRoom(t *testing.T) {
+// By themselves the three could repair the loss of one only up to half of their budgets, and their crew may not come back.
+func TestAFewWhoWalkAwaySaveOnlyWhatTheyCanRepair(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
-	const few, photos, bytes = 3, 78, 100_000
-	sc := crew(8)
-	sc.CopyBudgetBytes = 4_000_000
-	for n := range photos {
-		addItems(sc, n%few, "photos/", 1, bytes)
+	const few, budget, bytes = 3, 4_000_000, 100_000
+	for name, then := range map[string]func(s story, left []int){
+		"and lose one": func(s story, _ []int) {
+			if single := s.loseForGood(owner, 0); single > 0 {
+				s.T.Errorf("%d photos have one holder", single)
+			}
+		},
+		"and the rest once they are back": func(s story, left []int) {
+			s.walk(camp, upTo(0, few)...)
+			s.RunFor(20 * time.Second)
+			if saved := s.saveUntilRefused(left); saved < len(left) {
+				s.T.Errorf("%d of %d photos were saved", saved, len(left))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sc := crew(8)
+			sc.CopyBudgetBytes = budget
+			photos := inTurn(sc, few, "photos/", 78, bytes)
+			s := beginUnder(t, "lru", unwritten(sc))
+			s.walk(hill, upTo(0, few)...)
+			s.RunFor(time.Minute)
+			saved := s.saveUntilRefused(photos)
+			if saved*bytes < few*budget*2/5 {
+				t.Errorf("only %d photos were saved", saved)
+			}
+			then(s, photos[saved:])
+			s.Close()
+		})
 	}
-	s := beginUnder(t, "lru", unwritten(sc))
-	s.walk(hill, upTo(0, few)...)
-	s.RunFor(time.Minute)
-	for n := range photos {
-		s.Expect(s.Write(n%few, n%few, n, bytes), record.Saved)
-		s.RunFor(time.Second)
-	}
-	s.End()
 }
 
-// Bug 1329. The third device could take neither's items, so holding writes back would gain nothing.
-func TestATinyThirdDeviceHoldsNoPairBack(t *testing.T) {
+// Bug 1329. A pair has nobody to repair to. Nor has it beside a device that keeps no backups, or none for long.
+func TestAPairIsNotHeldBack(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
 	const photos, bytes = 52, 100_000
+	for name, c := range map[string]struct {
+		devices  int
+		third    []scenario.Special
+		inMemory []int
+	}{
+		"alone":                      {2, nil, nil},
+		"beside a budget of no item": {3, []scenario.Special{{Device: colleague, CopyBudgetBytes: 20_000}}, nil},
+		"beside a device in memory":  {3, nil, []int{colleague}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sc := crew(c.devices)
+			sc.CopyBudgetBytes, sc.Specials = 6_000_000, c.third
+			items := addItems(sc, owner, "photos/", photos, bytes)
+			s := story{simtest.Start(t, unwritten(sc), sim.Options{Policy: "lru", InMemory: c.inMemory})}
+			s.RunFor(10 * time.Second)
+			if saved := s.saveUntilRefused(items); saved < photos {
+				t.Errorf("%d photos were saved", saved)
+			}
+			s.End()
+		})
+	}
+}
+
+// Bugs 1277 and 1329. A small third device could take a repair, so a pair beside it saves only the photos that it could take.
+func TestASmallThirdDeviceHoldsAPairToWhatItCouldRepair(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	sc := crew(3)
 	sc.CopyBudgetBytes = 6_000_000
-	sc.Specials = []scenario.Special{{Device: 2, CopyBudgetBytes: 500_000}}
-	items := addItems(sc, owner, "photos/", photos, bytes)
+	sc.Specials = []scenario.Special{{Device: colleague, CopyBudgetBytes: 500_000}}
+	photos, hazard := addItems(sc, owner, "photos/", 52, 100_000), addItems(sc, owner, "hazards/", 1, 2000)[0]
+	sc.Items[hazard].Urgent = true
 	s := beginUnder(t, "lru", unwritten(sc))
-	refused := 0
-	for _, photo := range items {
-		if s.Await(s.Write(owner, owner, photo, bytes)).Outcome != record.Saved {
-			refused++
-		}
-		s.RunFor(time.Second)
+	t.Cleanup(s.Close)
+	saved := s.saveUntilRefused(photos)
+	if saved < 2 || saved > 5 {
+		t.Fatalf("%d photos were saved", saved)
 	}
-	if refused > 0 {
-		t.Errorf("photos refused: %d", refused)
+	s.expectNoRoom(s.Write(owner, owner, photos[saved], 100_000))
+	s.Save(owner, hazard)
+	s.Save(owner, photos[0]) // an edit takes no room
+	s.Expect(s.Delete(owner, owner, photos[0]), record.Saved)
+	s.RunFor(10 * time.Second)
+	s.Save(owner, photos[saved])
+	if single := s.loseForGood(backup, 0); single > 0 {
+		t.Errorf("%d items have one holder", single)
+	}
+}
+
+// The van keeps more of another crew's than these three could ever take. That would be repaired where its other holders are.
+func TestACrewSavesBesideAVanThatIsLadenByAnother(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const budget, bytes = 2_000_000, 100_000
+	sc := crew(3)
+	depot := addCrew(sc, 2, hill)
+	sc.CopyBudgetBytes = budget
+	sc.Specials = []scenario.Special{{Device: depot[0], CopyBudgetBytes: 10 * budget}, {Device: depot[1], CopyBudgetBytes: 10 * budget}}
+	maps, photos := addItems(sc, depot[0], "maps/", 4*budget/bytes, bytes), inTurn(sc, 3, "photos/", 15, bytes)
+	s := beginUnder(t, "lru", unwritten(sc))
+	laden := s.saveUntilRefused(maps)
+	s.walk(camp, depot[1])
+	s.RunFor(time.Minute)
+	if saved := s.saveUntilRefused(photos); laden < len(maps) || saved < len(photos) {
+		t.Errorf("%d maps were saved, and then %d photos", laden, saved)
 	}
 	s.End()
 }

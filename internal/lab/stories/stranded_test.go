@@ -24,11 +24,14 @@ func TestPhotosWhoseTakerHasLeftHoldUpNoOther(t *testing.T) { // bug 1416
 		}
 		return call
 	}
+	s.walk(hill, backup) // beside which they would be refused, as it could not take their repair
+	s.RunFor(time.Minute)
 	var photos []*sim.Call
 	for n := range stranded {
 		photos = append(photos, put(n, smallBudget, 3*time.Minute))
 	}
 	s.RunFor(5 * time.Second)
+	s.Place(backup, beside(camp, backup))
 	s.walk(harbour, van)
 	for _, photo := range photos {
 		s.Expect(photo, record.Unconfirmed)

@@ -48,6 +48,14 @@ func (bs *bookings) follow(m Heard, now time.Duration) {
 	SetBounded(bs.byToken, m.Token, b)
 }
 
+// sign counts an own write as signed at once, since its offer follows only after a sync.
+func (bs *bookings) sign(token uint64) {
+	if b, known := bs.byToken[token]; known {
+		b.signed = true
+		bs.byToken[token] = b
+	}
+}
+
 // sizeOf returns about what the catalog's version takes, which an edit frees.
 func (bs *bookings) sizeOf(key item.Key) int {
 	i, listed := bs.Store.Find(key)
@@ -67,11 +75,11 @@ func (bs *bookings) forgetOld() {
 	})
 }
 
-// addTo counts all but one of them against the members whose sums do not have them yet.
-func (bs *bookings) addTo(crew []member, except uint64) {
+// addTo adds those that count, but one, to the members whose sums do not have them yet.
+func (bs *bookings) addTo(crew crew, except uint64, counts func(booking) bool) {
 	for token, b := range bs.byToken {
 		here := b.from == bs.Self || b.to == bs.Self
-		if token == except || here && b.storedAt != wire.Never { // the shelf has it
+		if token == except || !counts(b) || here && b.storedAt != wire.Never { // the shelf has it
 			continue
 		}
 		for n := range crew {

@@ -389,6 +389,7 @@ func (pl *Placer) hear(m *Heard) {
 			if pl.startClock(p); p.Motive != forThird {
 				pl.shelf.receipts.meet(m.From)
 			}
+			pl.confirmRoom(p)
 		}
 	case m.Op == opRefuse && fromPeer:
 		pl.hearRefusal(p, refusal(m.Byte()))

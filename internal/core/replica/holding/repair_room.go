@@ -8,148 +8,181 @@ import (
 	"example.com/cairn/internal/storage/store"
 )
 
+// A write is refused if the loss of one device in reach would then leave a version with a device to be repaired to,
+// but no room there. So a pair is never held back, no budget counts for more than the others could take over,
+// and room that is out of reach counts for nothing.
+
 // noteBytes is the most that a write can add and yet be a note.
 const noteBytes = item.MaxHeadBytes + item.MaxUrgentBytes
 
 // roomForRepairs leaves out half of the reserve. That is for the last photo, which seldom fits exactly, and for notes.
-func (s *Shelf) roomForRepairs() int64 { return max(s.budget-s.reserve/2-s.backupBytes(), 0) }
+func (s *Shelf) roomForRepairs() int64 {
+	return max(s.budget-s.reserve/2-s.backupBytes()-s.firmThirds(), 0)
+}
+
+// firmThirds returns the bytes of those that could not give way, or soon cannot, since their partners are no longer heard.
+// Every write asks, so it may be a moment old.
+func (s *Shelf) firmThirds() int64 {
+	t := s.sums()
+	if t.thirds > 0 && (t.firmUntil == 0 || s.Now >= t.firmUntil) {
+		t.firm, t.firmUntil = 0, s.Now+ReviewEvery
+		for _, b := range s.Bodies() {
+			if s.isThird(b) && !s.maySpare(b, confirmedFor) {
+				t.firm += int64(b.Bytes)
+			}
+		}
+	}
+	return min(t.firm, t.thirds)
+}
 
 // growth is what a write adds to its item.
 func (pl *Placer) growth(p *Placement) int64 { return int64(p.Size - pl.HeldOf(p.Key).Bytes) }
 
-// mayTakeLastRoom reports whether a write may go past the backups' share. Only the devices in reach count for that.
+// mayTakeLastRoom reports whether a write may go past the backups' share.
 func (pl *Placer) mayTakeLastRoom(p *Placement) bool {
-	return pl.growth(p) <= noteBytes || pl.shortfall(p, 0, 0) <= 0
+	return pl.growth(p) <= noteBytes || pl.leavesRoom(pl.crewBeside(p, pl.Host.Peers(), everyRival), p)
 }
 
-// takesRoomOfRepairs reports whether a new write is to be refused, though it may fit the backups' share. A few who walk
-// away from their crew will rejoin it, so here the room counts of all who are not yet presumed lost, and of any that has yet to tell it.
+// takesRoomOfRepairs reports whether a new write is to be refused, though it may fit the backups' share.
 func (pl *Placer) takesRoomOfRepairs(p *Placement, peers []Peer) bool {
-	untold := func(peer Peer) bool { return pl.burdens.told[peer.ID].room == 0 }
-	if p.Motive != ForWrite || p.Staged != nil || p.StandsFor != 0 || p.Urgent || pl.growth(p) <= item.MaxHeadBytes || slices.ContainsFunc(peers, untold) {
+	return pl.losesTo(everyRival, p, peers)
+}
+
+// losesTo counts some of the writes under way. An urgent note may take the room of repairs, and a deletion or an edit that adds nothing takes none.
+func (pl *Placer) losesTo(counts func(booking) bool, p *Placement, peers []Peer) bool {
+	grows := pl.growth(p)
+	if p.Motive != ForWrite || p.Staged != nil || p.StandsFor != 0 || p.Urgent || grows <= item.MaxHeadBytes {
 		return false
 	}
-	var away int64
-	for id, b := range pl.burdens.told {
-		if pl.Now < b.heardAt+presumedLost && findPeer(peers, id).Quality < usableLink {
-			away += b.free
-		}
+	c := pl.crewBeside(p, peers, counts)
+	if grows > noteBytes {
+		return !pl.leavesRoom(c, p)
 	}
 	// Notes outlast photos, and the shortest outlast the rest. A crew that has shrunk may be short of more than
-	// all its reserves. To refuse its notes could not bring that room back.
-	switch short := pl.shortfall(p, away, pl.carrier(peers)); {
-	case pl.growth(p) > noteBytes:
-		return short > 0
-	case short > pl.reserve:
-		return false
-	case pl.growth(p) > item.MaxHeadBytes+wire.MaxMessageBytes:
-		return short > pl.reserve/4
-	default:
-		return short > pl.reserve/2
+	// all its reserves. To refuse its notes could not bring that room back, and they are repaired first.
+	ofReserve := 0.25
+	if grows <= item.MaxHeadBytes+wire.MaxMessageBytes {
+		ofReserve = 0.5
+	}
+	return !c.canRepair(grows, 1, ofReserve) && c.canRepair(grows, 1, 1)
+}
+
+// confirmRoom checks a write again once a peer has accepted it, since others may have asked for the same room meanwhile.
+// If each gave way to all of those, none would be saved. So it gives way only to devices with a lower ID, and to what is signed.
+func (pl *Placer) confirmRoom(p *Placement) {
+	if pl.losesTo(func(b booking) bool { return b.signed || b.from < pl.Self }, p, pl.Host.Peers()) {
+		p.turn = turn{} // Advance refuses it
+	} else {
+		pl.bookings.sign(p.token)
 	}
 }
 
-// carrier returns the device whose budget is half as large again as any other in reach, or 0.
-// It has been given that to keep more than the others could, so waiting for their room would make it useless.
-func (pl *Placer) carrier(peers []Peer) item.DeviceID {
-	id, largest, next := pl.Self, pl.beyondShare(pl.Self), int64(0)
-	for _, peer := range peers {
-		if part := pl.beyondShare(peer.ID); part > largest {
-			id, largest, next = peer.ID, part, largest
-		} else {
-			next = max(next, part)
-		}
-	}
-	if !isMuchLarger(largest, next) {
-		return 0
-	}
-	return id
-}
+func everyRival(booking) bool { return true }
 
-func isMuchLarger(budget, than int64) bool { return 2*budget >= 3*than }
-
-// beyondShare returns the part of a budget that lies beyond the backups' share, by which beacons show how large it is.
-func (pl *Placer) beyondShare(id item.DeviceID) int64 {
-	if id == pl.Self {
-		return pl.budget - pl.reserve/2 - pl.shelf.backupAllowance()
-	}
-	return pl.burdens.told[id].free - pl.burdens.told[id].room
-}
-
-// member is what a device in reach will keep, and have free for repairs, once the writes under way have ended.
+// member is what a device will keep, and have free for repairs, once the writes under way have ended.
 type member struct {
 	id           item.DeviceID
 	pinned, free int64
 	shared       int64 // with this device
-	budget       int64 // see beyondShare
+	reserve      int64 // of its budget, for transfers
+	takes        bool  // repairs
 }
 
-// crewBeside lists them, this device first. It leaves out one of its writes.
-func (pl *Placer) crewBeside(p *Placement) []member {
-	crew := []member{{id: pl.Self, pinned: int64(pl.shelf.boundBytes()), free: pl.shelf.roomForRepairs(), budget: pl.beyondShare(pl.Self)}}
-	for _, peer := range pl.Host.Peers() {
+// crew has this device first.
+type crew []member
+
+// crewBeside lists the devices in reach. It leaves out one of this device's writes.
+func (pl *Placer) crewBeside(p *Placement, peers []Peer, counts func(booking) bool) crew {
+	c := crew{{id: pl.Self, pinned: int64(pl.shelf.boundBytes()), free: pl.shelf.roomForRepairs(), reserve: pl.reserve, takes: pl.shelf.stays() && pl.budget >= item.MaxSealedBytes}}
+	for _, peer := range peers {
 		if id := peer.ID; peer.Quality >= usableLink {
-			crew = append(crew, member{id, int64(pl.burdens.pinned(id) + burdenUnit), pl.burdens.free(id), pl.shelf.sums().partnered[id], pl.beyondShare(id)})
+			pinned, free := int64(pl.burdens.pinned(id)), pl.burdens.free(id)
+			// Beacons tell no more of a budget than what its device keeps and has free.
+			reserve := int64(float64(pl.reserve) * min(float64(pinned+free)/float64(pl.budget-pl.reserve/2), 1))
+			c = append(c, member{id: id, pinned: pinned + burdenUnit, free: free, shared: pl.shelf.sums().partnered[id], reserve: reserve,
+				takes: pl.burdens.told[id].offersRoom() && pinned+free >= item.MaxSealedBytes})
 		}
 	}
-	pl.bookings.addTo(crew, p.token)
-	return crew
+	pl.bookings.addTo(c, p.token, counts)
+	return c
 }
 
-// shortfall returns how much room each survivor would lack, if a write were saved and then the worst of the devices in reach were lost.
-// It counts so much room beside theirs. It leaves out the losses for which holding writes back would gain nothing: the carrier's,
-// those in a pair, and that of a disk that outweighs the budgets of all but the largest other, which may be its partner.
-func (pl *Placer) shortfall(p *Placement, elsewhere int64, carrier item.DeviceID) int64 {
-	crew, grows := pl.crewBeside(p), pl.growth(p)
-	survivors, free := len(crew)-1, elsewhere-grows
-	if survivors < 2 {
-		return 0
+// offersRoom reports whether a device has told its room, and will stay to keep what is put there.
+func (b burden) offersRoom() bool { return b.room > 0 && !b.low && !b.leaving }
+
+// room is what some devices have for repairs, and how many they are.
+type room struct{ bytes, takers int64 }
+
+func (r room) less(other room) room { return room{r.bytes - other.bytes, r.takers - other.takers} }
+
+func (m member) room(grain int64, ofReserve float64) room {
+	if !m.takes {
+		return room{}
 	}
-	var budgets int64
-	for _, m := range crew {
-		free, budgets = free+m.free, budgets+m.budget
+	return room{(m.free + int64(ofReserve*float64(m.reserve))) / grain * grain, 1}
+}
+
+// canRepair reports whether any one device could be lost after a write. Room counts in multiples of a grain, and with so much of each reserve.
+func (c crew) canRepair(grows, grain int64, ofReserve float64) bool {
+	var all room
+	var pinned, shared int64 // on the other devices
+	for _, m := range c {
+		r := m.room(grain, ofReserve)
+		if all = (room{all.bytes + r.bytes, all.takers + r.takers}); m.id != c[0].id {
+			pinned, shared = pinned+m.pinned, shared+m.shared
+		}
 	}
-	short, coarse := int64(0), twoCouldHold(crew[1:], grows) && pl.keepsMostlyLike(grows)
-	for n, lost := range crew {
-		hopeless := takersBudgets(crew, n)
-		if lost.id == pl.Self { // or its own writes could carry it there between two beacons
-			hopeless += hopeless / 2
+	fits := func(bytes int64, r room) bool { return (bytes+grain/2)/grain*grain <= r.bytes }
+	for n, lost := range c {
+		// Only what it shares with the devices here is repaired here. That is at most what they keep and do not share with this one.
+		need, rest := min(lost.pinned, pinned), all.less(lost.room(grain, ofReserve))
+		if n > 0 {
+			need = min(lost.pinned, lost.shared+(pinned-shared)-(lost.pinned-lost.shared))
 		}
-		if lost.id == carrier || lost.pinned > hopeless {
-			continue
+		// The write takes one place now, and may take another then. Whole places leave no scraps, but are too few to spare one for a loss that the writer survives.
+		if grain == 1 {
+			need += misplaced(need, rest.takers) + 2*grows
+		} else if need += grows; n == 0 {
+			need += grows
 		}
-		short = max(short, lost.pinned+misplaced(lost.pinned, survivors)+grows-(free-lost.free))
-		if coarse {
-			short = max(short, unplaced(crew, n, grows)-elsewhere)
+		if rest.takers >= 2 && !fits(need, rest) {
+			return false
 		}
 		// A survivor's room is of no use for what it has already. This device knows how much that is in its own pairs.
-		// But two who far outweigh the rest are nearly a pair, and to wait for that little room would make theirs useless.
-		for k, partner := range crew {
-			rest := budgets - lost.budget - partner.budget
-			if nearlyPair := isMuchLarger(max(lost.budget, partner.budget), rest) && !isMuchLarger(rest, lost.budget); (n == 0) != (k == 0) && !nearlyPair {
-				short = max(short, lost.shared+partner.shared-(free-lost.free-partner.free))
-			}
+		if rest = rest.less(c[0].room(grain, ofReserve)); n > 0 && rest.takers >= 1 && !fits(lost.shared+grows, rest) {
+			return false
 		}
 	}
-	return (short + int64(survivors) - 1) / int64(survivors)
+	return true
 }
 
-// twoCouldHold reports whether a version fits two of the budgets. Otherwise it is as in a pair.
-func twoCouldHold(others []member, size int64) bool {
-	count := 0
-	for _, m := range others {
-		if m.pinned+m.free >= size {
-			count++
-		}
+// misplaced is the room that survivors who have a choice of takers may leave on the last of them, which cannot use it.
+func misplaced(bytes, survivors int64) int64 {
+	if survivors <= 2 {
+		return 0
 	}
-	return count >= 2
+	return bytes / survivors
 }
 
-// keepsMostlyLike reports whether a write is large, and most bytes here are in versions of about its size or more.
-func (pl *Placer) keepsMostlyLike(size int64) bool {
-	if size <= item.MaxSealedBytes {
+// leavesRoom reports whether a crew could repair any loss after a photo. No version can be split between two devices, so a large
+// one is also counted in whole places: with all others, if most bytes here are in versions of about its size, and else by itself.
+func (pl *Placer) leavesRoom(c crew, p *Placement) bool {
+	grows := pl.growth(p)
+	if !c.canRepair(grows, 1, 0) {
 		return false
+	} else if grows <= item.MaxSealedBytes {
+		return true
 	}
+	if !pl.keepsMostlyLike(grows) {
+		c = slices.Clone(c)
+		for n := range c {
+			c[n].pinned, c[n].shared = 0, 0
+		}
+	}
+	return c.canRepair(grows, grows, 0)
+}
+
+func (pl *Placer) keepsMostlyLike(size int64) bool {
 	var lead int64
 	for _, b := range pl.shelf.Bodies() {
 		if bytes := int64(b.Bytes); bytes > size/2 {
@@ -159,39 +192,6 @@ func (pl *Placer) keepsMostlyLike(size int64) bool {
 		}
 	}
 	return lead >= 0
-}
-
-// unplaced returns what a loss would leave without room after a write, if all versions had its size. None can be split between two devices.
-func unplaced(crew []member, lost int, size int64) int64 {
-	versions := (crew[lost].pinned+size/2)/size + 1
-	if lost == 0 { // the write takes one place now, and another then
-		versions++
-	}
-	for n, m := range crew {
-		if n != lost {
-			versions -= m.free / size
-		}
-	}
-	return versions * size
-}
-
-// misplaced is the room that survivors who have a choice of takers may leave on the last of them, which cannot use it.
-func misplaced(bytes int64, survivors int) int64 {
-	if survivors <= 2 {
-		return 0
-	}
-	return bytes / int64(survivors)
-}
-
-// takersBudgets reckons each budget from what its device keeps and has free, since beacons tell no more.
-func takersBudgets(crew []member, lost int) int64 {
-	var sum, largest int64
-	for n, m := range crew {
-		if budget := m.pinned + m.free; n != lost {
-			sum, largest = sum+budget, max(largest, budget)
-		}
-	}
-	return sum - largest
 }
 
 // allPastShare lets a repair ask for the last room at once. Otherwise it gets that only after a first refusal, half of its minute later.

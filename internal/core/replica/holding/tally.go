@@ -1,6 +1,8 @@
 package holding
 
 import (
+	"time"
+
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
 )
@@ -11,6 +13,8 @@ type tally struct {
 	unsaved         int                     // own writes
 	shared          map[item.DeviceID]int   // by partner
 	partnered       map[item.DeviceID]int64 // the same, without the thirds
+	firm            int64                   // see firmThirds
+	firmUntil       time.Duration
 
 	counted map[store.Index][]tallied // nil if all must be counted again
 	stale   []store.Index
