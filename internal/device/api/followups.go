@@ -45,6 +45,7 @@ func (s *Server) threads() threads {
 // itemJSON gives an entry of the catalog with its thread.
 func (t threads) itemJSON(l core.Listed) schema.Item {
 	listed := itemJSON(l)
+	listed.Ended = listed.Urgent && t.standingOf(l).ended
 	if !l.Threadless || len(t.following) > 0 {
 		listed.Thread = t.of(listedEntry(l), item.IsUrgent(l.Type))
 	}

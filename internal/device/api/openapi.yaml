@@ -698,6 +698,7 @@ components:
           properties: {version: *v, earlier_ms: *count}
         held: {type: boolean, description: This version's bytes are here.}
         held_version: *v
+        ended: {type: boolean, description: "In a listing: it is an urgent TAK event that is cancelled, deleted or replaced, or is such an ending."}
         one_holder: {type: boolean, description: "It is this device's own, and two holders of this version are not known."}
         displaced: {type: boolean, description: "Its owner wrote over a saved version unseen, which is kept."}
         displaced_version: *v

@@ -17,6 +17,7 @@ type eventStanding struct {
 	cot.Word
 	overruled bool // it has been edited or deleted since, in another item, or it has lapsed
 	disputed  bool // another device says otherwise, and neither had seen the other's word
+	ended     bool // it is no alarm: it ends its subject, or is overruled, and not by an emergency that lacks the urgent mark
 }
 
 func (s *Server) isOverruled(l core.Listed) bool { return s.standingOf(l).overruled }
@@ -39,7 +40,15 @@ func (s *Server) standingOf(l core.Listed) (standing eventStanding) {
 	words := each(append(others, l), func(l core.Listed) cot.Word { return s.wordOf(l, len(others) > 0) })
 	shown, own := cot.OnMap(words), words[len(others)]
 	isPlacedEnding := own.Kind == cot.Ending && l.Place.Known // as a program's is
-	return eventStanding{own, isPlacedEnding || !slices.ContainsFunc(shown, own.Is) || own.HasLapsed(l.Age, l.AgeAtLeast), len(shown) > 1}
+	standing = eventStanding{Word: own, disputed: len(shown) > 1}
+	standing.overruled = isPlacedEnding || !slices.ContainsFunc(shown, own.Is) || own.HasLapsed(l.Age, l.AgeAtLeast)
+	standing.ended = own.Kind == cot.Ending || standing.overruled
+	for i, other := range others {
+		if words[i].Kind == cot.Emergency && !item.IsUrgent(other.Type) && slices.ContainsFunc(shown, words[i].Is) {
+			standing.ended = false
+		}
+	}
+	return standing
 }
 
 // eventsBeside lists the items that are named for the same subject, and the deletions that have kept their types.

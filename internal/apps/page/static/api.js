@@ -16,7 +16,7 @@ import { reasons } from "./reasons.js";
 /**
  * @typedef {Age & Placed & Thread & {owner: string, name: string, version: number, same_as?: SameAs, bytes: number, type: string, urgent: boolean,
  *   checked_ms: number, checked_at_least?: boolean, reach: "device" | "group" | "out-of-reach", held: boolean, held_version?: number,
- *   displaced: boolean, conflict?: boolean, revoked?: boolean, deleted?: boolean, one_holder?: boolean}} Item
+ *   displaced: boolean, conflict?: boolean, revoked?: boolean, deleted?: boolean, one_holder?: boolean, ended?: boolean}} Item
  */
 /** @typedef {{items: Item[], next?: string, behind: boolean, unplaced: number, unsearched?: number, follow_ups?: FollowUp[], tip?: number}} Listing */
 /** @typedef {{name: string, state: "here" | "silent" | "unknown"}} Member */

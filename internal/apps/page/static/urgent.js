@@ -1,5 +1,6 @@
 // @ts-check
 // The banner that stays above every view until others' urgent items have been opened. A record has it only while it is open, and anew when it is opened again.
+// A TAK emergency has it until it is ended.
 
 import { expected, listAll } from "./api.js";
 import { el } from "./dom.js";
@@ -31,7 +32,7 @@ function reopeners({ kind, item, fields, present }, { kinds }) {
 
 /** @param {Status} status */
 export async function urgentBanner({ device, incident_id, place }) {
-  const urgent = (await listAll({ urgent: "true" })).filter((item) => !item.revoked && !isOnScreen(item));
+  const urgent = (await listAll({ urgent: "true" })).filter((item) => !item.revoked && !item.ended && !isOnScreen(item));
   const kinds = new Set(urgent.flatMap(({ name }) => kindIn(name) ?? []));
   const answers = await Promise.all([...kinds].map((kind) => new Records({}).get({ prefix: `records/${kind}/` }).catch(expected)));
   const boards = answers.flatMap((answer) => (answer instanceof Error ? [] : [answer])); // a record whose status is not known may be open

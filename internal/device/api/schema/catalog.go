@@ -27,6 +27,7 @@ type Item struct {
 	OneHolder        bool    `json:"one_holder,omitempty"` // it is this device's own, and two holders of this version are not known
 	Reach            string  `json:"reach"`
 	Urgent           bool    `json:"urgent"`
+	Ended            bool    `json:"ended,omitempty"` // it is an urgent TAK event that is cancelled, deleted or replaced, or is such an ending
 	Deleted          bool    `json:"deleted,omitempty"`
 	Revoked          bool    `json:"revoked,omitempty"` // its key has been revoked since, or it is not here and its owner has had one revoked
 	Thread
