@@ -114,3 +114,19 @@ func (s story) savePhotos(sizes []int) {
 		s.RunFor(time.Second / 2)
 	}
 }
+
+// Bug 1674. Far ends hear no beacons, so they tell their room over the link.
+func TestADeviceWithNoRadioSavesOnlyWhatItsFarEndsCanRepair(t *testing.T) {
+	t.Parallel()
+	const budget, bytes = 1_500_000, 100_000
+	sc := baseWithFarEnds(10_000_000)
+	sc.Specials = append(sc.Specials, scenario.Special{Device: colleague, CopyBudgetBytes: budget})
+	photos := addItems(sc, owner, "photos/", 2*budget/bytes, bytes)
+	s := onDemand(t, unwritten(sc))
+	t.Cleanup(s.Close)
+	s.RunFor(5 * time.Second)
+	saved := s.saveUntilRefused(photos)
+	if single := s.loseForGood(backup, 0); single > 0 || saved*bytes < budget*2/3 {
+		t.Errorf("%d photos were saved, and %d have one holder", saved, single)
+	}
+}

@@ -50,6 +50,7 @@ type burden struct {
 	free       int64  // for repairs, rounded down
 	roomAbroad int64  // for other crews' versions
 	roomy      bool   // see Shelf.isRoomy
+	keepsAfar  bool   // it has told by a link that it keeps backups, and what is free
 	low        bool
 	leaving    bool          // as in burdens
 	endsAt     time.Duration // if it is low

@@ -6,7 +6,7 @@ import (
 	"example.com/cairn/internal/model/wire"
 )
 
-// Far ends hear no beacons, so a device tells them in a message of its own whether it stays.
+// Far ends hear no beacons, so a device tells them in a message of its own whether it stays, and what room it has for repairs.
 
 // farWordEvery repeats it, since a busy link may drop it. A low device, whose time is short, repeats it as often as a beacon.
 const farWordEvery = time.Minute
@@ -31,6 +31,8 @@ func (h *Holder) FarWord() Broadcast {
 	w := Message(opFarWord, Anyone, 0)
 	bs.writeEnd(&w)
 	WriteFlag(&w, word.leaving)
+	WriteFlag(&w, h.Shelf.keepsBackups())
+	w.Uint(uint64(min(h.Shelf.roomForRepairs()/roomUnit, maxTold)))
 	return Broadcast(w)
 }
 
@@ -43,7 +45,10 @@ func (h *Holder) hearFarWord(m *Heard) {
 		b = burden{silentAt: wire.Never, metAt: wire.Never, heardAt: wire.LongAgo}
 	}
 	b.readEnd(&m.Reader, h.Now)
-	if b.leaving, b.saidAt = ReadFlag(&m.Reader), h.Now; m.OK() {
+	if b.leaving, b.saidAt = ReadFlag(&m.Reader), h.Now; m.More() {
+		b.keepsAfar, b.free, b.shared = ReadFlag(&m.Reader), roomUnit*int64(m.Uint(maxTold)), h.Shelf.sharedBytes()[m.From]
+	}
+	if m.OK() {
 		h.noteTold(m.From, b)
 	}
 }

@@ -41,7 +41,7 @@ const (
 	opDiscards                   // those that it has, and its signature
 	opAskListed                  // key, and a mark as the token: whose list from an earlier release has this write?
 	opListed                     // key, and the version that it made
-	opFarWord                    // its battery's time and whether it is leaving, as in a beacon
+	opFarWord                    // its battery's time, whether it is leaving and its room, as in a beacon
 	opFellow                     // key, version, and a device that has confirmed its pin of that
 	opRecital                    // the key, version and line of some pinned bodies whose numbers were drawn
 	opSettling                   // key and version of a settled one, and its owner's signature

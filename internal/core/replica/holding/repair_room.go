@@ -93,22 +93,27 @@ type crew []member
 
 // crewBeside lists the devices in reach. It leaves out one of this device's writes.
 func (pl *Placer) crewBeside(p *Placement, peers []Peer, counts func(booking) bool) crew {
-	c := crew{{id: pl.Self, pinned: int64(pl.shelf.boundBytes()), free: pl.shelf.roomForRepairs(), reserve: pl.reserve, takes: pl.shelf.stays() && pl.budget >= item.MaxSealedBytes}}
+	c := crew{{id: pl.Self, pinned: int64(pl.shelf.boundBytes()), free: pl.shelf.roomForRepairs(), reserve: pl.reserve, takes: pl.shelf.stays() && pl.shelf.keepsBackups()}}
 	for _, peer := range peers {
 		if id := peer.ID; peer.Quality >= usableLink {
 			pinned, free := int64(pl.burdens.pinned(id)), pl.burdens.free(id)
 			// Beacons tell no more of a budget than what its device keeps and has free.
 			reserve := int64(float64(pl.reserve) * min(float64(pinned+free)/float64(pl.budget-pl.reserve/2), 1))
 			c = append(c, member{id: id, pinned: pinned + burdenUnit, free: free, shared: pl.shelf.sums().partnered[id], reserve: reserve,
-				takes: pl.burdens.told[id].offersRoom() && pinned+free >= item.MaxSealedBytes})
+				takes: pl.burdens.told[id].takesRepairs(pinned + free)})
 		}
 	}
 	pl.bookings.addTo(c, p.token, counts)
 	return c
 }
 
-// offersRoom reports whether a device has told its room, and will stay to keep what is put there.
-func (b burden) offersRoom() bool { return b.room > 0 && !b.low && !b.leaving }
+// keepsBackups is false for a budget that could not hold an item of the usual kind.
+func (s *Shelf) keepsBackups() bool { return s.budget >= item.MaxSealedBytes }
+
+// takesRepairs reports whether a device with about such a budget has told its room, keeps backups, and will stay.
+func (b burden) takesRepairs(budget int64) bool {
+	return (b.keepsAfar || b.room > 0 && budget >= item.MaxSealedBytes) && !b.low && !b.leaving
+}
 
 // room is what some devices have for repairs, and how many they are.
 type room struct{ bytes, takers int64 }
