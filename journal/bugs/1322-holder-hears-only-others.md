@@ -1,6 +1,6 @@
 # 1322. An old copy was served for good beside a holder that hears only others
 
-**Fixed**, but for heavy loss at a turn. **Found** by a model reading the journal (R2.6), and shown in the simulator.
+**Fixed**, by [the last rule](#the-rule-that-ended-it). **Found** by a model reading the journal (R2.6), and shown in the simulator.
 
 **Cause.** A neighbour that cannot be asked cast doubt only on its own items. For the rest we relied on [its recital](50-deaf-holder.md), which only a device that hears nobody makes.
 
@@ -52,3 +52,23 @@ That costs 6 bytes in each beacon of the island meanwhile, and frames are of for
 
 **Left.** The story of two neighbours fails on 2 seeds of 300, and did on 2 of 150 before. On seed 43 the next hearer's link takes 12 s to become steady, so the 40 s begin anew. On seed 33 it gets no tally for 20 s, so the alarm lapses for a moment.
 We tried taking older word, and keeping up a standing alarm without a tally. That mended seed 33, but 3 of 1,200 stories still failed, seed 43 among them, so it was not kept. `TestALouderRadioThatIsHeardBadlyAtATurnLeavesNoOldCopyServed` is marked.
+
+## The rule that ended it
+
+Every fix above tried to carry one clock from hearer to hearer, and each lost it somewhere. Now nothing is carried. **Whoever has heard such a radio for 10 s, and finds neither itself nor a neighbour in its filter, keeps its gap for a minute after its last frame**, unless the news comes.
+The gap casts doubt at 40 s as any does, whether or not the radio is still heard. So one hearer's doubt lasts 20 s into the next one's. `news/one_way_clock.go` and its field in the state are gone.
+
+| Tried | Result |
+| --- | --- |
+| Doubt at 10 s, and hold the alarm for a minute | The proposal. By its own trial two stories gain a needless refusal, since a lot that is cleared later stays raised. Not built |
+| Doubt at 10 s, and hold the gap | No story changed, but `TestNewsKeepsUpBesideBulkSenders` had 747 s of needless doubt on its slow radio, where a link is often unheard for 10 s and news takes 17 |
+| The same, but only once the link counts as one-way | That takes about as long as a turn. The old version was served on most seeds |
+| Hold the gap from 10 s, and doubt at 40 s | The stories passed, but four of the long tests of crowds had up to 11,772 s of needless doubt. Each came from a link of about 130 m, or one of which a single state had crossed |
+| **The same, only for a radio whose states have come for 10 s, and which hears no good neighbour either** | The three stories of turns pass on 300 seeds of 300, and the marked one has lost its mark. No other test changed |
+
+`TestDoubtSparesWhatIsNotInDoubt` fails on seed 60, where a current item is served though a refusal is expected. It does so at 8756eff2 too.
+
+**Cost.** A radio that passes by, is heard one way for 10 s, and has news that never comes, costs its lots 30 s of refusals. With the second row, which doubts sooner,
+`harbor --crews 12 --seconds 500 --measure-from 200 --seed 1` missed 29.58%, against 29.53% before, and had one spell of doubt either way.
+
+**Not covered.** A radio that no single device hears steadily for 10 s. One that hears some neighbour but cannot be heard by it is doubted only after 40 s at one hearer, as before.

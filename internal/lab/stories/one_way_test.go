@@ -12,7 +12,6 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 const colleaguesMate = 4
@@ -226,13 +225,13 @@ func TestALouderRadioThatIsHeardByTurnsLeavesNoOldCopyServed(t *testing.T) {
 	s.hearByTurns(t)
 }
 
-// What is left of bug 1322. On these seeds the next hearer loses many of the van's first frames. A change to the node may redraw them.
+// Bug 1322. On these seeds the next hearer loses many of the van's first frames. A change to the node may redraw them.
 func TestALouderRadioThatIsHeardBadlyAtATurnLeavesNoOldCopyServed(t *testing.T) {
 	t.Parallel()
 	for _, lossy := range []uint64{33, 43} {
 		t.Run(fmt.Sprint(lossy), func(t *testing.T) {
 			s, _ := partedOnSeed(t, lossy)
-			s.hearByTurns(knownbug.Expect(t, 1322, `^after \S+ the old version is served$`))
+			s.hearByTurns(t)
 		})
 	}
 }

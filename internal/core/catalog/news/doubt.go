@@ -49,9 +49,8 @@ type evidence struct {
 	raisedAt   time.Duration // when it last raised the alarm
 	agreed     *agreement
 
-	steady, oneWay spell
-	// Since when others have lacked its news, and the same once that counts here. See one_way_clock.go.
-	toldFrom, takenOverFrom time.Duration
+	steady      spell
+	oneWayUntil time.Duration // so long it casts doubt as a neighbour that cannot be asked
 }
 
 // excuse notes a moment at which the link was too poor to join an island.
@@ -114,13 +113,13 @@ func (n *News) judge(now time.Duration) {
 	v := &n.verdict
 	*v = verdict{behindFor: n.lateness.age(now)}
 	v.add(now, now-n.start.lateBy(now), nil)
-	n.deafAhead, n.unasked, n.beyondAskingUpTo = n.deafAhead[:0], 0, 0
+	n.deafAhead, n.unasked = n.deafAhead[:0], 0
 	for _, g := range n.gaps.list {
 		if g.counts = n.bearsOnPromise(now, g); g.counts {
 			n.weighGap(now, g, v)
 		}
 	}
-	n.weighOneWayAlarm(now)
+	n.beyondAsking = n.unasked | n.oneWay.standing(now)
 	n.weighHearsays(now, v)
 	n.weighFarEnds(now, v)
 	if n.doubted = n.doubtedNow(now); n.doubted != 0 {

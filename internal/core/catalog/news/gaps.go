@@ -107,7 +107,7 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 		if n.Links.Link(from) == nil && from != n.self {
 			return false
 		}
-		g = &gap{peer: from, since: now, askAt: wire.Never, evidence: evidence{from: now, wellFrom: now, raisedAt: wire.LongAgo, toldFrom: wire.Never, takenOverFrom: wire.Never}}
+		g = &gap{peer: from, since: now, askAt: wire.Never, evidence: evidence{from: now, wellFrom: now, raisedAt: wire.LongAgo}}
 		gs.list, gs.byPeer[from] = append(gs.list, g), g
 	}
 	if l := n.Links.Link(from); l != nil {
@@ -196,7 +196,11 @@ func (n *News) review(now time.Duration, g *gap) bool {
 
 func (n *News) reviewGaps(now time.Duration) {
 	for _, g := range slices.Clone(n.gaps.list) {
-		if !n.review(now, g) && n.hasLeft(now, g) {
+		switch {
+		case n.review(now, g) || !n.hasLeft(now, g):
+		case now < g.oneWayUntil:
+			g.excuse(now) // only that narrower doubt is left of it
+		default:
 			n.dropGap(now, g.peer)
 		}
 	}

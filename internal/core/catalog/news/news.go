@@ -110,29 +110,27 @@ type News struct {
 
 	labels []labelHistory // by item
 
-	levelDue    time.Duration // when the state is told ahead of the next beacon
-	mendedAt    time.Duration // when a version last came that was long overdue
-	feedingAt   time.Duration // when a level neighbour last asked for part of a backlog
-	linkedUntil time.Duration // see link_word.go
-	recital     recital
-	jam         float64         // as of the last Tick
-	tellings    int             // the same
-	verdict     verdict         // the same
-	doubted     owners          // the same
-	toldDoubted owners          // in the last state
-	wantsProof  bool            // of the sender of the last state
-	deafAhead   []item.DeviceID // neighbours that have more, and have long heard nobody
-	unasked     owners          // whose news may be on a neighbour that has long heard only others
-
-	beyondAsking     owners       // the same, here or by an alarm
-	beyondAskingUpTo item.Version // the highest that such news can be
+	levelDue     time.Duration // when the state is told ahead of the next beacon
+	mendedAt     time.Duration // when a version last came that was long overdue
+	feedingAt    time.Duration // when a level neighbour last asked for part of a backlog
+	linkedUntil  time.Duration // see link_word.go
+	recital      recital
+	jam          float64         // as of the last Tick
+	tellings     int             // the same
+	verdict      verdict         // the same
+	doubted      owners          // the same
+	toldDoubted  owners          // in the last state
+	wantsProof   bool            // of the sender of the last state
+	deafAhead    []item.DeviceID // neighbours that have more, and have long heard nobody
+	unasked      owners          // whose news may be on a neighbour that has long heard only others
+	beyondAsking owners          // the same, here or by an alarm
 }
 
 // New starts with the catalog in the store.
 func New(c Config, now time.Duration) *News {
 	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store), bases: map[int]*basis{}}
 	n.flood, n.gaps, n.alarm = newFlood(), newGaps(), newAlarm()
-	n.oneWay = oneWayAlarm{newAlarm(), ceiling{at: wire.LongAgo}, map[item.DeviceID]oneWayClock{}}
+	n.oneWay = oneWayAlarm{newAlarm(), ceiling{at: wire.LongAgo}}
 	n.order.copied = n.order.items() == 0
 	n.compare, n.levelDue = comparison{due: wire.Never, fedAt: wire.LongAgo, farAt: wire.LongAgo}, wire.Never
 	n.start, n.calls.due = newStart(now, c.Rand), wire.Never

@@ -13,14 +13,19 @@ import (
 // So its doubt has an alarm of its own, which goes as far as any, but never widens: it is only of the lots that the
 // neighbour's tallies leave open, and of the versions below its highest. Nor does it date any gap back.
 
-// oneWayLasts is how long its origin stands by a renewal. A second origin's next one can count two steps later, and then has to cross a link.
-const oneWayLasts = 3 * alarmStep
+const (
+	// Such a radio may pass from one device's earshot to the next, and none knows how long the others have heard it.
+	// So one that has heard it for oneWayAfter keeps its gap for oneWayHeld after it was last heard, unless the news comes.
+	// That is longer than doubtAfter, so each hearer's doubt lasts until the next one's has begun.
+	oneWayAfter, oneWayHeld = 10 * time.Second, time.Minute
+	// oneWayLasts is how long its origin stands by a renewal. A second origin's next one can count two steps later, and then has to cross a link.
+	oneWayLasts = 3 * alarmStep
+)
 
 // oneWayAlarm is that alarm.
 type oneWayAlarm struct {
 	alarm
-	upTo   ceiling
-	clocks map[item.DeviceID]oneWayClock
+	upTo ceiling
 }
 
 // ceiling is the highest version that the news behind an alarm can be, and when its origin last said so.
@@ -93,7 +98,7 @@ func (n *News) hearOneWayWord(now time.Duration, from item.DeviceID, theirs *sta
 // mayBeBeyondAsking reports whether an owner's news may have long been on a device that hears no question. One that
 // hears nobody recites what it holds. One that hears others sees no need to, so it may hold that of any lot which its tallies do not clear.
 func (n *News) mayBeBeyondAsking(owner item.DeviceID, v item.Version) bool {
-	return n.beyondAsking.has(owner) && v < n.beyondAskingUpTo || slices.Contains(n.deafAhead, owner)
+	return n.beyondAsking.has(owner) && v < n.oneWay.upTo.version || slices.Contains(n.deafAhead, owner)
 }
 
 // spell is a time through which something has been so of a link, but for moments.
@@ -110,45 +115,45 @@ func (s *spell) note(now time.Duration, holds bool) (lasts bool) {
 }
 
 // weighOneWay notes the doubt that a neighbour casts which cannot be asked. Its filter can list this device by chance, and
-// a few lost frames can make its link unsteady. So once begun, that doubt lasts until the news has come or the link has faded.
+// a few lost frames can make its link unsteady. So once begun, that doubt lasts until the news has come or oneWayHeld has passed.
 func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
-	if l == nil {
+	mayBeOneWay := false
+	if l != nil {
+		steady := n.Links.Steady(l) || n.Links.HeardWell(l)
+		g.steady.note(now, steady)
+		mayBeOneWay = now > g.steady.from+behindAfter && !l.Regard().Well
+		if !l.HearsAnybody() {
+			if steady && l.OneWay() && g.richer && now > g.since+doubtAfter {
+				n.deafAhead = append(n.deafAhead, g.peer)
+			}
+			g.oneWayUntil = 0 // it recites what it holds
+			return
+		}
+		// On busy air many do not hear this device for a while, but they hear its neighbours, who can ask them.
+		outsider := mayBeOneWay && l.Unheard() && g.heardAt > g.since+oneWayAfter && n.Links.Covered(l.ID).Without(n.Links.MaskOf(l.ID)).Empty()
+		if steady && (outsider || l.OneWay() && now > g.since+doubtAfter || now < g.oneWayUntil) {
+			g.oneWayUntil = g.heardAt + oneWayHeld
+		}
+	}
+	doubts := now < g.oneWayUntil && now > g.since+doubtAfter
+	// An alarm that stands may be about this very neighbour, from before a restart.
+	standing := n.oneWay.standing(now)
+	if !doubts && (standing == 0 || !mayBeOneWay || g.agreed == nil) {
 		return
 	}
-	lacked, steady := n.oneWayLacked(now, g), n.Links.Steady(l) || n.Links.HeardWell(l)
-	g.steady.note(now, steady)
-	mayBeOneWay := now > g.steady.from+behindAfter && l.HearsAnybody() && !l.Regard().Well
-	takenOver := mayBeOneWay && l.Unheard() && n.takeOverClock(now, g)
-	doubts := g.oneWay.note(now, steady && (l.OneWay() || takenOver || now < g.oneWay.until && lacked > doubtAfter)) && lacked > doubtAfter
-	var alarming owners
-	switch {
-	case !l.HearsAnybody():
-		if doubts && g.richer {
-			n.deafAhead = append(n.deafAhead, g.peer)
-		}
-	case doubts:
-		open := ^g.agreed.since(now - doubtAfter)
-		n.unasked, n.beyondAskingUpTo = n.unasked|open, max(n.beyondAskingUpTo, g.agreed.highestSince(now-doubtAfter))
-		// A link takes up to 20 s to count as steady. Before that it joined no island, however old its gap.
-		if now > min(g.steady.from, g.takenOverFrom)+doubtAfter/2 {
-			alarming = open
-		}
+	asOf := now - doubtAfter
+	if a := g.agreed; a != nil {
+		a.clear(n.includedOf(a.last))
+		asOf = min(asOf, max(a.heardAt, g.heardAt-quoteAfter)) // its last tally stands while it is not heard
 	}
-	// An alarm that stands may be about this very neighbour, from before a restart or from a mate that no longer hears it.
-	if standing := n.oneWay.standing(now); standing != 0 && mayBeOneWay && g.agreed != nil {
-		g.agreed.clear(n.includedOf(g.agreed.last))
-		alarming |= standing &^ g.agreed.since(now-doubtAfter)
+	open := ^g.agreed.since(asOf)
+	if doubts {
+		n.unasked |= open
+	} else {
+		open &= standing
 	}
-	if alarming != 0 {
-		n.oneWay.raise(now, alarming, oneWayLasts)
-		n.oneWay.upTo.raise(now, ceiling{g.agreed.highestSince(now - doubtAfter), now})
-	}
-}
-
-// weighOneWayAlarm follows weighOneWay for all gaps.
-func (n *News) weighOneWayAlarm(now time.Duration) {
-	standing := n.oneWay.standing(now)
-	if n.beyondAsking = n.unasked | standing; standing != 0 {
-		n.beyondAskingUpTo = max(n.beyondAskingUpTo, n.oneWay.upTo.version)
+	if open != 0 {
+		n.oneWay.raise(now, open, oneWayLasts)
+		n.oneWay.upTo.raise(now, ceiling{g.agreed.highestSince(asOf), now})
 	}
 }

@@ -30,7 +30,6 @@ const (
 	hasSecondLooks
 	hasHold
 	hasLinkWord
-	hasClock
 	hasCaughtUp // no more is to follow its witness
 	headBits    = iota
 )
@@ -84,9 +83,6 @@ func (n *News) SendLevel(now time.Duration) {
 	}
 	if left := n.linkWordLeft(now); rides(hasLinkWord, left > 0) {
 		riders.Age(left, time.Second)
-	}
-	if c, ok := n.clockToTell(now); rides(hasClock, ok) {
-		c.write(now, &riders)
 	}
 	late := n.witness(now)
 	if rides(hasWitness, late.waited > 0) {
@@ -187,9 +183,6 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	}
 	if head&hasLinkWord != 0 {
 		n.hearLinkWord(now, r)
-	}
-	if head&hasClock != 0 {
-		n.hearClock(now, from, r)
 	}
 	if head&hasWitness != 0 {
 		late = readWitness(r)

@@ -31,7 +31,7 @@ func (t *tally) id() (id uint64) {
 func (n *News) openTally(now time.Duration) (*agreement, owners) {
 	open := func(g *gap) owners { return ^g.agreed.since(min(g.agreed.heardAt, now-quoteAfter)) }
 	g := n.drawGap(func(g *gap) bool {
-		return now < g.oneWay.until && g.agreed != nil && n.oneWayLacked(now, g) > overdueAfter && n.jam == 0 && open(g) != 0
+		return now < g.oneWayUntil && g.agreed != nil && n.jam == 0 && open(g) != 0
 	})
 	if g == nil {
 		return nil, 0
