@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/model/identity"
@@ -25,9 +26,10 @@ type District struct {
 	items    map[item.Key]int
 	existing []int // items, in the catalog's order
 	listings []store.Listing
-	catalog  *store.Template
-	nearest  []int    // by device
-	diskIDs  []uint32 // by device
+	offFor   []time.Duration                   // by device
+	catalogs map[time.Duration]*store.Template // by that
+	nearest  []int                             // by device
+	diskIDs  []uint32                          // by device
 }
 
 // New enrols the scenario's devices, with keys drawn from its seed.

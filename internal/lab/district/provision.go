@@ -24,30 +24,52 @@ const firstLine = 1
 // Wall returns the true wall clock at a time of the scenario. It is the same in every run.
 func Wall(t time.Duration) time.Time { return time.Unix(1_800_000_000, 0).Add(t) }
 
-// listExisting makes the catalog of the items that were saved before the run.
+// listExisting makes the catalogs of the items that were saved before the run: as at time 0, and as those know them that have been off.
 func (d *District) listExisting() (err error) {
 	for i, it := range d.Items {
 		if it.Exists {
-			version := uint64(Wall(-HeadStart).Unix())<<item.VersionRandomBits | d.Draw("version", i, 0)%(1<<item.VersionRandomBits)
-			d.existing = append(d.existing, i)
 			packed := 0
 			if d.Packs > 1 {
 				packed = len(pack.Pack(d.FirstBody(i)))
 			}
+			d.existing = append(d.existing, i)
 			d.listings = append(d.listings, store.Listing{
-				Owner: d.Owner(i), Name: it.Name, Type: ContentType, Place: it.Place(),
-				Version: item.Version(version), Size: it.Bytes, Packed: packed, SavedAt: HeadStart,
+				Owner: d.Owner(i), Name: it.Name, Type: ContentType, Place: it.Place(), Version: d.firstVersion(i, it.Edited), Size: it.Bytes, Packed: packed,
 			})
 		}
 	}
-	d.catalog, err = store.NewTemplate(d.listings)
+	d.offFor, d.catalogs = d.OffFor(), map[time.Duration]*store.Template{}
+	for _, ago := range d.offFor {
+		if d.catalogs[ago] == nil && err == nil {
+			d.catalogs[ago], err = store.NewTemplate(d.listingsOf(ago))
+		}
+	}
 	return err
 }
 
-// Template returns the catalog with which every data folder begins.
-func (d *District) Template() *store.Template { return d.catalog }
+// firstVersion returns the number under which an item was saved so long before the run.
+func (d *District) firstVersion(i int, ago time.Duration) item.Version {
+	return item.Version(uint64(Wall(-HeadStart-ago).Unix())<<item.VersionRandomBits | d.Draw("version", i, 0)%(1<<item.VersionRandomBits))
+}
 
-// listNearest returns each device's nearest other at time 0, or -1.
+// listingsOf returns the catalog of so long before the run, for a folder that is dated HeadStart before that.
+func (d *District) listingsOf(ago time.Duration) (listings []store.Listing) {
+	for index, i := range d.existing {
+		if saved, exists := d.Items[i].SavedBy(ago); exists {
+			l := d.listings[index]
+			if l.SavedAt = HeadStart + ago - saved; saved != d.Items[i].Edited {
+				l.Version = d.firstVersion(i, saved)
+			}
+			listings = append(listings, l)
+		}
+	}
+	return listings
+}
+
+// Template returns the catalog with which a device's data folder begins.
+func (d *District) Template(device int) *store.Template { return d.catalogs[d.offFor[device]] }
+
+// listNearest returns each device's nearest other at time 0, or -1. One that has been off for longer would lack its last writes.
 func (d *District) listNearest() []int {
 	at := d.Movement.Cursor().Positions(0)
 	nearest := make([]int, len(at))
@@ -55,7 +77,7 @@ func (d *District) listNearest() []int {
 		nearest[a] = -1
 		least := math.Inf(1)
 		for b := range at {
-			if step := at[a].Sub(at[b]); a != b && step.X*step.X+step.Y*step.Y < least {
+			if step := at[a].Sub(at[b]); a != b && d.offFor[b] <= d.offFor[a] && step.X*step.X+step.Y*step.Y < least {
 				nearest[a], least = b, step.X*step.X+step.Y*step.Y
 			}
 		}
@@ -68,21 +90,21 @@ func (d *District) listFirstWrites() (rows []record.Op) {
 	for index, i := range d.existing {
 		owner := int32(d.Items[i].Owner)
 		rows = append(rows, record.Op{
-			Kind: record.Write, Outcome: record.Saved, Client: owner, Device: owner, Item: int32(i),
+			Kind: record.Write, Outcome: record.Saved, Client: owner, Device: owner, Item: int32(i), Age: record.MsOf(d.Items[i].Edited),
 			Version: uint64(d.listings[index].Version), Digest: record.DigestOf(d.FirstBody(i)),
 		})
 	}
 	return rows
 }
 
-// Provision fills a device's empty data folder as it is at time 0: the whole
+// Provision fills a device's empty data folder as it is at time 0: its
 // catalog, its own items, and backups for the devices to which it is nearest.
 func (d *District) Provision(device int, folder disk.FS) (err error) {
 	var origin store.Origin
 	if stamped, ok := folder.(interface{ Stamp(string) disk.Stamp }); ok {
 		origin = store.OriginOf(stamped.Stamp)
 	}
-	s, err := d.catalog.Open(folder, d.Identities[device], Wall(-HeadStart), d.Draw("disk", device, 0))
+	s, err := d.Template(device).Open(folder, d.Identities[device], Wall(-HeadStart-d.offFor[device]), d.Draw("disk", device, 0))
 	if err != nil {
 		return err
 	}
@@ -96,7 +118,8 @@ func (d *District) Provision(device int, folder disk.FS) (err error) {
 		} else if device != d.nearest[owner] {
 			continue
 		}
-		body := store.Body{Index: store.Index(index), Version: listing.Version, Role: store.Pinned, Since: listing.SavedAt}
+		at, _ := s.Find(item.KeyOf(listing.Owner, listing.Name))
+		body := store.Body{Index: at, Version: listing.Version, Role: store.Pinned, Since: s.Entry(at).SavedAt}
 		if partner >= 0 {
 			body.Partner, body.PartnerDisk = d.Identities[partner].DeviceID, d.diskIDs[partner]
 		}
@@ -113,7 +136,7 @@ func (d *District) Provision(device int, folder disk.FS) (err error) {
 func (d *District) listDiskIDs() (ids []uint32, err error) {
 	pool := fake.NewPool()
 	for device := range d.Identities {
-		s, err := store.Open(pool.NewDisk(0), d.Identities[device], Wall(-HeadStart), d.Draw("disk", device, 0))
+		s, err := store.Open(pool.NewDisk(0), d.Identities[device], Wall(-HeadStart-d.offFor[device]), d.Draw("disk", device, 0))
 		if err != nil {
 			return nil, err
 		}

@@ -72,10 +72,10 @@ func (d *District) NewRecorder(dir, policy string, plain, live bool) (*Recorder,
 	return r, nil
 }
 
-// FirstWrites starts the history with a saved write of each existing item, which has this age at time 0.
+// FirstWrites starts the history with a saved write of each existing item, which is so much older at time 0 than the scenario says.
 func (r *Recorder) FirstWrites(age time.Duration) {
 	for _, row := range r.first {
-		row.Age = record.MsOf(age)
+		row.Age += record.MsOf(age)
 		r.Op(row)
 	}
 }

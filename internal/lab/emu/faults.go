@@ -45,8 +45,8 @@ func (p *part) newScripts(played []int) []*script {
 // remember notes a fault that acts on the process, and reports whether f is one.
 func (s *script) remember(f scenario.Fault) bool {
 	switch f.Kind {
-	case scenario.Kill, scenario.Start:
-		s.stopped, s.paused = f.Kind == scenario.Kill, false
+	case scenario.Kill, scenario.BeenOff, scenario.Start:
+		s.stopped, s.paused = f.Kind != scenario.Start, false
 	case scenario.Pause, scenario.Resume:
 		s.paused = f.Kind == scenario.Pause
 	default:
@@ -98,7 +98,7 @@ func (d *device) suffer(ctx context.Context, f scenario.Fault) (err error) {
 		return nil
 	}
 	switch f.Kind {
-	case scenario.Kill:
+	case scenario.Kill, scenario.BeenOff:
 		d.kill()
 	case scenario.Start:
 		err = d.start(ctx)

@@ -30,6 +30,7 @@ const (
 	Skew     FaultKind = "skew"
 
 	LowBattery FaultKind = "low-battery" // a running device is told that it has Arg seconds left
+	BeenOff    FaultKind = "been-off"    // at time 0, the device has been off for Arg seconds, and has the catalog of then
 )
 
 // The kinds of fault that only the simulator can play.
@@ -52,12 +53,12 @@ const (
 var (
 	processKinds = []FaultKind{Kill, Start, Pause, Resume, Mute, Unmute, Deafen, Undeafen, Wipe, Snapshot, Rollback, Skew, LowBattery}
 	linkKinds    = []FaultKind{Unlink, Relink}
-	faultKinds   = append(slices.Concat(processKinds, linkKinds), Crash, DiskFull, FailSync, SlowDisk, DiskOK, Damage, Lose, Deaf, Duplicate, Delay, Replay, AirOK, Become)
+	faultKinds   = append(slices.Concat(processKinds, linkKinds), BeenOff, Crash, DiskFull, FailSync, SlowDisk, DiskOK, Damage, Lose, Deaf, Duplicate, Delay, Replay, AirOK, Become)
 )
 
 // SimOnly reports whether the fault cannot be played on real processes.
 func (k FaultKind) SimOnly() bool {
-	return !slices.Contains(processKinds, k) && !slices.Contains(linkKinds, k)
+	return !slices.Contains(processKinds, k) && !slices.Contains(linkKinds, k) && k != BeenOff
 }
 
 // argLimit returns the number that the kind's Arg stays below, or 0 if it has none.
@@ -67,6 +68,8 @@ func (k FaultKind) argLimit(devices int) int {
 		return devices
 	case LowBattery:
 		return mobility.MaxSeconds
+	case BeenOff:
+		return maxPastSeconds
 	case Duplicate:
 		return 101
 	case Crash, SlowDisk, Damage, Lose, Delay, Replay:
@@ -81,7 +84,7 @@ type Fault struct {
 	Kind   FaultKind
 	Device int
 	Skew   time.Duration // for Skew: how far the wall clock is from true from now on
-	Arg    int64         // for LowBattery, and some of the simulator's kinds
+	Arg    int64         // for LowBattery, BeenOff, and some of the simulator's kinds
 }
 
 var errNoEffect = errors.New("it would change nothing")
@@ -102,7 +105,7 @@ func (d *deviceState) apply(kind FaultKind) error {
 		}
 		d.snapshotted = d.snapshotted || kind == Snapshot
 		return nil
-	case Kill:
+	case Kill, BeenOff:
 		d.stopped, d.crashing, d.paused = true, false, false
 	case Start:
 		d.stopped, d.crashing = false, false

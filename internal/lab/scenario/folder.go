@@ -117,14 +117,14 @@ func inRange(t *textfile.Table, names []string, column, count int) int {
 }
 
 func (s *Scenario) readItems(file *textfile.File) error {
-	const number, owner, name, size, x, y, exists, urgent = 0, 1, 2, 3, 4, 5, 6, 7
+	const number, owner, name, size, x, y, exists, urgent, edited, made = 0, 1, 2, 3, 4, 5, 6, 7, 8, 9
 	type fullName struct {
 		owner int
 		name  string
 	}
 	var lines []int // of each item; 0 for one not yet seen
 	named := map[fullName]int{}
-	t := textfile.NewTable(file, itemColumns, "x", "y", "urgent")
+	t := textfile.NewTable(file, itemColumns, "x", "y", "urgent", "edited_s", "made_s")
 	for t.Next() {
 		i := inRange(t, itemColumns, number, maxItems)
 		it := Item{
@@ -140,6 +140,7 @@ func (s *Scenario) readItems(file *textfile.File) error {
 		if it.Urgent = len(t.Cell(urgent)) > 0 && t.Bool(urgent); it.Urgent && it.Bytes > item.MaxUrgentBytes {
 			t.Failf("bytes is %d; an urgent item has at most %d", it.Bytes, item.MaxUrgentBytes)
 		}
+		it.Edited, it.Made = readPast(t, edited, made)
 		t.Check(item.CheckName(it.Name))
 		for len(lines) <= i {
 			lines, s.Items = append(lines, 0), append(s.Items, Item{})
@@ -222,6 +223,9 @@ func (s *Scenario) readFaults(file *textfile.File, warnings io.Writer) error {
 			f.Skew = time.Duration(math.Round(seconds*1000)) * time.Millisecond
 		} else if limit := f.Kind.argLimit(s.Devices()); limit > 0 {
 			f.Arg = int64(inRange(t, faultColumns, arg, limit))
+		}
+		if f.Kind == BeenOff && t.Check(nil) {
+			t.Check(s.checkBeenOff(f))
 		}
 		rows = append(rows, row{f, t.Line()})
 	}

@@ -38,7 +38,7 @@ func folderWith(t *testing.T, changes files) string {
 func TestLoadFolder(t *testing.T) {
 	s := mustLoad(t, folderWith(t, nil))
 	const ms = time.Millisecond
-	items := []Item{{1, "map", 12000, mobility.Point{X: 1.5, Y: 2}, true, true, false}, {Name: "a,b", Bytes: 10}}
+	items := []Item{{1, "map", 12000, mobility.Point{X: 1.5, Y: 2}, true, true, false, 0, 0}, {Name: "a,b", Bytes: 10}}
 	ops := []Op{{5 * ms, Read, 7, 0, 0, 0}, {1500 * ms, Write, 0, 0, 1, 10}, {2000 * ms, Delete, 1, 1, 0, 0}}
 	faults := []Fault{{10 * ms, Kill, 1, 0, 0}, {20 * ms, Wipe, 1, 0, 0}, {30 * ms, Start, 1, 0, 0}, {40 * ms, Skew, 0, -1500 * ms, 0}, {50 * ms, Deaf, 0, 0, 1}}
 	if got := allOps(t, s); !slices.Equal(s.Items, items) || !slices.Equal(got, ops) || !slices.Equal(s.Faults, faults) {
@@ -46,6 +46,20 @@ func TestLoadFolder(t *testing.T) {
 	}
 	if s.Radio.RangeM != 100 || s.Radio.BitsPerS != DefaultRadio().BitsPerS {
 		t.Errorf("radio %+v", s.Radio)
+	}
+}
+
+func TestAFolderKeepsItsPastWhenItIsWritten(t *testing.T) {
+	s, dir := mustLoad(t, folderWith(t, files{
+		itemsFile:  "item,owner,name,bytes,exists,edited_s,made_s\n0,1,map,12000,true,70,\n1,0,note,10,true,5,90\n",
+		faultsFile: "ms,fault,device,arg\n0,been-off,1,60\n30,start,1,\n",
+	})), t.TempDir()
+	if err := s.Write(dir); err != nil {
+		t.Fatal(err)
+	}
+	s = mustLoad(t, dir)
+	if saved, _ := s.Items[1].SavedBy(s.OffFor()[1]); saved != 90*time.Second || s.Items[0].Made != 70*time.Second {
+		t.Errorf("items %v, off for %v", s.Items, s.OffFor())
 	}
 }
 
@@ -92,6 +106,9 @@ func TestBadFoldersNameFileLineAndCause(t *testing.T) {
 		{faultsFile, "10,kill", "10,pause", "faults.csv:3: wipe of device 1: the device is running"},
 		{faultsFile, "wipe", "rollback", "faults.csv:3: rollback of device 1: there is no snapshot"},
 		{faultsFile, "-1.5", "", `faults.csv:5: arg is ""`},
+		{faultsFile, "10,kill,1,", "10,been-off,1,60", "faults.csv:2: been-off tells of the time before the run"},
+		{faultsFile, "10,kill,1,", "0,been-off,1,60", "faults.csv:2: device 1 cannot have saved item 0 while it was off"},
+		{itemsFile, "exists\n0,1,map,12000,1.5,2,true", "exists,edited_s,made_s\n0,1,map,12000,1.5,2,true,9,8", "items.csv:2: made_s is below edited_s"},
 	} {
 		_, err := Load(folderWith(t, files{c.file: strings.Replace(cleanFolder[c.file], c.old, c.new, 1)}))
 		if err == nil || !strings.Contains(err.Error(), c.want) {

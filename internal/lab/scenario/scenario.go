@@ -102,6 +102,8 @@ type Item struct {
 	Placed bool
 	Exists bool // saved before the run
 	Urgent bool // the run's writes mark it so
+	// How long before the run one that Exists was first and last saved.
+	Made, Edited time.Duration
 }
 
 // Place returns the place that the item is about, which may be unknown.

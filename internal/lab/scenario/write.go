@@ -30,7 +30,7 @@ const (
 var (
 	optionalFiles = []string{faultsFile, forecastsFile, linksFile, devicesFile}
 
-	itemColumns  = []string{"item", "owner", "name", "bytes", "x", "y", "exists", "urgent"}
+	itemColumns  = []string{"item", "owner", "name", "bytes", "x", "y", "exists", "urgent", "edited_s", "made_s"}
 	opColumns    = []string{"ms", "op", "client", "device", "item", "changed"}
 	faultColumns = []string{"ms", "fault", "device", "arg"}
 )
@@ -107,8 +107,10 @@ func (s *Scenario) writeSettings(w io.Writer) error {
 
 func (s *Scenario) writeItems(w io.Writer) error {
 	columns := len(itemColumns)
-	if !s.hasUrgentItems() { // as in the reference scenarios
-		columns--
+	if !s.hasPast() {
+		if columns -= 2; !s.hasUrgentItems() { // as in the reference scenarios
+			columns--
+		}
 	}
 	rows := [][]string{itemColumns[:columns]}
 	for i, it := range s.Items {
@@ -118,6 +120,7 @@ func (s *Scenario) writeItems(w io.Writer) error {
 		}
 		rows = append(rows, []string{
 			strconv.Itoa(i), strconv.Itoa(it.Owner), it.Name, strconv.Itoa(it.Bytes), x, y, strconv.FormatBool(it.Exists), strconv.FormatBool(it.Urgent),
+			formatFloat(it.Edited.Seconds()), formatFloat(it.Made.Seconds()),
 		}[:columns])
 	}
 	return csv.NewWriter(w).WriteAll(rows)

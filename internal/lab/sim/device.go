@@ -68,7 +68,7 @@ func (d *device) start() error {
 	d.starts++
 	clock := d.clock(s.Now())
 	node, err := core.Start(core.Config{
-		Identity: d.identity, Disk: d.disk, Template: s.Template(), Seed: s.Secret("node", d.index, d.starts),
+		Identity: d.identity, Disk: d.disk, Template: s.Template(d.index), Seed: s.Secret("node", d.index, d.starts),
 		BudgetBytes: s.Device(d.index).CopyBudgetBytes, NoRadio: d.noRadio, Links: s.expectedLinks(d.index), BitsPerSecond: s.Radio.BitsPerS, Policy: s.options.Policy, Plain: s.options.Plain,
 		InMemory: slices.Contains(s.options.InMemory, d.index), TableRows: s.options.TableRows,
 	}, clock)

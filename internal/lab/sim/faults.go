@@ -21,7 +21,7 @@ var errPowerLoss = errors.New("the power failed")
 func (s *Sim) Inject(f scenario.Fault) {
 	d := s.devices[f.Device]
 	switch f.Kind {
-	case scenario.Kill:
+	case scenario.Kill, scenario.BeenOff:
 		s.kill(d)
 	case scenario.Start:
 		s.restart(d)
