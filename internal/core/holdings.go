@@ -52,7 +52,7 @@ func (n *Node) holding(i store.Index) Holding {
 		return Holding{}
 	case e.Deleted:
 		h.Version, h.Pinned = e.Version, h.Pinned && held.Version == e.Version
-		if h.Pinned && n.keeper.Withholds(held) || !h.Pinned && n.doubts(i) { // a read of it is refused, as of any version
+		if n.doubts(i) { // a read of it is refused, as of any version
 			h.State = Withheld
 		}
 	case !holds, n.chunks.Lacks(held):
@@ -61,7 +61,7 @@ func (n *Node) holding(i store.Index) Holding {
 		h.State = Retired
 	case n.withholds(i):
 		return Holding{}
-	case n.keeper.Withholds(held):
+	case n.doubts(i):
 		h.State = Withheld
 	}
 	return h

@@ -64,3 +64,9 @@ About 8 MB of new backups were listed in the 45 s before that rush, so its items
 That is now [bug 922](922-wiped-owners-wait.md).
 
 **Test.** `TestAStartingDeviceLooksBeyondAStaleMateBesideAHiddenSender` failed on 20 seeds of 20, and passed on 60 of 60 with that fix. It now also [demands the edit](../changed-tests.md#review-of-918b48be-to-5cf12010). `TestAHastyReadLooksBeyondAStaleMateBesideAHiddenSender` waits 2 s, and `TestAFloorOfZeroLooksBeyondAStaleMateBesideAHiddenSender` sends `min=0`. `TestPromises` applies all three rules, and no mark covers them.
+
+## The third rule
+
+Two of the three have been reproduced and fixed above, so the "one unexplained answer" is `repeat-forgotten`. Its record is gone, and the code that gave it was replaced by [the new order](../order.md). **Struck**, on this evidence, which is no proof:
+
+`TestARepeatBesideItsBackupIsNeverANewWriteAfterALostDisk` draws the conditions of that rule: crews of 3 to 8, the sizes of the old failures (600 bytes, 9 KB and 139 KB), a wipe or a rollback, up to 30% more loss, and a repeat from 0 to 32 s after the start. In 2,000 rounds every repeat got its first version. The black box had tried the rule 19 times since.

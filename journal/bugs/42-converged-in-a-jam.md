@@ -43,3 +43,9 @@ That does not reproduce the fault, so it shows no fix. The plan of 640 devices w
 
 **The jam's end, traced** (R3.4). In that test the 216 devices with whole disks have the same mass 30 to 50 s after the load. The 40 wiped ones get their 16,896 names at under 500 a second, and take 50 to 90 s. The rest stay in doubt through quotes that they cannot explain, with no gap of their own that counts.
 We tried three changes together for a jam: no fill gives way, acquittals are not cut, and a quoted device sends its longest digest. 254 devices were then still behind, against 256, in one run each. None was kept. One speaker for all laggards was not built.
+
+## The report of a pin in doubt
+
+**Fixed.** `core/holdings.go` reported a pin as served whenever it might be sent as a last copy, though every read passes `mayAnswer`, which refuses whatever is in doubt. It now goes by the same test as reads do.
+The checker is unchanged. It still flags a read that gets such a version, and the version's arrival at another device, so the three stories in which a last copy is really sent expect what they did.
+Two in which nothing was sent or served no longer excuse a breach: `TestAnOwnerVouchesForNoVersionThatItsUnconfirmedWriteMayHaveReplaced` and `TestAnOwnerInDoubtServesNoEarlierItemUntilItHasItsHoldersNews`. Both fail without the fix.

@@ -126,7 +126,7 @@ const (
 	Retired                   // it has the bytes and knows of a newer version
 	Evicted                   // the bytes made room for others
 	Dropped                   // the bytes were deleted, displaced or damaged
-	Withheld                  // it keeps them pinned, but neither serves nor sends them while it lacks news. Nor does it serve such a deletion
+	Withheld                  // it keeps them pinned, but lacks news, and so serves neither them nor such a deletion. It sends only what may be a last copy
 )
 
 var stateNames = []string{"", "serving", "retired", "evicted", "dropped", "withheld"}

@@ -326,7 +326,6 @@ func TestAnOwnerInDoubtServesNoEarlierItemUntilItHasItsHoldersNews(t *testing.T)
 	edit := s.Save(owner, note)
 	s.Play(owner, scenario.Kill, scenario.Rollback)
 	s.Play(backup, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
-	s.MayBreak("converged/still-serving", lastCopyInDoubt, owner).Exactly(1)
 	s.MayBreak("survives/late-repair", "all of the backup's custody messages are lost, on a link that counts as good", backup).Exactly(1)
 	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == backup && s.bringsNews(frame) }
 	s.Play(owner, scenario.Start)

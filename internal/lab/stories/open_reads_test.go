@@ -11,8 +11,8 @@ import (
 	"example.com/cairn/internal/testing/longtest"
 )
 
-// lastCopyInDoubt is an exception that the checker cannot see, since one report stands for both serving and sending.
-const lastCopyInDoubt = "what may be a last copy stays on offer to a new backup, though reads of it are refused"
+// lastCopyInDoubt is an exception that the checker cannot see, since it does not know what a device knows of its partner.
+const lastCopyInDoubt = "what may be a last copy goes to a new backup, though reads of it are refused"
 
 // The backup cannot tell that its version is outdated, and it may be the last copy.
 func TestALastCopyThatIsRepairedInDoubtIsNeverServedAndGoesWithTheNews(t *testing.T) {

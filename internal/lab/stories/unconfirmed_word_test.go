@@ -16,7 +16,6 @@ func TestAnOwnerVouchesForNoVersionThatItsUnconfirmedWriteMayHaveReplaced(t *tes
 	s := begin(t, crew(3, 3000))
 	old := s.Get(colleague, note).Version
 	saved := false
-	s.MayBreak("converged/still-serving", lastCopyInDoubt, owner).Exactly(1)
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		_, messages := s.open(frame.Bytes)
 		for kind := range wire.Messages(messages) {
