@@ -1,7 +1,6 @@
 package stories
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -30,36 +29,6 @@ func (s story) backupsOn(devices ...int) (count int) {
 		count += s.Status(device).Backups
 	}
 	return count
-}
-
-func (s story) awaitFourHolders(item int) {
-	s.T.Helper()
-	s.Within(3*time.Minute, "it has four holders", func() bool { return len(s.pinnedOn(item)) == 4 })
-}
-
-// pinnedOn returns the devices whose disks have an item's highest version pinned.
-func (s story) pinnedOn(item int) (devices []int) {
-	all := upTo(0, s.Devices())
-	highest := slices.Max(append(s.pinsOn(item, all...), 0))
-	return slices.DeleteFunc(all, func(device int) bool { return !slices.Contains(s.pinsOn(item, device), highest) })
-}
-
-func TestAWriteGetsFourHoldersFromTheSameBroadcast(t *testing.T) {
-	t.Parallel()
-	const bytes = 200_000
-	s := beginUnder(t, "lru", unwritten(crew(4, bytes))) // so that nothing is fetched ahead
-	s.RunFor(time.Minute)
-	for _, changed := range []int{bytes, 100, bytes} {
-		write := s.Write(owner, owner, note, changed)
-		if sent := s.airOver(10 * time.Second)["data"]; int(sent) > changed*5/4+5000 {
-			t.Errorf("a write of %d bytes took %d of the air", changed, sent)
-		}
-		saved := s.Expect(write, record.Saved)
-		if pins := s.backupsOn(backup, colleague, newcomer); pins != 3 || len(s.Holders(note, saved.Version)) < 4 {
-			t.Fatalf("it has %d backups, and is on devices %v", pins, s.Holders(note, saved.Version))
-		}
-	}
-	s.EndTogether()
 }
 
 func TestAVersionOutlivesTwoDisksThatAreLostTogether(t *testing.T) {

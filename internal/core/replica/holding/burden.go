@@ -26,17 +26,18 @@ const (
 // burdens knows what the loss of each disk nearby would take to repair, and how likely that is.
 type burdens struct {
 	*Device
-	shelf      *Shelf
-	told       map[item.DeviceID]burden
-	atHome     Amount                          // versions that it answers for, and that no other crew is known to keep
-	beacons    int                             // sent
-	toldFree   int64                           // the room for repairs that they last told
-	endsAt     time.Duration                   // this device's, see Holder.EndsAt
-	placedAt   map[item.DeviceID]time.Duration // when each was last overheard to find a holder for a version that is here
-	lowSince   time.Duration                   // when it last counted as sound
-	leaving    func() bool                     // it may soon be switched off, or cannot keep what it is given
-	shiftEnds  bool                            // see shift.go
-	reliefFrom time.Duration                   // those that have started later will outlast it
+	shelf       *Shelf
+	told        map[item.DeviceID]burden
+	atHome      Amount                          // versions that it answers for, and that no other crew is known to keep
+	beacons     int                             // sent
+	toldFree    int64                           // the room for repairs that they last told
+	endsAt      time.Duration                   // this device's, see Holder.EndsAt
+	placedAt    map[item.DeviceID]time.Duration // when each was last overheard to find a holder for a version that is here
+	lowSince    time.Duration                   // when it last counted as sound
+	leaving     func() bool                     // it may soon be switched off, or cannot keep what it is given
+	crewIsRoomy bool                            // see watchRoom
+	shiftEnds   bool                            // see shift.go
+	reliefFrom  time.Duration                   // those that have started later will outlast it
 }
 
 // burden is what a neighbour's latest beacon said of its disk.

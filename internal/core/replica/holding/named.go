@@ -32,7 +32,7 @@ func (pl *Placer) nameMembers(p *Placement) {
 		return
 	case p.Motive == ForWrite:
 		b = pl.HeldOf(p.Key) // whose holders have the base of an edit
-	case p.Motive != forSafety && p.Motive != forThird, p.need.Free(), !pl.shelf.stays():
+	case p.Motive != forSafety && p.Motive != forThird, p.need.Free(), p.ifHeard, !pl.shelf.stays():
 		return
 	default:
 		lacking = pl.shelf.lacking(b) - 1
@@ -79,10 +79,16 @@ func readNamed(r *wire.Reader) (members []item.DeviceID, key item.Key, size int)
 	return members, key, size
 }
 
-// noteNamed follows a transfer that has ended.
+// noteNamed follows a placement that has ended. Each named member is offered a version once.
 func (pl *Placer) noteNamed(p *Placement) {
-	if b, here := pl.Store.Body(p.body.Index, p.body.Version); here && len(p.named) > 0 {
-		pl.shelf.record(b).named = naming{p.named, p.token, pl.Now + offerLapse}
+	b, _ := pl.Store.Body(p.body.Index, p.body.Version)
+	if b.Role != store.Pinned {
+		return
+	}
+	if named := &pl.shelf.record(b).named; len(p.named) > 0 {
+		*named = naming{p.named, p.token, pl.Now + offerLapse}
+	} else {
+		named.members = slices.DeleteFunc(named.members, func(id item.DeviceID) bool { return slices.Contains(p.tried, id) })
 	}
 }
 
@@ -96,12 +102,8 @@ func (s *Shelf) awaitingOffer(b store.Body) []item.DeviceID {
 
 // takeTicket lets a top-up skip the asking, if its peer has been named. A peer that has missed that does not know the ticket, and is then asked.
 func (pl *Placer) takeTicket(p *Placement) {
-	if p.Motive != forThird || !slices.Contains(pl.shelf.awaitingOffer(p.body), p.peer) {
-		return
-	}
-	named := &pl.shelf.record(p.body).named
-	if named.members = Without(named.members, p.peer); p.ifHeard {
-		p.Ticket = named.ticket
+	if p.ifHeard && slices.Contains(pl.shelf.awaitingOffer(p.body), p.peer) {
+		p.Ticket = pl.shelf.record(p.body).named.ticket
 		pl.startClock(p)
 	}
 }

@@ -16,6 +16,9 @@ const WriteWithin = RepairWithin / 3
 // At 5 it left large versions at home (journal/failing-together.md).
 const fairReads = 40
 
+// A top-up within freshFor of its write is worth freshReads. It completes that write, which went as a delta that the named members had no base for.
+const freshFor, freshReads = 15 * time.Second, 10 * fairReads
+
 // leastRisk is the lowest that does not sit out while the air is busy.
 const leastRisk = 6 * time.Second
 
@@ -48,6 +51,8 @@ func (h *Holder) Placings() iter.Seq[Placing] {
 				placing.Write, placing.Since, placing.By = true, p.Began, p.Began+WriteWithin
 			} else if p.need.Pace == aim.Soon {
 				placing.Risk, placing.Since, placing.By = max(p.need.Race, leastRisk), p.Began, p.Began // the loss may show at any moment
+			} else if p.need.Pace == aim.Fair && h.Now < h.Store.Entry(b.Index).SavedAt+freshFor {
+				placing.Reads = freshReads
 			} else if p.need.Pace == aim.Fair {
 				placing.Reads = fairReads
 			} else if p.Motive == forThird {

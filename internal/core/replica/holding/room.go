@@ -45,20 +45,19 @@ func (s *Shelf) firmBytes(limit int64) int64 {
 	return backups
 }
 
-// roomForThirds leaves writes so much that thirds seldom have to give way.
+// roomForThirds leaves writes so much that thirds seldom have to give way. Those of the own crew take none from another's, which has no pin abroad yet.
 func (s *Shelf) roomForThirds(abroad bool) int64 {
 	_, thirds := s.pinnedBytes()
-	room := min(s.roomForCopies()-thirds, s.Host.SpareRoom(), s.Store.Room())
-	if !abroad {
-		return room
-	}
-	left := s.budget / abroadPart
-	for _, b := range s.Bodies() {
-		if s.isThird(b) && s.isAbroad(b.Partner) {
-			left -= int64(b.Bytes)
+	share := s.roomForCopies()
+	if abroad {
+		share, thirds = min(share, s.budget/abroadPart), 0
+		for _, b := range s.Bodies() {
+			if s.isThird(b) && s.isAbroad(b.Partner) {
+				thirds += int64(b.Bytes)
+			}
 		}
 	}
-	return min(room, left)
+	return min(share-thirds, s.Host.SpareRoom(), s.Store.Room())
 }
 
 // makeRoom lets saved data of this size fit the budget, at the cost of copies, and then of thirds.

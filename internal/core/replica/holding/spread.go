@@ -120,6 +120,7 @@ func (s *spread) review() {
 		s.burdens.lowSince = s.Now
 	}
 	s.findStrangers()
+	s.burdens.watchRoom(s.peers)
 	s.members = slices.DeleteFunc(slices.Clone(s.peers), func(peer Peer) bool { return !s.placer.mayTopUp(peer, aim.Safe) || s.placer.isShort(peer.ID) })
 	s.watchFellows()
 	s.shelf.checkForLowPartners()
@@ -152,10 +153,10 @@ func (s *spread) begin(jobs []job) {
 	loads := map[attempt]float64{} // by kind of step, since thousands may wait for the same places
 	for _, j := range jobs {
 		_, resting := s.resting[s.attemptAt(j.Body, j.Need)]
-		if resting || s.Now < s.surveys.findings[s.idOf(j.Body)].waitUntil {
+		if resting && len(s.shelf.awaitingOffer(j.Body)) == 0 || s.Now < s.surveys.findings[s.idOf(j.Body)].waitUntil {
 			continue
 		}
-		kind := attempt{Step: j.Step, Pace: j.Pace, free: j.Free()}
+		kind := attempt{Step: j.Step, Pace: j.Pace, free: j.Free(), abroad: j.Abroad}
 		if _, known := loads[kind]; !known {
 			loads[kind] = s.load(j.Need)
 		}
@@ -240,7 +241,7 @@ func (s *spread) load(n aim.Need) float64 {
 		if open++; p.Size > wire.MaxMessageBytes {
 			open += maxOpenPerSender/maxOpenLarge - 1
 		}
-		if p.need.Pace < n.Pace || n.Free() && !p.need.Free() || s.needsNoAir(p) {
+		if p.need.Pace < n.Pace || p.need.Abroad && !n.Abroad && n.Pace == aim.Fair || n.Free() && !p.need.Free() || s.needsNoAir(p) {
 			continue
 		}
 		if p.Size <= wire.MaxMessageBytes {
@@ -452,7 +453,7 @@ func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
 		if s.shelf.Bound(b) {
 			s.noteHolder(b, by, p.countedOn)
 		}
-		if p.need.Pace == aim.Fair && !p.need.Free() {
+		if p.need.Pace == aim.Fair && !p.need.Free() && !p.ifHeard {
 			s.fairAt = max(s.fairAt, s.Now-fairCredit) + s.airtime(p.Size)*fairPart*time.Duration(len(s.peers)+1)
 		}
 		p.Offered = Without(p.Offered, by) // it has lost no race
@@ -507,7 +508,9 @@ func (s *spread) giveUp(p *Placement) {
 		s.abroadAt = s.After(abroadRest)
 	}
 	if s.end(p); p.Motive != forThird || p.need.Step == aim.Third {
-		s.resting[s.attemptAt(p.body, p.need)] = s.Now + rest
+		failed := s.attemptAt(p.body, p.need)
+		failed.free = failed.free || p.ifHeard
+		s.resting[failed] = s.Now + rest
 	}
 }
 

@@ -21,7 +21,20 @@ func (s *Shelf) isRoomy() bool { return s.roomForThirds(false) > int64(copyShare
 
 // mayTopUp reports whether a neighbour would do as one more holder of a version that lacks so many, and is in no haste.
 func (pl *Placer) mayTopUp(peer Peer, lacking int) bool {
-	return peer.Member && peer.Quality >= GoodLink && (lacking > 1 || pl.burdens.told[peer.ID].roomy)
+	return peer.Member && peer.Quality >= GoodLink && (lacking > 1 || pl.burdens.crewIsRoomy && pl.burdens.told[peer.ID].roomy)
+}
+
+// watchRoom notes whether most members are roomy. If few are, the crew needs their room too for the versions that have no third.
+func (bs *burdens) watchRoom(peers []Peer) {
+	lead := 0
+	for _, peer := range peers {
+		if peer.Member && bs.told[peer.ID].roomy {
+			lead++
+		} else if peer.Member {
+			lead--
+		}
+	}
+	bs.crewIsRoomy = lead >= 0
 }
 
 // lacking counts the holders that a body needs to be safe.

@@ -95,6 +95,8 @@ func (s *spread) need(b store.Body) aim.Need {
 	if need.Step == aim.Third && s.shelf.current(b) && (len(s.shelf.awaitingOffer(b)) > 0 || s.isCopied(b)) {
 		v.Air = 0
 		return aim.Of(v)
+	} else if need.Pace == aim.Fair && !need.AtRisk && !need.Free() && s.Now < s.fairAt {
+		need.Pace = aim.Idle // this device has had its share
 	}
 	return need
 }

@@ -91,7 +91,7 @@ func (s *Scheduler) RepairGrade(now, by time.Duration) Grade {
 	return dueRepair + Grade(min(max(steps, 0), time.Duration(News-1-dueRepair)))
 }
 
-// PrecautionGrade puts first the silent device whose loss would take most air.
+// PrecautionGrade puts first the version that is at most risk for its size.
 func PrecautionGrade(risk time.Duration) Grade {
 	const riskPerGrade = 6 * time.Second
 	return Regain + Grade(min(risk/riskPerGrade, time.Duration(Starved-1-Regain)))

@@ -57,7 +57,7 @@ func (t *told) standing(now time.Duration) iter.Seq[*heardNeed] {
 
 // reserved returns until when bulk of a grade leaves the air to needs that are behind, which go one after another.
 // What has a deadline itself yields only to pieces that it hears, since room made from afar is often left empty.
-// A precaution yields to one for a much heavier disk: most silences are no loss, and only a heavy one makes a late repair.
+// A precaution yields only to one that is at much more risk.
 func (s *Scheduler) reserved(now time.Duration, grade Grade) (until time.Duration) {
 	if until = wire.LongAgo; grade >= dueRepair {
 		return until
