@@ -26,7 +26,6 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		{Search{Order: true}, 71003273, 1504, "survives/needless-conflict"},
 		{Search{Order: true}, 71006093, 1504, "survives/needless-conflict"},
 		{Search{Wide: true, Holders: true}, 74200341, 1506, "survives/unsafe-handover"},
-		{Search{Wide: true, Holders: true}, 74200841, 1506, "saved/pin-not-synced"},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			judge := knownbug.Expect(t, c.bug, "^"+c.rule+" ")

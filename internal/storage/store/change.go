@@ -55,6 +55,7 @@ type backlog struct {
 	looseNames bool       // a file was removed or renamed since the folder was last synced
 	litter     []string   // files that are still to be removed
 	misnamed   []renaming // files still named for a role that they failed to take
+	unpinned   []bodyID   // those whose files a crash could leave as copies, until their old names are synced
 	mendDue    bool
 }
 
@@ -111,6 +112,9 @@ func (s *Store) OnDisk(i Index, version item.Version) (Body, bool) {
 		} else if c.is.id() == id {
 			body, there = Body{}, false
 		}
+	}
+	if slices.Contains(s.unpinned, id) {
+		body.Role = Copy
 	}
 	return body, there
 }
@@ -181,6 +185,9 @@ func (s *Store) restore(c, removal *change) {
 	// higher version had been served and evicted in between.
 	if s.mendDue = true; c.from != "" {
 		s.misnamed = append(s.misnamed, renaming{c.is.id(), c.is.file, c.from})
+		if c.is.Role == Copy && !slices.Contains(s.unpinned, c.is.id()) {
+			s.unpinned = append(s.unpinned, c.is.id())
+		}
 	} else {
 		s.litter = append(s.litter, c.is.file)
 	}

@@ -137,6 +137,7 @@ func (s *Store) finish(b *Batch) error {
 	s.flushes.ended = max(s.flushes.ended, b.upTo)
 	if b.tidied && !s.looseNames && len(s.litter)+len(s.misnamed) == 0 {
 		s.forgetUnlinked()
+		s.unpinned = nil
 	}
 	s.noteHealth(b, err)
 	s.finishScrub(b)
