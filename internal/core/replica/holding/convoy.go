@@ -22,6 +22,16 @@ func IsSmall(size int) bool { return size <= item.MaxHeadBytes+wire.MaxMessageBy
 
 func (v *reservation) isSmallWrite() bool { return v.motive == ForWrite && IsSmall(v.size) }
 
+// writes counts this device's that are under way.
+func (pl *Placer) writes() (count int) {
+	for _, p := range pl.active {
+		if p.Motive == ForWrite && p.Awaited {
+			count++
+		}
+	}
+	return count
+}
+
 // convoy is the versions that have come, and are yet to be stored.
 type convoy struct {
 	versions []cameFor

@@ -75,6 +75,7 @@ type spread struct {
 	abroadAt   time.Duration             // when another crew may next be tried
 	fairAt     time.Duration             // when the last transfer at that pace has been paid for
 	taken      bool                      // repairs and writes had all the air at the last review. What little they leave is then for reads
+	bursts     bool                      // this device had many writes under way at the last review
 	settled    bool                      // see Holder.HandedOver
 }
 
@@ -130,6 +131,7 @@ func (s *spread) review() {
 	if s.taken = channel == Taken; channel != Spare {
 		s.busyAt = s.Now
 	}
+	s.bursts = s.placer.writes() >= convoyFollowers
 	s.reconsider(channel)
 	jobs := s.jobs()
 	s.measureBacklog(jobs)
@@ -209,6 +211,8 @@ func (s *spread) waits(j job, channel Channel) bool {
 	case j.Step != aim.Third:
 		return false
 	case j.Abroad && s.Now < s.abroadAt, j.Pace == aim.Fair && !j.Free() && s.Now < s.fairAt, s.Store.Writing(j.Index), channel == Jammed || s.Host.Twin() || s.handover.spares(j) || s.Now < s.StartedAt+claimsWithin && j.Pace < aim.Soon && !named:
+		return true
+	case s.bursts && !j.AtRisk && IsSmall(j.Bytes): // their handshakes would take more air than the writes do
 		return true
 	case j.Pace == aim.Soon && !j.Free(), named: // what those have overheard is soon gone
 		return false
