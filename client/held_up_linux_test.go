@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -79,9 +80,11 @@ func holdPastACorrection(t testing.TB, through func(holdingProxy) http.RoundTrip
 		time.Sleep(3 * time.Second)
 		must(direct.Put(t.Context(), "note", []byte("2 trapped"), patient))
 	})}}))
-	must(held.Put(t.Context(), "note", []byte("empty"), patient))
-	if listed := must(direct.Entry(t.Context(), "ada", "note")); !listed.Conflict {
-		t.Errorf("the correction is erased: %+v", listed)
+	// A slow look counts in its date, which may then show that it is the earlier.
+	_, err := held.Put(t.Context(), "note", []byte("empty"), patient)
+	got := must(direct.Get(t.Context(), "ada", "note", client.ReadOptions{}))
+	if stands := errors.Is(err, client.ErrUnconfirmed) && string(got.Body) == "2 trapped"; !stands && (err != nil || !got.Conflict) {
+		t.Errorf("it ends in %v, and the correction is erased: %+v", err, got)
 	}
 }
 

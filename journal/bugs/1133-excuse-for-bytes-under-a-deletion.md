@@ -1,5 +1,7 @@
 # 1133. After a lost disk, a deletion with no base leaves the last body
 
+**Ended** by [named bases](../named-bases.md): a write that names the last version is no conflict, whatever its owner has forgotten, and one that names nothing gets 428. What follows is the history of the earlier fixes, whose code and marks are gone.
+
 **Fixed for deletions, and in part for edits.** **Found** by a model reading the checks: `not-erased` had been given an excuse for this, after seed 1890 had failed. That excuse is gone.
 
 **Showed** when an owner that had lost its disk got a first try with its own key and no base. That was saved as a conflict, so the last body stayed and readers were told.

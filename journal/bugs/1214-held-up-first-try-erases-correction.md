@@ -1,5 +1,7 @@
 # 1214. A first try that a link or proxy has held up erases a later correction
 
+**Fixed** by [named bases](../named-bases.md): a write whose base lacks the latest keeps that as a conflict, however short the delay. What follows is the history of the earlier fixes, whose code and marks are gone.
+
 **Found** by a model reading what [257](257-late-first-try.md) had left.
 
 **Showed** in the test below: the try arrived 5 s after a correction, and went over it.

@@ -1,5 +1,7 @@
 # 1215. After a lost disk, a resent first try from far back erases the latest edit
 
+**Fixed** by [named bases](../named-bases.md): a key with no base gets 428 over an item that exists, and an old base erases nothing. What follows is the history of the earlier fixes, whose code and marks are gone.
+
 **Found** by a model reading the manual's limits.
 
 **Showed** in the test below, for a write with 1,200 edits after it, and for the ninth-last refused one.

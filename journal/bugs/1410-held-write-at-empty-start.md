@@ -1,5 +1,7 @@
 # 1410. A held-up write erases a correction if its owner has just started on an empty or old disk
 
+The times that this fix relied on are gone. [Named bases](../named-bases.md) now keep the correction.
+
 **Found** by a model testing the fix of [1214](1214-held-up-first-try-erases-correction.md) from outside.
 
 **Showed** on real nodes, 4 times in 4. A write with `Cairn-Sent-Over` and `Cairn-Tip-Ms` reached the owner before that had caught up. The saved correction was gone everywhere, with no conflict. Sent 8 s after the start, the same requests made conflicts.

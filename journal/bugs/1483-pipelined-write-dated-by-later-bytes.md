@@ -1,5 +1,7 @@
 # 1483. A pipelined write took the date of a later request, and erased a correction
 
+**What was left is ended** by [named bases](../named-bases.md): `Cairn-Time-Ms` is ignored, so the burst makes no conflict, and its test is no longer marked.
+
 **Fixed.** **Found** by a model testing the order of writes from outside.
 
 **Showed** with no fault. One connection sent a photo, a note at once, and another item 7 s later. Meanwhile the note was corrected on a second connection. The first note then erased that, and its age was 7 s short.

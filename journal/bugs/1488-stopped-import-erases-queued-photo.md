@@ -10,4 +10,5 @@
 
 **Test.** `TestAStoppedImportLeavesTheChunksOfAQueuedPhoto` failed before. The tester's script holds.
 
-**Not tried.** A start that must leave queued writes in an earlier outbox folder claims none of their chunks either.
+**A start had the same fault,** if it had to leave queued writes in an earlier outbox folder, or could not read one's file. Their chunks went after ten minutes, or at once under a deleted name, so a write that was readable again after fsck had no body.
+Such a start now claims, for that run, the own chunks that nothing names. Erasing none, as the tool does, would keep deleted photos on the disk for as long as the folder is damaged. `TestAStartKeepsTheChunksThatAnUnreadableQueuedWriteMayName` has both cases, and shows the erasing without a claim.

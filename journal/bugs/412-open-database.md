@@ -15,6 +15,6 @@ which a reader's SQLite then applied to the newer database.
 **Fix.** A database is known by its content, and found behind a link or the standard input. It is refused while its `-wal` or `-journal` holds anything.
 A folder's `put` never saves those files, or `-shm`. Any file whose size or time changes while it is read is refused too.
 
-**Not covered.** A pipe hides the file from `put`, and the page and the API get only bytes.
+**Not covered.** A pipe hides the file from `put`, and the page and the API get only bytes. [Bug 1610](1610-open-database-by-pipe.md) covers those.
 
 **Test.** `as_saved.txtar` in `cmd/cairn`. The change during a read has no test.

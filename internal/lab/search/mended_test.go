@@ -12,6 +12,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, s := range []Search{
 		{First: 52202551, Order: true}, // bug 1331
 		{First: 53008800, Wide: true},  // bug 1332
+		{First: 711, Wide: true},       // a base stood for a write that a crash took before its receipt was synced
 		{First: 1752},                  // bug 1382
 		{First: 51008882, Wide: true},  // an older version arrives just as a start pins a pending one
 		{First: 54200246, Chain: true}, // a deletion replaces a write that is pending on an image
@@ -19,6 +20,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{First: 54200757, Chain: true}, // bug 1333
 		{First: 1890},                  // bug 1133
 		{First: 54202008, Chain: true}, // bug 1133
+		{First: 54405092, Chain: true}, // bug 1133
 		{First: 54407741, Chain: true}, // bug 1412
 		{First: 65018015, Order: true}, // bug 1413
 		{First: 65018843, Order: true}, // bug 1414

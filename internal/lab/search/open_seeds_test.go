@@ -11,14 +11,12 @@ import (
 // A change to the node may redraw these, so a pass proves no fix.
 func TestSeedsOfOpenBugs(t *testing.T) {
 	longtest.Slow(t)
-	chain := Search{Chain: true}
 	for _, c := range []struct {
 		Search
 		seed uint64
 		bug  int
 		rule string
 	}{
-		{chain, 54405092, 1133, "converged/not-erased"},
 		{Search{Order: true}, 69017769, 1394, "survives/latest-not-on-top"},
 		{Search{Order: true}, 70010705, 1394, "survives/latest-not-on-top"},
 		{Search{Order: true}, 70004809, 1048, "converged/unreadable-at-end .*: answered no-room"},

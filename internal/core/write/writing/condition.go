@@ -122,7 +122,9 @@ func (wr *Writer) Tip(name string) item.Version {
 	key := wr.keyOfName(name)
 	number := wr.Highest(key)
 	for _, w := range wr.queues[key] {
-		number = max(number, cmp.Or(w.version, w.ticket.Ceiling()))
+		if noted, _ := wr.Store.Flushed(w.noting); noted || w.queued || w.escaped { // or a crash would leave a base that stands for nothing
+			number = max(number, cmp.Or(w.version, w.ticket.Ceiling()))
+		}
 	}
 	return number
 }

@@ -180,7 +180,7 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 	}
 	known.noteBase(r, before.Seq == 0)
 	if wr.receipts.put(known); known.ticket != before && r.IdempotencyKey != "" {
-		wr.Store.Flush() // now, since it may wait for long, and after a crash nothing else need show that it is old
+		known.noting = wr.Store.Flush() // now, since it may wait for long, and after a crash nothing else need show that it is old
 	}
 	if w := wr.byName[known.name]; w != nil && w.sealed == nil && known.ticket != before {
 		rest := slices.DeleteFunc(slices.Clone(wr.queues[w.key]), func(other *write) bool { return other == w })

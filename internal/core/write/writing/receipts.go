@@ -65,7 +65,8 @@ type receipt struct {
 	settles    []item.Version // the conflicts that the owner knew of when it met the write as new
 
 	lastBefore order.Ticket // what its ticket was drawn above. It is not noted on the disk
-	counted    bool         // in receipts.tickets. Nor is this
+	noting     store.Ticket // the flush of that ticket, in this run
+	counted    bool         // in receipts.tickets. Nor are these
 }
 
 // receipts are durable. The maps may lack those of earlier releases.
