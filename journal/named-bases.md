@@ -48,7 +48,7 @@ The product's code is 368 lines shorter (257 added, 625 removed), and an edit's 
 
 Writers that race, or pipeline keyed edits over one base, now leave conflicts. Those count as backups, so [bug 1048](bugs/1048-read-without-room.md), a read that lacks room, comes more often where budgets are tiny.
 
-SEARCH
+In 1,600 seeds of `lab search --order`, two failed so, where the last release had one failure of another kind.
 
 The checker has a new rule, `erased-unnamed`, with a planted bug.
 
