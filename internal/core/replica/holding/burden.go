@@ -51,7 +51,7 @@ type burden struct {
 	free       int64  // for repairs, rounded down
 	roomAbroad int64  // for other crews' versions
 	roomy      bool   // see Shelf.isRoomy
-	keepsAfar  bool   // it has told by a link that it keeps backups, and what is free
+	keeps      bool   // it has told what is free, and keeps backups
 	low        bool
 	leaving    bool          // as in burdens
 	endsAt     time.Duration // if it is low
@@ -83,6 +83,9 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 		WriteFlag(w, h.Shelf.isRoomy())
 		bs.toldFree = h.Shelf.roomForRepairs()
 		w.Uint(uint64(min(bs.toldFree/roomUnit, maxTold)))
+		if !h.Shelf.keepsBackups() { // which is rare, so the others save the byte
+			WriteFlag(w, false)
+		}
 	}
 }
 
@@ -92,11 +95,12 @@ func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Dur
 	pinned := burdenUnit * int(r.Uint(1<<20))
 	was, known := bs.told[from]
 	b := burden{pinned: pinned - h.Shelf.sharedBytes()[from], shared: h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now, saidAt: h.Now}
-	if b.atHome, b.room, b.free, b.roomAbroad, b.roomy, b.startedAt = was.atHome, was.room, was.free, was.roomAbroad, was.roomy, was.startedAt; r.More() {
+	if b.atHome, b.room, b.free, b.roomAbroad, b.roomy, b.keeps, b.startedAt = was.atHome, was.room, was.free, was.roomAbroad, was.roomy, was.keeps, was.startedAt; r.More() {
 		b.readEnd(r, h.Now)
 		b.atHome, b.room = Amount{int(r.Uint(maxTold)), atHomeUnit * int64(r.Uint(maxTold))}, roomUnit*int64(r.Uint(maxTold))
 		b.roomAbroad, b.startedAt = roomUnit*int64(r.Uint(maxTold)), h.Now-runningUnit*time.Duration(r.Uint(longestRun))
 		b.leaving, b.roomy, b.free = ReadFlag(r), ReadFlag(r), roomUnit*int64(r.Uint(maxTold))
+		b.keeps = !r.More() || ReadFlag(r)
 	}
 	if !r.OK() {
 		return

@@ -46,7 +46,7 @@ func (h *Holder) hearFarWord(m *Heard) {
 	}
 	b.readEnd(&m.Reader, h.Now)
 	if b.leaving, b.saidAt = ReadFlag(&m.Reader), h.Now; m.More() {
-		b.keepsAfar, b.free, b.shared = ReadFlag(&m.Reader), roomUnit*int64(m.Uint(maxTold)), h.Shelf.sharedBytes()[m.From]
+		b.keeps, b.free, b.shared = ReadFlag(&m.Reader), roomUnit*int64(m.Uint(maxTold)), h.Shelf.sharedBytes()[m.From]
 	}
 	if m.OK() {
 		h.noteTold(m.From, b)

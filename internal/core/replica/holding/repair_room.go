@@ -100,20 +100,17 @@ func (pl *Placer) crewBeside(p *Placement, peers []Peer, counts func(booking) bo
 			// Beacons tell no more of a budget than what its device keeps and has free.
 			reserve := int64(float64(pl.reserve) * min(float64(pinned+free)/float64(pl.budget-pl.reserve/2), 1))
 			c = append(c, member{id: id, pinned: pinned + burdenUnit, free: free, shared: pl.shelf.sums().partnered[id], reserve: reserve,
-				takes: pl.burdens.told[id].takesRepairs(pinned + free)})
+				takes: pl.burdens.told[id].takesRepairs()})
 		}
 	}
 	pl.bookings.addTo(c, p.token, counts)
 	return c
 }
 
-// keepsBackups is false for a budget that could not hold an item of the usual kind.
-func (s *Shelf) keepsBackups() bool { return s.budget >= item.MaxSealedBytes }
+// keepsBackups is false for a budget that could not take the repair of one item of the usual kind, even if it were empty.
+func (s *Shelf) keepsBackups() bool { return s.budget-s.reserve/2 >= item.MaxSealedBytes }
 
-// takesRepairs reports whether a device with about such a budget has told its room, keeps backups, and will stay.
-func (b burden) takesRepairs(budget int64) bool {
-	return (b.keepsAfar || b.room > 0 && budget >= item.MaxSealedBytes) && !b.low && !b.leaving
-}
+func (b burden) takesRepairs() bool { return b.keeps && !b.low && !b.leaving }
 
 // room is what some devices have for repairs, and how many they are.
 type room struct{ bytes, takers int64 }
