@@ -187,7 +187,7 @@ func TestHeavyDisksThatAreLostOnBusyAirStartNoRace(t *testing.T) {
 				}
 			}
 			s.RunFor(2 * time.Minute)
-			s.expectPinned(writes)
+			s.expectPinned(2, writes)
 			s.EndTogether()
 		})
 	}
@@ -208,24 +208,26 @@ func TestNoWrittenVersionIsLostThoughMostDisksAreWithinMinutes(t *testing.T) {
 	s := beginUnder(t, "lru", unwritten(sc))
 	writes := s.writeAll(sc, items...)
 	s.RunFor(10 * time.Second)
-	order := rand.New(rand.NewPCG(seed, 42)).Perm(devices)
+	first := s.pinnedOn(items[0])[:atOnce] // so that one wave is sure to hit a version as hard as any can
+	order := append(first, slices.DeleteFunc(rand.New(rand.NewPCG(seed, 42)).Perm(devices), func(device int) bool { return slices.Contains(first, device) })...)
 	for wave := range slices.Chunk(order[:waves*atOnce], atOnce) {
 		s.loseDisks(wave...)
+		s.expectPinned(1, writes)
 		for second := range 45 {
 			s.Write(writer, writer, photos[second%len(photos)], 120_000)
 			s.RunFor(time.Second)
 		}
 	}
 	s.RunFor(2 * time.Minute)
-	s.expectPinned(writes)
+	s.expectPinned(2, writes)
 	s.EndTogether()
 }
 
 // expectPinned takes no excuse, as the checker would.
-func (s story) expectPinned(writes []*sim.Call) {
+func (s story) expectPinned(least int, writes []*sim.Call) {
 	s.T.Helper()
 	for _, w := range writes {
-		if pins := s.pinsOn(int(w.Item), upTo(0, s.Devices())...); len(pins) < 2 || slices.Min(pins) != w.Version {
+		if pins := s.pinsOn(int(w.Item), upTo(0, s.Devices())...); len(pins) < least || slices.Min(pins) != w.Version {
 			s.T.Errorf("version %d of item %d has the pins %v", w.Version, w.Item, pins)
 		}
 	}
