@@ -24,7 +24,7 @@ const (
 	Wanted               // it is kept, outdated or likely to be read
 	Awaited              // a read waits for it
 	Urgent
-	Written // it is being saved or repaired by a device with no radio
+	Written // it is being saved or repaired by a device with no neighbour
 )
 
 const (
