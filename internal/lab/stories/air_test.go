@@ -248,7 +248,9 @@ func outgrowTheBudget(t *testing.T, policyName string) {
 		s.Expect(s.Write(it.Owner, it.Owner, n, it.Bytes), record.Saved)
 	}
 	s.RunFor(time.Minute)
-	if sent := s.airOver(10 * time.Minute); sent["data"] > 0 || lacks() == 0 || lacks() > 11 {
+	before := s.Counters()["thirds_made"]
+	sent := s.airOver(10 * time.Minute)
+	if toppedUp := int(s.Counters()["thirds_made"] - before); toppedUp > len(sc.Items) || sent["data"] > toppedUp*125_000 || lacks() == 0 || lacks() > 11 {
 		t.Errorf("with %d of the kept maps lacking, %d more bytes were sent", lacks(), sent["data"])
 	}
 	s.End()
