@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core/cache/policy"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -37,7 +38,33 @@ func TestHandheldsMoveBackupsToTheVanToTakeItsRepairs(t *testing.T) {
 	}
 }
 
+// Bug 1476, with the product's own policy, and a second disk that goes once the repairs have had their time.
+func TestPhotosOfMixedSizesOutliveTwoDisksOfAnUnequalCrew(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	for _, second := range []int{backup, colleague, newcomer} {
+		s := fillWithMixedPhotos(t, policy.Default, seed*4+uint64(second), scenario.Special{Device: backup, CopyBudgetBytes: 10_000_000})
+		if single := s.loseForGood(owner, time.Minute); single > 0 {
+			t.Errorf("%d photos have one holder", single)
+		}
+		before := s.filesOf()
+		s.Play(second, scenario.Kill, scenario.Wipe)
+		for photo, holders := range s.filesOf() {
+			if len(holders) == 0 && len(before[photo]) > 0 {
+				t.Errorf("photo %d was lost with device %d", photo, second)
+			}
+		}
+		s.Close()
+	}
+}
+
 func fillWithMixedPhotosAndLoseOne(t *testing.T, seed uint64, large scenario.Special) (single int) {
+	s := fillWithMixedPhotos(t, "lru", seed, large)
+	defer s.Close()
+	return s.loseForGood(owner, time.Minute)
+}
+
+func fillWithMixedPhotos(t *testing.T, policy string, seed uint64, large scenario.Special) story {
 	sc, random := crew(4), rand.New(rand.NewPCG(seed, 0))
 	sc.Seed, sc.CopyBudgetBytes, sc.Radio.BitsPerS = seed, 5_000_000, 24_000_000
 	sc.Specials = []scenario.Special{large}
@@ -46,10 +73,9 @@ func fillWithMixedPhotosAndLoseOne(t *testing.T, seed uint64, large scenario.Spe
 		sizes = append(sizes, []int{60_000, 200_000, 400_000, 900_000}[random.IntN(4)])
 		addItems(sc, n%3, "photos/", 1, min(sizes[n], 200_000))
 	}
-	s := beginUnder(t, "lru", unwritten(sc))
-	defer s.Close()
+	s := beginUnder(t, policy, unwritten(sc))
 	s.savePhotos(sizes)
-	return s.loseForGood(owner, time.Minute)
+	return s
 }
 
 // Too much of each handheld's budget backs up the sender's own items, which cannot go to it.
