@@ -87,8 +87,9 @@ func (n *News) resumeOneWay(now time.Duration) {
 }
 
 // hearOneWayWord takes a neighbour's alarm, unless that is known to lack old news of this device's, which may be all its cause.
+// Nothing is known of the cause of one that has no ceiling, so that is always taken. A later release counts on this: see docs/code.md.
 func (n *News) hearOneWayWord(now time.Duration, from item.DeviceID, theirs *state, word *oneWayWord) {
-	if theirs.mass > n.order.mass || n.lacksTheSame(now, theirs) {
+	if word.upTo.version == item.MaxVersion || theirs.mass > n.order.mass || n.lacksTheSame(now, theirs) {
 		if n.oneWay.take(now, word); word.raised.owners != 0 && !n.leadsBeyond(from) {
 			n.oneWay.tellings = 0
 		}

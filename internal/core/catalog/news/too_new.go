@@ -1,6 +1,10 @@
 package news
 
-import "time"
+import (
+	"time"
+
+	"example.com/cairn/internal/model/item"
+)
 
 // HearTooNew takes the word that a neighbour has sent something that must be understood, and that this release does not know.
 // It may have been news of any owner, so the device doubts all until it has heard no such thing for alarmLasts.
@@ -8,6 +12,8 @@ import "time"
 func (n *News) HearTooNew(now time.Duration, proven bool) {
 	if proven {
 		n.alarm.raise(now, allOwners, alarmLasts)
+		n.oneWay.raise(now, allOwners, alarmLasts) // which also reaches those who have other news
+		n.oneWay.upTo.raise(now, ceiling{item.MaxVersion, now})
 		return
 	}
 	for lot := range n.alarm.byLot {

@@ -1,6 +1,7 @@
 package news
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,4 +33,28 @@ func TestOnlyAProvenSenderOfWhatIsTooNewRaisesTheAlarm(t *testing.T) {
 			t.Errorf("proven %v: it doubts %x, and passes that on: %v", proven, d.alarm.standing(now), d.Alarmed(now))
 		}
 	}
+}
+
+// Other alarms stop at a device with news that their teller lacks, since quotes let it judge for itself. Nothing can be quoted of this.
+func TestTheAlarmForWhatIsTooNewReachesADeviceWithOtherNews(t *testing.T) {
+	a := newAir(t, 1, catalogOf(10), catalogOf(10), catalogOf(10), catalogOf(10))
+	a.blocked = inChain
+	a.runFor(time.Minute)
+	a.blocked = func(from, to int, kind wire.Kind) bool {
+		return inChain(from, to, kind) || to == 1 && kind == wire.Notices
+	}
+	a.announce(2, listing(11, 1))
+	a.runFor(freshFor)
+	for range 10 {
+		a.devices[0].HearTooNew(a.now, true)
+		a.runFor(time.Second)
+	}
+	owner := item.IDOf(listing(0, 0).Owner)
+	if !a.devices[2].Doubts(owner) || !a.devices[3].Doubts(owner) {
+		t.Error("those beyond the gap are in no doubt")
+	}
+	a.blocked = inChain
+	a.within(time.Minute, "the doubt has ended", func() bool {
+		return !slices.ContainsFunc(a.devices, func(d *device) bool { return d.InDoubt() })
+	})
 }
