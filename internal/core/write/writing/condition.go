@@ -21,8 +21,6 @@ type tip struct {
 	receipt *receipt // of its write, or nil
 }
 
-func (t tip) isSignedHere() bool { return t.receipt != nil && t.receipt.version != 0 }
-
 // tip returns an item's highest version. If it has none, a deletion that needed none stands for that.
 func (wr *Writer) tip(key item.Key) (t tip) {
 	i, known := wr.Store.Find(key)
@@ -122,8 +120,11 @@ func (wr *Writer) Tip(name string) item.Version {
 	key := wr.keyOfName(name)
 	number := wr.Highest(key)
 	for _, w := range wr.queues[key] {
-		if noted, _ := wr.Store.Flushed(w.noting); noted || w.queued || w.escaped { // or a crash would leave a base that stands for nothing
-			number = max(number, cmp.Or(w.version, w.ticket.Ceiling()))
+		// It gives only what is synced, or a crash would leave a base that stands for nothing.
+		if w.sealed != nil && !w.flushing {
+			number = max(number, w.version)
+		} else if noted, err := wr.Store.Flushed(w.noting); noted && err == nil || w.queued || w.escaped {
+			number = max(number, w.ticket.Ceiling())
 		}
 	}
 	return number
