@@ -79,6 +79,7 @@ func TestARepeatOnASpareBuriesNoLaterEditOfTheLostDevice(t *testing.T) {
 	f.together([]*device{ada, bob, base})
 	ada.saves("victims", "first")
 	base.reads("ada/victims", "first")
+	first := base.catalog("ada")["victims"].Version
 	f.connect(0, [2]string{"ada", "bob"}, [2]string{"spare", "base"})
 	time.Sleep(3 * time.Second) // versions are numbered by the second
 	firstSent := time.Now()     // and never arrived
@@ -92,6 +93,7 @@ func TestARepeatOnASpareBuriesNoLaterEditOfTheLostDevice(t *testing.T) {
 		f.check(err)
 		repeat.Header.Set(schema.HeaderIdempotency, "k1")
 		repeat.Header.Set(schema.HeaderRepeatAfter, fmt.Sprint(time.Since(firstSent).Milliseconds()))
+		repeat.Header.Set(schema.HeaderSentOver, fmt.Sprint(first))
 		answer, err := spare.client.Do(repeat)
 		return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
 	})
