@@ -62,7 +62,7 @@ Copies that look up the tip before each key's first try, and send it with every 
 
 | Tests | Change, and why |
 | --- | --- |
-| Custody: `TestAQueuedWriteSettlesOnlyTheConflictsFromBeforeIt`, `TestAWriteThatWaitsOverARestartSettlesOnly…`, `TestAWholeDiskMakesNoConflictHoweverMuch…`, `TestOnlyACommitThatTheOwnerSignedUndoesAWrite`, `TestAWriteThatIsNewErasesWhatItReplaces`, `TestADeletionThatCanHideNoEditErases`, `TestAWipedOwnerSavesNoUndatedWrite`, `TestAFirstTryThatIsSentAgainAfterALostDisk…`, `TestARepeatPassesNoEditHoweverOften…`, `TestAVersionThatWasSignedAgainIsNotDisplaced…`, `TestAQueuedWriteIsNeverDatedBefore…`, `TestACorrectionThatIsQueuedAfterTheLossOfTheLog…`, `TestAnOwnerLearnsOfAForgottenEdit…`, `TestAResentFirstTryErasesNothingAfterTheBackupHasChanged`, `TestAWriteWaitsForTheVersionOnACardThatIsAway`, `TestRepeatAfterTheDiskIsLost`, `TestANewWriteIsNoConflictAfterManyForgottenRefusals`, `TestAnUndatedCreationOverADeletionWhoseReceipt…`, `TestWritesAfterForgottenRefusalsPileUpNoConflicts`. Stories: `TestADeletionOfQueuedWritesLeavesNoGap…`, `TestADeletionOfManyQueuedWritesMakesNoConflict…`, `TestARevocationMakesNoConflictOfWhatAnAbsentOwnerSettled`, `TestManySettledVersionsStaySo…`. The field test `TestARepeatOnASpareBuriesNoLaterEdit…`, and the outbox's rig | Their new writes now have a base. The assertions are the same. Three tests of late tries in the outbox look up theirs before the delay |
+| Custody: `TestAQueuedWriteSettlesOnlyTheConflictsFromBeforeIt`, `TestAWriteThatWaitsOverARestartSettlesOnly…`, `TestAWholeDiskMakesNoConflictHoweverMuch…`, `TestOnlyACommitThatTheOwnerSignedUndoesAWrite`, `TestAWriteThatIsNewErasesWhatItReplaces`, `TestADeletionThatCanHideNoEditErases`, `TestAWipedOwnerSavesNoUndatedWrite`, `TestAFirstTryThatIsSentAgainAfterALostDisk…`, `TestARepeatPassesNoEditHoweverOften…`, `TestAVersionThatWasSignedAgainIsNotDisplaced…`, `TestAQueuedWriteIsNeverDatedBefore…`, `TestACorrectionThatIsQueuedAfterTheLossOfTheLog…`, `TestAnOwnerLearnsOfAForgottenEdit…`, `TestAResentFirstTryErasesNothingAfterTheBackupHasChanged`, `TestAWriteWaitsForTheVersionOnACardThatIsAway`, `TestRepeatAfterTheDiskIsLost`, `TestANewWriteIsNoConflictAfterManyForgottenRefusals`, `TestAnUndatedCreationOverADeletionWhoseReceipt…`, `TestWritesAfterForgottenRefusalsPileUpNoConflicts`. Stories: `TestADeletionOfQueuedWritesLeavesNoGap…`, `TestADeletionOfManyQueuedWritesMakesNoConflict…`, `TestARevocationMakesNoConflictOfWhatAnAbsentOwnerSettled`, `TestManySettledVersionsStaySo…`. The field test `TestARepeatOnASpareBuriesNoLaterEdit…`, the field's helpers `queuesWith` and `editKeyed`, and the outbox's rig | Their new writes now have a base. The assertions are the same. Three tests of late tries in the outbox look up theirs before the delay |
 | `TestEditsThatWaitedOutAPauseOnOneConnection…`, `TestAQueuedEditTakesNoDeletionAlong…`, `TestAFirstTryThatIsReadAfterItsQueuedRepeat…`, the stories in `baseless_deletion_test.go` | Writes that cannot look, or have no base, are plain overwrites. The assertions are the same |
 | `TestAFirstTryThatWasHeldUpErasesNoCorrection`, `TestATryErasesNoCorrectionThatItsBaseLacks`, `TestAnOldBaseErasesNothingOnAWriteThatWaitedOutAPause`, `TestAnUndatedCreationOverADeletionThatItDoesNotNameIsAConflict` | They demanded that a racing write erases. They now demand the conflict |
 | `TestAFirstTryThatIsResentAfterManyEdits…` beside its backup, `TestAResentFirstTryFromFarDownAnOldList…` | **Looser.** A resent try no longer waits 2 s for the names of old writes, so it gets 428, or is saved for a moment, in place of `superseded`. The edit must still end on top |

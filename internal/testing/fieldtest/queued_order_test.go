@@ -13,7 +13,7 @@ import (
 	"example.com/cairn/internal/device/api/schema"
 )
 
-// queuesDated sends a write whose key is its body, and says how long ago it was first sent.
+// queuesDated sends a write whose key is its body and whose item was new, and says how long ago it was first sent.
 func (d *device) queuesDated(name, body, ms string) {
 	d.Helper()
 	d.queuesWith(name, body, schema.HeaderRepeatAfter, ms)
@@ -24,6 +24,7 @@ func (d *device) queuesWith(name, body, header, value string) {
 	request, err := http.NewRequest("PUT", "http://"+schema.DefaultAddress+"/v1/items/me/"+name+"?queue=ok&wait=0", strings.NewReader(body))
 	d.check(err)
 	request.Header.Set(schema.HeaderIdempotency, body)
+	request.Header.Set(schema.HeaderSentOver, "0")
 	request.Header.Set(header, value)
 	response, err := d.client.Do(request)
 	d.check(err)

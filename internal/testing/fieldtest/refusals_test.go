@@ -64,13 +64,14 @@ func TestAWriteJustAfterTheLinkHasGoneIsToldThatItIsAlone(t *testing.T) {
 	}
 }
 
-// editKeyed writes as a program does that makes its own keys. Unless the date is empty, it is sent too.
+// editKeyed writes as a program does that makes its own keys. Unless the date is empty, it is sent too, with a base.
 func (d *device) editKeyed(name, body, ms string) (status int, answer string) {
 	request, err := http.NewRequest("PUT", "http://"+schema.DefaultAddress+"/v1/items/me/"+name+"?wait=30s", strings.NewReader(body))
 	d.check(err)
 	request.Header.Set(schema.HeaderIdempotency, rand.Text())
 	if ms != "" {
 		request.Header.Set(schema.HeaderRepeatAfter, ms)
+		request.Header.Set(schema.HeaderSentOver, fmt.Sprint(d.catalog(d.name)[name].Version))
 	}
 	response, err := d.client.Do(request)
 	d.check(err)
