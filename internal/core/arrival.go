@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core/replica/chunks"
-	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/core/transport/air"
 	"example.com/cairn/internal/core/transport/transfer"
 	"example.com/cairn/internal/model/item"
@@ -19,7 +18,7 @@ func (n transferHost) Aired(now time.Duration, a transfer.Airing) { n.exchange.A
 func (n transferHost) Unsolved(rider store.Index) { n.inventory.Disown(rider) }
 
 func (n transferHost) Wants(ref transfer.Ref, forMe bool, grade air.Grade) bool {
-	if n.exchange.Collecting(ref) || n.keeper.Listens(holding.VersionID(ref)) {
+	if n.exchange.Collecting(ref) || n.keeper.Listens(ref.Key) {
 		return true
 	}
 	i, known := n.store.Find(ref.Key)
@@ -49,7 +48,6 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 		return true
 	}
 	key := s.Key()
-	n.keeper.Overheard(s)
 	if ref := (transfer.Ref{Key: key, Version: s.Version}); n.exchange.Collecting(ref) || n.uplinks.Collecting(ref) {
 		n.exchange.Abandon(key)
 		n.keeper.Collected(now, s)

@@ -139,6 +139,7 @@ func TestABackupIsMerelyOutOfReach(t *testing.T) {
 		s.Expect(s.Write(owner, owner, n, bytes), record.Saved)
 		s.awaitFourHolders(n)
 	}
+	s.RunFor(6 * time.Minute) // until an audit, since a holder may not have overheard a pin
 	s.walk(harbour, backup, newcomer, 4)
 	s.walk(camp, 5)
 	s.RunFor(10 * time.Minute)

@@ -133,19 +133,22 @@ func TestAThirdStillGivesWayAfterItsOwnerHasLostItsDisk(t *testing.T) {
 	t.Parallel()
 	s, _, _ := beginWithTwoThirds(t)
 	s.loseDisks(owner)
-	s.RunFor(7 * time.Minute) // until an audit
+	s.Disk(owner).SetFull(true) // so it only tells of its loss
+	s.RunFor(time.Minute)
 	others := upTo(backup, s.Devices())
 	for _, device := range others {
 		s.Node(device).Evict(1000)
 	}
-	if s.RunFor(time.Second); s.backupsOn(others...) > 2 {
+	if s.RunFor(time.Second); s.backupsOn(others...) != 2 {
 		t.Errorf("%d pins did not give way", s.backupsOn(others...))
 	}
+	s.Disk(owner).SetFull(false)
 	s.EndTogether()
 }
 
 func beginWithTwoThirds(t *testing.T) (s story, partner int, thirds []int) {
 	sc := unwritten(crew(4, 60_000))
+	sc.Radio.Loss = 0 // so that every holder overhears each pin
 	s = beginUnder(t, "lru", sc)
 	s.writeAll(sc, note)
 	s.awaitFourHolders(note)
@@ -257,4 +260,21 @@ func TestManyVersionsWithTwoHoldersAreToppedUpWithoutAStorm(t *testing.T) {
 		return s.backupsOn(upTo(0, s.Devices())...) == 3*maps
 	})
 	s.End()
+}
+
+func TestAThirdThatSeesItsOwnerLostCountsOnNoBackupThatFellSilentWithIt(t *testing.T) {
+	t.Parallel()
+	sc := unwritten(crew(3, 60_000))
+	mate := addCrew(sc, 1, hill)[0]
+	s := beginUnder(t, "lru", sc)
+	s.writeAll(sc, note)
+	s.RunFor(10 * time.Second)
+	partner := slices.IndexFunc(upTo(0, 3), func(device int) bool { return s.Status(device).Counters["backups_taken"] > 0 })
+	s.Place(mate, beside(camp, mate))
+	s.RunFor(5 * time.Second) // too short for a top-up
+	s.Play(partner, scenario.Kill, scenario.Wipe)
+	s.loseDisks(owner)
+	s.Disk(owner).SetFull(true) // so it only tells of its loss
+	s.Within(20*time.Second, "the mate has it", func() bool { return s.backupsOn(mate) == 1 })
+	s.Close()
 }

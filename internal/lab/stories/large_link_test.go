@@ -85,6 +85,7 @@ func TestALargeReadBesideALinkEndsOnceNothingCanCome(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := largeBeyondLink(t, 128_000, noise.Bytes(600_000))
+			s.RunFor(2 * time.Minute) // so that the van has no chunks left of a top-up that it has overheard
 			list := s.readLarge(eastReader, 20*time.Second)
 			list.ReadRequest.Span = sim.Span{0, 1}
 			s.Expect(list, record.OK)

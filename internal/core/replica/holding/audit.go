@@ -272,7 +272,7 @@ func (au *auditor) obey(p *partner, claimed store.Body, v Verdict) error {
 	}
 	unmoved := b.Partner == claimed.Partner && b.Since == claimed.Since
 	if v&Lacking != 0 && unmoved && b.Partner == p.id {
-		au.partners.Orphan(b)
+		au.partners.losePartner(b)
 	}
 	switch e := au.Store.Entry(b.Index); {
 	case p.id != e.OwnerID:

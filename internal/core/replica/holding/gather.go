@@ -168,7 +168,7 @@ func (v *reservation) isLarge() bool { return v.size > item.MaxSealedBytes }
 // hasMostOf reports whether a version would take little air to get here.
 func (in *intake) hasMostOf(v *reservation, id VersionID) bool {
 	if v.isLarge() {
-		return in.Chunks.BytesOf(v.key) >= v.size*3/4
+		return v.heard != nil || in.Chunks.BytesOf(v.key) >= v.size*3/4 // a listener has most pieces of the other chunks too
 	}
 	return in.shelf.Find(id).Version != 0 || in.Host.Overheard(id.Key, id.Version)
 }

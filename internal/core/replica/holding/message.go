@@ -26,7 +26,7 @@ const (
 	OpVerdict                    // session, disk, then a verdict for each, a signature if any lets a body go, and the fellows of each own one
 	opMove                       // key, whether it has no room to read: this device holds too many backups, so move this one
 	opSurvey                     // key and version of each body: who has a copy?
-	opCopies                     // a bit for each that is here, and for each that is pinned
+	opCopies                     // a bit for each that is here, for each that is pinned, and for each of those that is no third
 	OpRelay                      // a route, and a message for a device out of direct reach
 	OpShow                       // timing and commit of a claimed body, for one more verdict
 	OpWanted                     // key, version: its owner needs this displaced body

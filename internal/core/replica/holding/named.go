@@ -117,7 +117,7 @@ func (in *intake) overhearOffer(m Heard) {
 	}
 	v := in.namedBy(m.From, m.Token)
 	if v == nil {
-		v = &reservation{from: m.From, ticket: m.Token, key: key, size: size, motive: forThird, terms: termIfHeard, version: version, stage: listening}
+		v = &reservation{from: m.From, ticket: m.Token, key: key, size: size, motive: forThird, terms: termIfHeard, stage: listening}
 		if in.openFor(m.From) >= maxOpenPerSender/2 || in.Now < in.strainedUntil || in.refusalOf(v, version) != 0 {
 			return
 		}
@@ -130,16 +130,22 @@ func (in *intake) namedBy(from item.DeviceID, ticket uint64) *reservation {
 	return First(in.reservations, func(v *reservation) bool { return v.stage == listening && v.from == from && v.ticket == ticket })
 }
 
-func (in *intake) listeningFor(id VersionID) *reservation {
-	return First(in.reservations, func(v *reservation) bool { return v.stage == listening && v.key == id.Key && v.version == id.Version })
+func (in *intake) listeningFor(key item.Key) *reservation {
+	return First(in.reservations, func(v *reservation) bool { return v.stage == listening && v.key == key })
 }
 
-// Listens reports whether this device has been named for a version, and so is to gather its pieces.
-func (h *Holder) Listens(id VersionID) bool { return h.Intake.listeningFor(id) != nil }
+// Listens reports whether this device has been named for an item, and so is to gather its pieces.
+func (h *Holder) Listens(key item.Key) bool { return h.Intake.listeningFor(key) != nil }
 
-// Overheard takes a verified version that was sent to another device. If it is a list that this one listens for, its chunks are kept as they pass.
-func (h *Holder) Overheard(s *item.Sealed) {
-	if v := h.Intake.listeningFor(VersionID{s.Key(), s.Version}); v != nil && v.heard == nil && s.IsLarge() {
-		v.heard = h.Chunks.Claim(chunks.Parts(s), chunks.Kept)
+// OverheardChunk has a verified chunk kept if this device listens for its item. It may have missed the list.
+func (h *Holder) OverheardChunk(s *item.Sealed) {
+	of, chunk, _ := item.ParseChunkName(s.Name)
+	v := h.Intake.listeningFor(of)
+	if v == nil || h.Chunks.Standing(s.Key()) >= chunks.Kept {
+		return
 	}
+	if v.heard == nil {
+		v.heard = h.Chunks.Claim(nil, chunks.Kept)
+	}
+	h.Chunks.Extend(v.heard, chunks.Part{Chunk: chunk, Key: s.Key()})
 }

@@ -269,8 +269,8 @@ func (p *partner) doubt(now time.Duration) { p.audited, p.calledAt = false, now 
 func (ps *Partners) giveUp(p *partner, lost func(store.Body) bool) {
 	kept := ps.shelf.Bodies()
 	for _, b := range kept {
-		if b.Role != store.Pending && b.Partner == p.id && lost(b) && !ps.turnsToOtherPartner(b) {
-			ps.Orphan(b)
+		if b.Role != store.Pending && b.Partner == p.id && lost(b) {
+			ps.losePartner(b)
 		}
 	}
 }

@@ -119,7 +119,7 @@ func (ss *surveys) ask(bodies []store.Body) {
 }
 
 func (ss *surveys) hearSurvey(m *Heard) {
-	var here, bound uint64
+	var here, bound, firm uint64
 	for n := 0; m.More() && n < bodiesPerSurvey; n++ {
 		if b, terms := ss.shelf.Find(readVersionID(&m.Reader)), m.Byte(); ss.Chunks.Lacks(b) {
 			continue
@@ -127,6 +127,9 @@ func (ss *surveys) hearSurvey(m *Heard) {
 			ss.shelf.record(b).askedAt = ss.Now
 			if here |= 1 << n; terms&termProve == 0 || !ss.shelf.isExtra(b) && ss.shelf.proves(b, ss.Now-latestSurvey) { // or else a handshake checks it, mends it or makes it a backup
 				bound |= 1 << n
+			}
+			if !ss.shelf.isThird(b) {
+				firm |= 1 << n
 			}
 		} else if terms&termAnyCopy != 0 && b.Version != 0 && b.Role == store.Copy {
 			here |= 1 << n
@@ -136,19 +139,21 @@ func (ss *surveys) hearSurvey(m *Heard) {
 		w := Message(opCopies, m.From, m.Token)
 		w.Fixed(here, 8)
 		w.Fixed(bound, 8)
+		w.Fixed(bound&firm, 8)
 		m.reply(w)
 	}
 }
 
 // hearCopies prefers a device that has the body pinned already, which is the owner or a backup that was forgotten.
+// A third comes after those, since as a partner it would no longer give way.
 func (ss *surveys) hearCopies(m *Heard) {
-	here, bound := m.Fixed(8), m.Fixed(8)
+	here, bound, firm := m.Fixed(8), m.Fixed(8), m.Fixed(8)
 	s, peer := First(ss.latest, func(s *survey) bool { return s.token == m.Token }), ss.Peer(m.From)
 	if !m.OK() || s == nil || peer.Quality < usableLink {
 		return
 	}
 	for n, id := range s.ids {
-		rank := peer.rank() + int(bound>>n&1)*bestRank
+		rank := peer.rank() + int(bound>>n&1+firm>>n&1)*bestRank
 		if f, asked := ss.findings[id]; asked && here>>n&1 != 0 && rank > f.rank && ss.isNews(ss.shelf.Find(id), m.From) {
 			f.holder, f.rank = m.From, rank
 			ss.findings[id] = f

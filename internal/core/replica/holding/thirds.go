@@ -91,21 +91,21 @@ func (s *Shelf) maySpare(b store.Body, within time.Duration) bool {
 	return len(staying) >= 2 && !s.fast.has[s.idOf(b)] && slices.ContainsFunc(staying, func(f fellow) bool { return s.relianceOn(f, lately) == stays })
 }
 
-// turnsToOtherPartner has a third that has lost one of the partners stay a third, if the other is at hand to find the next.
-// Otherwise all thirds would race, and end as backups that never give way.
-func (ps *Partners) turnsToOtherPartner(b store.Body) bool {
-	if !ps.shelf.isThird(b) || ps.shelf.fast.has[ps.idOf(b)] {
-		return false
+// losePartner orphans a body, unless it is a third whose other partner is at hand to find the next. Otherwise all thirds would
+// race, and end as backups that never give way. The lost one stays listed, so that settleLosses waits for word of the other.
+func (ps *Partners) losePartner(b store.Body) {
+	atHand := func(f fellow) bool { return f.firm && ps.shelf.relianceOn(f, ps.Now-toldFor) == stays }
+	list := slices.Collect(ps.shelf.fellows.of(b))
+	n := slices.IndexFunc(list, atHand)
+	if n < 0 || !ps.shelf.isThird(b) || ps.shelf.fast.has[ps.idOf(b)] {
+		ps.Orphan(b)
+		return
 	}
-	for f := range ps.shelf.fellows.of(b) {
-		if f.firm && ps.shelf.relianceOn(f, ps.Now-toldFor) == stays && ps.shelf.burdens.onTime(f.id) {
-			b.Partner, b.PartnerDisk, b.Since = f.id, f.disk, ps.Now
-			ps.shelf.setPartner(b)
-			ps.AskToCompare(f.id)
-			return true
-		}
-	}
-	return false
+	other, lost := list[n], fellow{id: b.Partner, disk: b.PartnerDisk, at: b.Since, lostAt: ps.Now}
+	b.Partner, b.PartnerDisk, b.Since, list[n] = other.id, other.disk, ps.Now, lost
+	ps.shelf.setPartner(b)
+	ps.shelf.fellows.set(b, list)
+	ps.AskToCompare(other.id)
 }
 
 // isFirm reports whether a body could not give way just now, even to a repair.
