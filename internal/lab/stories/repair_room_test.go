@@ -282,10 +282,10 @@ func TestACrewWhoseVanWritesTooSavesWhatItCanRepair(t *testing.T) {
 func TestACrewThatLeansOnOneLargeBudgetRepairsAnyLoss(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
-	for name, c := range map[string]struct{ devices, vans, writers, photos, lost int }{
-		"the van":              {4, 1, 3, 126, 3},
-		"one of two handhelds": {3, 1, 2, 108, owner},
-		"one of two vans":      {4, 2, 4, 160, 3},
+	for name, c := range map[string]struct{ devices, vans, writers, photos, lost, least int }{
+		"the van":              {4, 1, 3, 126, 3, 80},
+		"one of two handhelds": {3, 1, 2, 108, owner, 60},
+		"one of two vans":      {4, 2, 4, 160, 3, 70},
 	} {
 		t.Run(name, func(t *testing.T) {
 			sc := crewWithVan(c.devices, 4_000_000)
@@ -296,7 +296,7 @@ func TestACrewThatLeansOnOneLargeBudgetRepairsAnyLoss(t *testing.T) {
 			s := beginUnder(t, "lru", unwritten(sc))
 			t.Cleanup(s.Close)
 			saved := s.saveUntilRefused(photos)
-			if single := s.loseForGood(c.lost, time.Minute); single > 0 || saved < c.photos/2 {
+			if single := s.loseForGood(c.lost, time.Minute); single > 0 || saved < c.least {
 				t.Errorf("%d photos were saved, and %d have one holder", saved, single)
 			}
 		})

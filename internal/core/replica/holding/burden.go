@@ -31,6 +31,7 @@ type burdens struct {
 	atHome      Amount                          // versions that it answers for, and that no other crew is known to keep
 	beacons     int                             // sent
 	toldFree    int64                           // the room for repairs that they last told
+	tellUntil   int                             // which of them last tells it, since it has shrunk
 	endsAt      time.Duration                   // this device's, see Holder.EndsAt
 	placedAt    map[item.DeviceID]time.Duration // when each was last overheard to find a holder for a version that is here
 	lowSince    time.Duration                   // when it last counted as sound
@@ -71,7 +72,10 @@ func newBurdens(s *Shelf) *burdens {
 func (h *Holder) AppendBeacon(w *wire.Writer) {
 	w.Uint(uint64(h.Shelf.boundBytes() / burdenUnit))
 	bs, room := h.Shelf.burdens, max(h.Shelf.backupAllowance()-h.Shelf.backupBytes(), 0)
-	shrunk := h.Shelf.roomForRepairs() < bs.toldFree-h.reserve/4 // a beacon that leaves the room out says that it stands
+	if h.Shelf.roomForRepairs() < bs.toldFree-h.reserve/4 {
+		bs.tellUntil = bs.beacons + slowEvery
+	}
+	shrunk := bs.beacons < bs.tellUntil // a beacon that leaves the room out says that it stands, and the one before may have been lost
 	if bs.beacons++; bs.beacons%slowEvery == 1 || shrunk || bs.isLow() || bs.leaving() || room < max(h.reserve, h.Shelf.backupAllowance()/2) {
 		bs.writeEnd(w)
 		w.Uint(uint64(bs.atHome.Items))

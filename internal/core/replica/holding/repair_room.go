@@ -151,7 +151,12 @@ func (c crew) canRepair(grows, grain int64, ofReserve float64) bool {
 			return false
 		}
 		// A survivor's room is of no use for what it has already. This device knows how much that is in its own pairs.
-		if rest = rest.less(c[0].room(grain, ofReserve)); n > 0 && rest.takers >= 1 && !fits(lost.shared+grows, rest) {
+		// If it is lost itself and the rest are several, they may first fill each other with all else that it kept.
+		need, rest = lost.shared, rest.less(c[0].room(grain, ofReserve))
+		if need > 0 && rest.takers >= 2 {
+			need = max(need, min(c[0].pinned, pinned))
+		}
+		if n > 0 && rest.takers >= 1 && !fits(need+grows, rest) {
 			return false
 		}
 	}
