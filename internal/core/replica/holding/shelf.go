@@ -244,12 +244,12 @@ func (s *Shelf) listedBy(b store.Body) time.Duration {
 	return s.Now - time.Duration(counted)*time.Millisecond
 }
 
-// Date takes a time for a body, if that is better than the one that it has.
+// Date takes a time for a body, if that is better than the one that it has, and no worse than the one that it had at the start.
 func (s *Shelf) Date(b store.Body, t history.Timing) {
 	if t.Trust == history.WallClock && b.Version == s.Store.Entry(b.Index).Version && s.Timing(b).Trust == t.Trust {
 		return // the catalog's is as good, and the news may yet correct that
 	}
-	if r := s.record(b); t.Trust > r.timing.Trust {
+	if r := s.record(b); t.Trust > r.timing.Trust && t.Trust >= r.before {
 		r.timing = t
 	}
 }
