@@ -95,7 +95,8 @@ A wrong guess: a device that keeps no backups was first told by what it had pinn
 | `TestACrewThatHasShrunkFarPastThatRoomStillSavesNotes` | The three save before they walk away, and wait 33 minutes, not 31 | Its set-up used the room of those away. Its assertions are as they were |
 | `TestPhotosWhoseTakerHasLeftHoldUpNoOther`, `TestAWriteThatHasLostItsKeeperHoldsUpNoEditThatFits`, `TestAQueuedEditIsTriedOnceAWriteWithoutAKeeperMakesWay` | The small budget is away while the photo is signed | The photo would now be refused. The assertions are as they were |
 | `TestAVanThatIsOutgrownInAnOutageGoesOnReadingPhotos` | The crew has a fourth device | The same |
-| `TestSeedsOfOpenBugs` | Two more seeds | Bugs [1675](bugs/1675-answer-from-before-a-crash.md) and [1677](bugs/1677-writes-within-two-seconds.md) |
+| `TestSeedsOfOpenBugs` | One more seed | [Bug 1677](bugs/1677-writes-within-two-seconds.md) |
+| The search's rule `level-too-soon` | **Looser**: it excuses news that the answering device has lost in a crash | The rule was wrong, see [bug 1675](bugs/1675-answer-from-before-a-crash.md). A second model has read the change |
 
 The simulator records a chunk's damage once more if it outlasts a fetch of its list: [bug 1613](bugs/1613-list-returns-to-a-rotten-chunk.md).
 

@@ -36,7 +36,7 @@ type levels struct {
 	*game
 	cipher     *wire.Cipher
 	starts     []*levelling          // by device, and nil once it is level
-	replacedAt map[int]time.Duration // when each device's disk last was
+	replacedAt map[int]time.Duration // when each device's disk or unsynced news last was
 }
 
 func watchLevels(g *game) *levels {
@@ -44,7 +44,7 @@ func watchLevels(g *game) *levels {
 	g.OnSend, g.OnHear, l.replacedAt = l.noteSent, l.noteHeard, map[int]time.Duration{}
 	next := g.OnFault
 	g.OnFault = func(device int, kind string) {
-		if kind == record.Rollback || kind == record.Wipe || kind == record.Become {
+		if kind == record.Rollback || kind == record.Wipe || kind == record.Become || kind == record.Kill {
 			l.replacedAt[device] = g.Now()
 		}
 		if next != nil {
@@ -141,7 +141,7 @@ func (l *levels) checkMatched(device int, s *levelling) {
 	}
 }
 
-// hasLost reports whether a device has been given another disk since a time, and runs again without a version. It then truly says that it has no such news.
+// hasLost reports whether a device has lost its power or been given another disk since a time, and runs again without a version. It then truly says that it has no such news.
 func (l *levels) hasLost(device int, had core.Listed, since time.Duration) bool {
 	at, replaced := l.replacedAt[device]
 	return replaced && at >= since && l.Node(device) != nil && !slices.ContainsFunc(l.catalog(device), func(has core.Listed) bool {
