@@ -251,7 +251,7 @@ func TestManyVersionsWithTwoHoldersAreToppedUpWithoutAStorm(t *testing.T) {
 	}
 	s.walk(camp, joiners...)
 	for range 10 {
-		if sent, eighth := s.airOver(time.Minute)["data"], 60*sc.Radio.BitsPerS/8/8; sent > eighth {
+		if sent, eighth := s.airOver(time.Minute)["data"], 60*sc.Radio.BitsPerS/8/8; sent > eighth+mapBytes { // a minute may end within a map
 			t.Fatalf("at %v, top-ups took %d bytes in a minute", s.Now(), sent)
 		}
 	}

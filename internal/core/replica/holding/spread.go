@@ -75,6 +75,7 @@ type spread struct {
 	abroadAt   time.Duration             // when another crew may next be tried
 	fairAt     time.Duration             // when the last transfer at that pace has been paid for
 	taken      bool                      // repairs and writes had all the air at the last review. What little they leave is then for reads
+	exposed    bool                      // it owns more than mostExposed with only two holders, and so has the share of all neighbours for its top-ups
 	bursts     bool                      // this device had many writes under way at the last review
 	settled    bool                      // see Holder.HandedOver
 }
@@ -458,7 +459,7 @@ func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
 			s.noteHolder(b, by, p.countedOn)
 		}
 		if p.need.Pace == aim.Fair && !p.need.Free() && !p.ifHeard {
-			s.fairAt = max(s.fairAt, s.Now-fairCredit) + s.airtime(p.Size)*fairPart*time.Duration(len(s.peers)+1)
+			s.payFor(p)
 		}
 		p.Offered = Without(p.Offered, by) // it has lost no race
 		s.Counters["thirds_made"]++
@@ -473,6 +474,15 @@ func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
 	delete(s.surveys.findings, s.idOf(p.body))
 	s.end(p)
 	s.reviewBy(s.Now) // the next may start
+}
+
+// payFor counts a transfer against this device's share of the air.
+func (s *spread) payFor(p *Placement) {
+	if cost := s.airtime(p.Size) * fairPart; s.exposed {
+		s.fairAt = s.Now + cost
+	} else {
+		s.fairAt = max(s.fairAt, s.Now-fairCredit) + cost*time.Duration(len(s.peers)+1)
+	}
 }
 
 // endNeedless ends an item's repairs whose bodies have been given a partner meanwhile.

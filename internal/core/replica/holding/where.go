@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// mostExposed is the air that the repair of one owner's versions may take. A survivor beside two busy senders
+	// that it cannot hear gets a third of the channel.
+	mostExposed = RepairWithin / 3
 	// On busy air, an old version with plenty of copies is not worth a handshake.
 	plenty = 3
 	// claimsWithin is how soon after a start the holders in reach have told what they have.
@@ -85,7 +88,7 @@ func (s *spread) need(b store.Body) aim.Need {
 			// One of only two that are apart would not hear of the other's loss, so it does not wait for idle air.
 			apart := len(v.Holders) == 2 && s.isAway(b.Partner)
 			v.TopsUp = v.Leads && (apart || e.OwnerID == s.Self || s.isAway(e.OwnerID)) && s.hasTaker(b)
-			v.Backlog = s.isBacklog(b) && !apart
+			v.Backlog = s.isBacklog(b) && !apart && !(s.exposed && s.isExposed(b))
 		}
 	}
 	if s.surveys.findings[s.idOf(b)].holder != 0 {
@@ -156,13 +159,23 @@ func (s *spread) copies(b store.Body) (count int) {
 
 func (s *spread) isCopied(b store.Body) bool { return s.copies(b) > 0 }
 
-// weigh works out what would be lost with the crew.
+// isExposed reports whether an own version is one lost disk from a race. A large one has time of its own for that.
+func (s *spread) isExposed(b store.Body) bool {
+	return s.Owns(b.Index) && b.Bytes <= item.MaxSealedBytes && s.shelf.current(b) && s.shelf.lacking(b) >= safeThirds
+}
+
+// weigh works out what would be lost with the crew, and what would race if this device or a partner lost its disk.
 func (s *spread) weigh() {
 	s.burdens.atHome = Amount{}
+	exposed := 0
 	for _, b := range s.shelf.Bodies() {
+		if s.isExposed(b) {
+			exposed += b.Bytes
+		}
 		if s.isOnlyAtHome(b) {
 			s.burdens.atHome.add(b)
 			s.lookAbroad(b)
 		}
 	}
+	s.exposed = s.airtime(exposed) > mostExposed
 }
