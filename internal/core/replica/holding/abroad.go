@@ -106,7 +106,7 @@ func (s *spread) standsInAbroad(holder item.DeviceID, i store.Index, version ite
 
 // holderOf describes another holder of a body. To a third abroad, mere silence of the owner's crew is how a meeting ends.
 func (s *spread) holderOf(b store.Body, id item.DeviceID) aim.Holder {
-	h := s.burdens.holder(id)
+	h := s.neighbours.holder(id)
 	if h.Standing == aim.Silent && s.shelf.isAbroad(id) && !s.shelf.isNeededHere(b) {
 		h.Standing = aim.Sound
 	}
@@ -128,8 +128,8 @@ func (s *spread) findStrangers() {
 		return
 	}
 	for _, peer := range s.peers {
-		if !peer.Member && peer.Quality >= abroadLink && s.shelf.isAbroad(peer.ID) && s.burdens.told[peer.ID].roomAbroad > 0 &&
-			!s.placer.isShort(peer.ID) && s.burdens.standing(peer.ID) == aim.Sound {
+		if !peer.Member && peer.Quality >= abroadLink && s.shelf.isAbroad(peer.ID) && s.neighbours.told[peer.ID].roomAbroad > 0 &&
+			!s.placer.isShort(peer.ID) && s.neighbours.standing(peer.ID) == aim.Sound {
 			s.strangers = append(s.strangers, peer.ID)
 		}
 	}
@@ -177,7 +177,7 @@ func (s *spread) aimAbroad(p *Placement, j job) {
 		room += s.budget / abroadPart / 2
 	}
 	p.suits = func(peer Peer) bool {
-		told := s.burdens.told[peer.ID]
+		told := s.neighbours.told[peer.ID]
 		worthAir := peer.Quality >= GoodLink && s.Now > told.metAt+min(abroadAfter, patienceForAir*s.airtime(j.Bytes))
 		return slices.Contains(s.strangers, peer.ID) && told.roomAbroad >= room && (worthAir || j.Free() && peer.ID == p.Preferred[0]) && len(p.tried)-p.Refusals < triesForThird
 	}
@@ -185,9 +185,9 @@ func (s *spread) aimAbroad(p *Placement, j job) {
 
 // onlyInGroup returns what the members have said would be lost with their crew.
 func (s *spread) onlyInGroup() Amount {
-	sum := s.burdens.atHome
+	sum := s.neighbours.atHome
 	for _, peer := range s.peers {
-		if told := s.burdens.told[peer.ID].atHome; peer.Member {
+		if told := s.neighbours.told[peer.ID].atHome; peer.Member {
 			sum.Items, sum.Bytes = sum.Items+told.Items, sum.Bytes+told.Bytes
 		}
 	}

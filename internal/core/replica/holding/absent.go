@@ -66,7 +66,7 @@ func (a *absences) note(id item.DeviceID) bool {
 	if noted || a.Now < last+hushedFor {
 		return noted
 	}
-	dropped := a.shelf.mates.has[mateOf(id)] && a.shelf.burdens.hasDropped(id)
+	dropped := a.shelf.mates.has[mateOf(id)] && a.shelf.neighbours.hasDropped(id)
 	if !dropped && a.Now < last+nearlyInReach {
 		return false
 	}
@@ -77,7 +77,7 @@ func (a *absences) note(id item.DeviceID) bool {
 
 // matesGoneWith counts the members of whom the last word came at about a time.
 func (a *absences) matesGoneWith(at time.Duration) (count int) {
-	for id := range a.shelf.burdens.told {
+	for id := range a.shelf.neighbours.told {
 		if last, _ := a.lastWord(id); a.shelf.mates.has[mateOf(id)] && a.Now > last+hushedFor && (last-at).Abs() < nearlyInReach {
 			count++
 		}

@@ -57,7 +57,7 @@ func (au *auditor) review() {
 	var peers []Peer
 	for _, p := range au.partners.list {
 		last, _, session, heard := au.Host.Word(p.id)
-		if !heard || p.audit != nil || au.spread.burdens.silent(p.id) {
+		if !heard || p.audit != nil || au.spread.neighbours.silent(p.id) {
 			continue
 		}
 		if p.audited && session != p.known.Session && last >= p.heard {

@@ -14,7 +14,7 @@ const LowWithin = 15 * time.Minute
 
 // EndsAt says when this device's battery will be empty or it will be switched off, or wire.Never.
 func (h *Holder) EndsAt(now, at time.Duration) {
-	h.Now, h.Shelf.burdens.endsAt = now, at
+	h.Now, h.Shelf.neighbours.endsAt = now, at
 	h.LookAgain()
 }
 
@@ -28,21 +28,21 @@ func (h *Holder) LookAgain() {
 func (h *Holder) HandedOver() bool { return h.spread.settled }
 
 // isLow is always true of a device in memory, which may lose all at any time.
-func (bs *burdens) isLow() bool { return bs.inMemory || bs.endsAt <= bs.Now+LowWithin }
+func (ns *neighbours) isLow() bool { return ns.inMemory || ns.endsAt <= ns.Now+LowWithin }
 
 // left is how long a low device lasts.
-func (bs *burdens) left() time.Duration { return min(bs.endsAt, bs.Now+LowWithin) - bs.Now }
+func (ns *neighbours) left() time.Duration { return min(ns.endsAt, ns.Now+LowWithin) - ns.Now }
 
 // writeEnd tells the seconds that a low device has left, plus 1. Any other tells 0.
-func (bs *burdens) writeEnd(w *wire.Writer) {
-	if bs.isLow() {
-		w.Uint(uint64(max(bs.left(), 0)/time.Second) + 1)
+func (ns *neighbours) writeEnd(w *wire.Writer) {
+	if ns.isLow() {
+		w.Uint(uint64(max(ns.left(), 0)/time.Second) + 1)
 	} else {
 		w.Uint(0)
 	}
 }
 
-func (b *burden) readEnd(r *wire.Reader, now time.Duration) {
+func (b *neighbour) readEnd(r *wire.Reader, now time.Duration) {
 	left := time.Duration(r.Uint(uint64(LowWithin/time.Second)+1)) * time.Second
 	b.low, b.endsAt = left > 0, now+left
 }

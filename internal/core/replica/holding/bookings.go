@@ -12,8 +12,8 @@ import (
 // once it is stored, and by then many more may have been admitted to the same room.
 type bookings struct {
 	*Device
-	burdens *burdens
-	byToken map[uint64]booking
+	neighbours *neighbours
+	byToken    map[uint64]booking
 }
 
 type booking struct {
@@ -84,7 +84,7 @@ func (bs *bookings) addTo(crew crew, except uint64, counts func(booking) bool) {
 		}
 		for n := range crew {
 			m := &crew[n]
-			if m.id != b.from && m.id != b.to || bs.burdens.told[m.id].heardAt >= b.storedAt {
+			if m.id != b.from && m.id != b.to || bs.neighbours.told[m.id].heardAt >= b.storedAt {
 				continue
 			}
 			if m.pinned += b.bytes; m.id == b.to {

@@ -72,7 +72,7 @@ func (pl *Placer) isOutpaced(p *Placement, peer Peer, peers []Peer) bool {
 }
 
 // choose prefers a device that is likely to hold the item. Of the others that rank alike it takes
-// the least burdened, so that no lost disk leaves much to repair. Of those that have been asked, it takes only one that may be again.
+// the one that has least pinned, so that no lost disk leaves much to repair. Of those that have been asked, it takes only one that may be again.
 func (pl *Placer) choose(p *Placement, peers []Peer, again ...item.DeviceID) (id item.DeviceID, found bool) {
 	best, lightest := 0, 0
 	for _, peer := range peers {
@@ -87,11 +87,11 @@ func (pl *Placer) choose(p *Placement, peers []Peer, again ...item.DeviceID) (id
 		switch place := slices.Index(p.Preferred, peer.ID); {
 		case p.isRepair() && pl.partners.isLeaving(peer.ID):
 			rank = leaverRank
-		case pl.burdens.standing(peer.ID) == aim.Fading && (place < 0 || !p.isRepair()) && peer.Quality >= usableLink && !shunned:
+		case pl.neighbours.standing(peer.ID) == aim.Fading && (place < 0 || !p.isRepair()) && peer.Quality >= usableLink && !shunned:
 			rank = lowRank
 		case unwilling || shunned, (p.Motive == ForWrite || p.isRepair()) && place < 0 && pl.isPastShare(peer.ID, p.Size):
 			if rank = unwillingRank; p.isRepair() && !peer.Shaky { // a small budget's last room is needed for what the large one has already
-				share = -int(pl.burdens.free(peer.ID) / shareStep)
+				share = -int(pl.neighbours.free(peer.ID) / shareStep)
 			}
 		case (p.Motive == ForWrite || p.isRepair() && place < 0) && pl.isOutpaced(p, peer, peers):
 			rank = poorRank
@@ -114,17 +114,17 @@ func (pl *Placer) needsDelta(p *Placement, peers []Peer) bool {
 
 // isPastShare reports whether a peer has said, or shown, that so many bytes would not fit the backups' share of its budget.
 func (pl *Placer) isPastShare(id item.DeviceID, bytes int) bool {
-	s, room := pl.shunned[id], pl.burdens.told[id].room
+	s, room := pl.shunned[id], pl.neighbours.told[id].room
 	return s.until > pl.Now && s.bytes > 0 && bytes >= s.bytes || room > 0 && room-roomUnit < int64(bytes)
 }
 
-// share is how burdened a peer counts. A large one takes all that is not a new backup, and those too once the others are a quarter full.
+// share is how full a peer counts. A large one takes all that is not a new backup, and those too once the others are a quarter full.
 // Until then they are spread, since its loss would leave so much to repair.
 func (pl *Placer) share(p *Placement, peer Peer) int {
-	share := pl.burdens.pinned(peer.ID) / shareStep
+	share := pl.neighbours.pinned(peer.ID) / shareStep
 	if p.need.Pace >= aim.Soon && peer.Shaky {
 		return share + int(pl.budget/shareStep)
-	} else if !pl.burdens.isLarge(peer.ID) {
+	} else if !pl.neighbours.isLarge(peer.ID) {
 		return share
 	} else if p.Motive == forThird || p.Motive == forRelief {
 		return -1

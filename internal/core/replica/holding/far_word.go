@@ -19,8 +19,8 @@ type farWord struct {
 
 // FarWord returns that message if it is due or has changed, and otherwise nil.
 func (h *Holder) FarWord() Broadcast {
-	bs := h.Shelf.burdens
-	word := farWord{bs.isLow(), bs.leaving() && !h.Host.Twin(), h.farWord.dueAt} // links have their own word of twins
+	ns := h.Shelf.neighbours
+	word := farWord{ns.isLow(), ns.leaving() && !h.Host.Twin(), h.farWord.dueAt} // links have their own word of twins
 	if word == h.farWord && h.Now < word.dueAt {
 		return nil
 	}
@@ -29,7 +29,7 @@ func (h *Holder) FarWord() Broadcast {
 	}
 	h.farWord = word
 	w := Message(opFarWord, Anyone, 0)
-	bs.writeEnd(&w)
+	ns.writeEnd(&w)
 	WriteFlag(&w, word.leaving)
 	WriteFlag(&w, h.Shelf.keepsBackups())
 	w.Uint(uint64(min(h.Shelf.roomForRepairs()/roomUnit, maxTold)))
@@ -40,9 +40,9 @@ func (h *Holder) FarWord() Broadcast {
 func (h *Holder) RepeatFarWord() { h.farWord.dueAt = h.Now }
 
 func (h *Holder) hearFarWord(m *Heard) {
-	b, known := h.Shelf.burdens.told[m.From]
+	b, known := h.Shelf.neighbours.told[m.From]
 	if !known { // it never stood beside this device
-		b = burden{silentAt: wire.Never, metAt: wire.Never, heardAt: wire.LongAgo}
+		b = neighbour{silentAt: wire.Never, metAt: wire.Never, heardAt: wire.LongAgo}
 	}
 	b.readEnd(&m.Reader, h.Now)
 	if b.leaving, b.saidAt = ReadFlag(&m.Reader), h.Now; m.More() {

@@ -202,7 +202,7 @@ func (s *Shelf) overhearStored(m Heard) {
 	s.swap.noteRoom(VersionID{key, version})
 	if b, countedOn := s.Find(VersionID{key, version}), ReadFlag(&m.Reader); m.OK() && s.Bound(b) && s.fellows.holds(b, m.To) && !s.isExtra(b) {
 		if s.confirm(b, m.From, countedOn); countedOn {
-			SetBounded(s.burdens.placedAt, m.To, s.Now)
+			SetBounded(s.neighbours.placedAt, m.To, s.Now)
 		}
 		if m.More() && s.isThird(b) { // only a partner sends a tag
 			s.fellows.notePartners(b, m.From, m.To)
@@ -252,7 +252,7 @@ func (s *spread) settleLosses(b store.Body) {
 	}
 	// A third that has given way tells nobody. Its owner notices that it claims no more, if it could have.
 	lapsed := func(f fellow) bool {
-		return s.Owns(b.Index) && s.ranSince(max(f.at, s.StartedAt)) > presumedLost && (findPeer(s.peers, f.id).Quality >= GoodLink || s.burdens.isUnheard(f.id))
+		return s.Owns(b.Index) && s.ranSince(max(f.at, s.StartedAt)) > presumedLost && (findPeer(s.peers, f.id).Quality >= GoodLink || s.neighbours.isUnheard(f.id))
 	}
 	fs.forget(b, func(f fellow) bool {
 		return f.id == b.Partner || f.lostAt != 0 && (last >= f.lostAt || b.Partner == 0) || lapsed(f)

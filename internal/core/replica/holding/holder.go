@@ -1,4 +1,4 @@
-// Package holding keeps every saved version on two devices, and mostly three. It places, audits and repairs
+// Package holding keeps every saved version on two devices, and mostly four. It places, audits and repairs
 // backups, and gives an owner its items back after the loss of its disk.
 package holding
 
@@ -47,7 +47,7 @@ func New(c Config, now time.Duration, newOwner func(*Holder) Owner) *Holder {
 	d.resume()
 	h := &Holder{Device: d, Notices: newNotices(d), relayed: map[uint64]bool{}, recheckAt: now, restedAt: now}
 	h.Shelf = newShelf(d, h.Notices)
-	h.bookings = &bookings{d, h.Shelf.burdens, map[uint64]booking{}}
+	h.bookings = &bookings{d, h.Shelf.neighbours, map[uint64]booking{}}
 	h.Partners = newPartners(h.Shelf)
 	h.Placer = newPlacer(h.Shelf, h.Partners)
 	h.Intake = newIntake(h.Shelf)
@@ -56,7 +56,7 @@ func New(c Config, now time.Duration, newOwner func(*Holder) Owner) *Holder {
 	h.mending = &mending{Device: d, shelf: h.Shelf, partners: h.Partners, damaged: map[store.Index]store.Body{}}
 	h.Auditor = &auditor{Device: d, shelf: h.Shelf, partners: h.Partners, spread: h.spread}
 	h.Intake.onKept, h.Intake.calledSafe = h.kept, h.spread.handover.calledSafe
-	h.Shelf.burdens.leaving = func() bool { return h.spread.handover.leaving() || h.Host.Twin() || h.Store.Hung() }
+	h.Shelf.neighbours.leaving = func() bool { return h.spread.handover.leaving() || h.Host.Twin() || h.Store.Hung() }
 	for i := range store.Index(h.Store.Len()) {
 		if e := h.Store.Entry(i); h.holdsDeleted(i) || e.Deleted && h.Shelf.keepsAny(i) || e.OwnerID == h.Self || h.Shelf.HasDisplaced(i) {
 			h.learned = append(h.learned, i)

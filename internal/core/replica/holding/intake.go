@@ -147,7 +147,7 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 		return 0
 	case v.isLarge() && !in.fitsDisk(v):
 		return refuseNoRoom
-	case v.motive == forThird && !in.shelf.stays() && (!v.insists || in.shelf.burdens.leaving()):
+	case v.motive == forThird && !in.shelf.stays() && (!v.insists || in.shelf.neighbours.leaving()):
 		return refuseNoRoom
 	case v.motive == forThird && in.reservedBeside(v)+int64(v.size) <= in.shelf.roomForThirds(v.terms&termAbroad != 0):
 		return 0

@@ -69,7 +69,7 @@ type Placer struct {
 	shunned           map[item.DeviceID]shun
 	crowded           map[item.DeviceID]time.Duration // devices that want to be rid of backups, and until when
 	short             map[item.DeviceID]time.Duration // those that take no thirds
-	burdens           *burdens
+	neighbours        *neighbours
 	beat, patientBeat wire.Beat
 	heldBackUntil     time.Duration // after a write was refused for the room of repairs
 }
@@ -135,7 +135,7 @@ func newPlacer(s *Shelf, partners *Partners) *Placer {
 	return &Placer{
 		Device: s.Device, shelf: s, partners: partners,
 		active: map[uint64]*Placement{}, shunned: map[item.DeviceID]shun{}, crowded: map[item.DeviceID]time.Duration{},
-		short: map[item.DeviceID]time.Duration{}, burdens: s.burdens, heldBackUntil: s.Now,
+		short: map[item.DeviceID]time.Duration{}, neighbours: s.neighbours, heldBackUntil: s.Now,
 	}
 }
 
@@ -249,7 +249,7 @@ func (pl *Placer) WaitsForAir(p *Placement) bool {
 		return peer.Quality >= GoodLink && !pl.isOutpaced(p, peer, pl.Host.Peers())
 	}
 	last, _, _, _ := pl.Host.Word(p.peer)
-	return pl.Now < last+patientRetry || pl.burdens.onTime(p.peer)
+	return pl.Now < last+patientRetry || pl.neighbours.onTime(p.peer)
 }
 
 func (m motive) retry() time.Duration {
@@ -418,7 +418,7 @@ func (pl *Placer) startClock(p *Placement) {
 
 // hearWorking waits patiently for a peer that has just answered. A repeat that it does not answer is soon followed by the next.
 func (pl *Placer) hearWorking(p *Placement) {
-	if p.working, p.retries, p.answeredAt = true, offerRetries, pl.Now; p.Awaited || pl.burdens.holder(pl.Self).IsEnding() {
+	if p.working, p.retries, p.answeredAt = true, offerRetries, pl.Now; p.Awaited || pl.neighbours.holder(pl.Self).IsEnding() {
 		return
 	}
 	p.retries = patientRetries

@@ -52,7 +52,7 @@ func (ps *pleas) review(peers []Peer) {
 	ps.moving, ps.asked = ps.open(ps.moving, pleadFor), ps.open(ps.asked, 2*pleadEvery)
 	excess := ps.shelf.firmBytes(ps.shelf.uncrowdedBytes()) - ps.shelf.uncrowdedBytes()
 	full := excess > 0
-	if slices.ContainsFunc(peers, func(p Peer) bool { return p.Member && p.Quality >= GoodLink && ps.placer.burdens.isLarge(p.ID) }) {
+	if slices.ContainsFunc(peers, func(p Peer) bool { return p.Member && p.Quality >= GoodLink && ps.placer.neighbours.isLarge(p.ID) }) {
 		excess = max(excess, ps.shelf.backupBytes()-int64(copyShare*float64(ps.budget)))
 	}
 	lacking := ps.shelf.lacksForRepair()

@@ -28,15 +28,15 @@ const (
 // relianceOn judges a holder by the word that has come in this run, and since a time. Word against it counts from any time.
 func (s *Shelf) relianceOn(f fellow, since time.Duration) reliance {
 	if f.id == s.Self {
-		if s.burdens.leaving() || !s.burdens.standing(s.Self).Lasts() {
+		if s.neighbours.leaving() || !s.neighbours.standing(s.Self).Lasts() {
 			return goes
 		}
 		return stays
 	}
-	told, direct := s.burdens.told[f.id]
+	told, direct := s.neighbours.told[f.id]
 	last, _, _, heard := s.Host.Word(f.id)
 	switch since = max(since, s.StartedAt); {
-	case s.fellows.isLost(f), !s.burdens.standing(f.id).Lasts(), told.leaving && s.Now < told.saidAt+leavesWithin:
+	case s.fellows.isLost(f), !s.neighbours.standing(f.id).Lasts(), told.leaving && s.Now < told.saidAt+leavesWithin:
 		return goes
 	case direct && told.saidAt >= since && !told.low && !told.leaving:
 		return stays
@@ -61,7 +61,7 @@ func partnerOf(b store.Body) fellow {
 
 // restsOnFellows reports whether this device or a body's partner will not last.
 func (s *Shelf) restsOnFellows(b store.Body) bool {
-	return !s.burdens.standing(s.Self).Lasts() || b.Partner != 0 && !s.burdens.standing(b.Partner).Lasts()
+	return !s.neighbours.standing(s.Self).Lasts() || b.Partner != 0 && !s.neighbours.standing(b.Partner).Lasts()
 }
 
 // confirm takes a device's answer that it has a body pinned. That binds it only if it knew that it was counted on.
@@ -97,7 +97,7 @@ func (s *Shelf) checkForLowPartners() {
 	left := checkBytesAtOnce
 	for _, b := range s.Bodies() {
 		switch r := s.record(b); {
-		case b.Partner == 0 || b.Partner == s.Self || !s.burdens.told[b.Partner].low:
+		case b.Partner == 0 || b.Partner == s.Self || !s.neighbours.told[b.Partner].low:
 			r.checking = 0
 		case r.checking != wire.Never && left > 0:
 			left -= min(max(b.Bytes, checkBytesAtOnce/bodiesPerSurvey), item.MaxSealedBytes)
@@ -121,13 +121,13 @@ func (s *Shelf) keepers(b store.Body, least reliance, without item.DeviceID) (co
 // isUnproven reports whether a holder with no word against it must yet be left out of the count. Beside a low battery,
 // there is no time to wait for word. Otherwise one that is out of reach counts, as in any split.
 func (s *spread) isUnproven(b store.Body, f fellow) bool {
-	low := s.burdens.standing(s.Self) == aim.Fading
+	low := s.neighbours.standing(s.Self) == aim.Fading
 	if f.id == b.Partner {
-		return low && s.shelf.relianceOn(f, s.burdens.lowSince-nearlyInReach) < runs
+		return low && s.shelf.relianceOn(f, s.neighbours.lowSince-nearlyInReach) < runs
 	}
 	if !s.shelf.restsOnFellows(b) {
 		return false
 	}
-	pressed := low || s.burdens.standing(b.Partner) == aim.Fading && s.shelf.isNeededHere(b)
+	pressed := low || s.neighbours.standing(b.Partner) == aim.Fading && s.shelf.isNeededHere(b)
 	return (pressed || findPeer(s.peers, f.id).Quality >= GoodLink) && (s.shelf.awaitsConfirmation(b, f.id) || !s.shelf.lasts(f))
 }

@@ -96,11 +96,11 @@ func (pl *Placer) crewBeside(p *Placement, peers []Peer, counts func(booking) bo
 	c := crew{{id: pl.Self, pinned: int64(pl.shelf.boundBytes()), free: pl.shelf.roomForRepairs(), reserve: pl.reserve, takes: pl.shelf.stays() && pl.shelf.keepsBackups()}}
 	for _, peer := range peers {
 		if id := peer.ID; peer.Quality >= usableLink {
-			pinned, free := int64(pl.burdens.pinned(id)), pl.burdens.free(id)
+			pinned, free := int64(pl.neighbours.pinned(id)), pl.neighbours.free(id)
 			// Beacons tell no more of a budget than what its device keeps and has free.
 			reserve := int64(float64(pl.reserve) * min(float64(pinned+free)/float64(pl.budget-pl.reserve/2), 1))
-			c = append(c, member{id: id, pinned: pinned + burdenUnit, free: free, shared: pl.shelf.sums().partnered[id], reserve: reserve,
-				takes: pl.burdens.told[id].takesRepairs()})
+			c = append(c, member{id: id, pinned: pinned + pinnedUnit, free: free, shared: pl.shelf.sums().partnered[id], reserve: reserve,
+				takes: pl.neighbours.told[id].takesRepairs()})
 		}
 	}
 	pl.bookings.addTo(c, p.token, counts)
@@ -110,7 +110,7 @@ func (pl *Placer) crewBeside(p *Placement, peers []Peer, counts func(booking) bo
 // keepsBackups is false for a budget that could not take the repair of one item of the usual kind, even if it were empty.
 func (s *Shelf) keepsBackups() bool { return s.budget-s.reserve/2 >= item.MaxSealedBytes }
 
-func (b burden) takesRepairs() bool { return b.keeps && !b.low && !b.leaving }
+func (b neighbour) takesRepairs() bool { return b.keeps && !b.low && !b.leaving }
 
 // room is what some devices have for repairs, and how many they are.
 type room struct{ bytes, takers int64 }

@@ -23,12 +23,12 @@ type Shelf struct {
 	inquiries       map[item.Key]inquiry      // see listed.go
 	Records         map[store.Index][]*record // may name bodies that have gone
 	scrubbed        int
-	extra, unjudged marks    // of bodies that were handed over, see cargo.go
-	entrusted       marks    // likewise
-	third, fast     marks    // see thirds.go
-	mates           marks    // for each device, a time up to which it may have been of the group or the crew
-	fellows         *fellows // the holders beside the partners
-	burdens         *burdens // know what each disk's loss would cost
+	extra, unjudged marks       // of bodies that were handed over, see cargo.go
+	entrusted       marks       // likewise
+	third, fast     marks       // see thirds.go
+	mates           marks       // for each device, a time up to which it may have been of the group or the crew
+	fellows         *fellows    // the holders beside the partners
+	neighbours      *neighbours // know the room and standing of each device nearby
 	receipts        *receipts
 	tally           tally
 	swap            swap
@@ -61,7 +61,7 @@ type record struct {
 
 func newShelf(d *Device, notices *notices) *Shelf {
 	s := &Shelf{Device: d, Notices: notices, witnesses: loadWitnesses(d.Store, d.Host.Flags, d.Rows(maxWitnesses)), Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
-	s.inquiries, s.fellows, s.burdens = map[item.Key]inquiry{}, loadFellows(d), newBurdens(s)
+	s.inquiries, s.fellows, s.neighbours = map[item.Key]inquiry{}, loadFellows(d), newNeighbours(s)
 	s.receipts, s.swap.offeredUntil = loadReceipts(d), d.Now
 	s.loadHandedOver()
 	for _, b := range slices.Concat(s.Bodies(), s.replaced) {

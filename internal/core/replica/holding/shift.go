@@ -23,41 +23,41 @@ const (
 )
 
 // watchShift works out whose time seems to be up.
-func (bs *burdens) watchShift(peers []Peer) {
+func (ns *neighbours) watchShift(peers []Peer) {
 	var starts []time.Duration
-	for id, b := range bs.told {
-		if b.room > 0 && bs.Now < b.heardAt+latelyFor && bs.silence(id) == aim.Missing {
+	for id, b := range ns.told {
+		if b.room > 0 && ns.Now < b.heardAt+latelyFor && ns.silence(id) == aim.Missing {
 			starts = append(starts, b.startedAt)
 		}
 	}
-	if bs.shiftEnds = false; len(starts) < firstToGo {
+	if ns.shiftEnds = false; len(starts) < firstToGo {
 		return
 	}
 	slices.Sort(starts)
-	bs.reliefFrom = starts[firstToGo-1] + sameShift
+	ns.reliefFrom = starts[firstToGo-1] + sameShift
 	var all, relief int
-	for _, peer := range append(slices.Clip(peers), Peer{ID: bs.Self, Quality: 1}) {
-		if startedAt, known := bs.startOf(peer.ID); peer.Quality >= GoodLink && known {
-			if all++; startedAt > bs.reliefFrom {
+	for _, peer := range append(slices.Clip(peers), Peer{ID: ns.Self, Quality: 1}) {
+		if startedAt, known := ns.startOf(peer.ID); peer.Quality >= GoodLink && known {
+			if all++; startedAt > ns.reliefFrom {
 				relief++
 			}
 		}
 	}
-	bs.shiftEnds = relief*reliefPart >= all
+	ns.shiftEnds = relief*reliefPart >= all
 }
 
-func (bs *burdens) startOf(id item.DeviceID) (at time.Duration, known bool) {
-	if id == bs.Self {
-		return bs.StartedAt, true
+func (ns *neighbours) startOf(id item.DeviceID) (at time.Duration, known bool) {
+	if id == ns.Self {
+		return ns.StartedAt, true
 	}
-	return bs.told[id].startedAt, bs.told[id].room > 0
+	return ns.told[id].startedAt, ns.told[id].room > 0
 }
 
 // isOfEndingShift reports whether a device has run about as long as those that have gone missing, or longer.
-func (bs *burdens) isOfEndingShift(id item.DeviceID) bool {
-	if !bs.shiftEnds {
+func (ns *neighbours) isOfEndingShift(id item.DeviceID) bool {
+	if !ns.shiftEnds {
 		return false
 	}
-	startedAt, known := bs.startOf(id)
-	return known && startedAt <= bs.reliefFrom
+	startedAt, known := ns.startOf(id)
+	return known && startedAt <= ns.reliefFrom
 }

@@ -49,14 +49,14 @@ const (
 // where each is, package aim what it needs, and this file takes those steps as the air allows.
 type spread struct {
 	*Device
-	shelf     *Shelf
-	partners  *Partners
-	placer    *Placer
-	burdens   *burdens
-	surveys   *surveys
-	pleas     *pleas
-	ownerless *ownerless
-	handover  *handover
+	shelf      *Shelf
+	partners   *Partners
+	placer     *Placer
+	neighbours *neighbours
+	surveys    *surveys
+	pleas      *pleas
+	ownerless  *ownerless
+	handover   *handover
 
 	peers      []Peer                       // as of the last review
 	members    []Peer                       // of those, the ones that could top up any version
@@ -93,9 +93,9 @@ func (s *spread) attemptAt(b store.Body, n aim.Need) attempt {
 
 func newSpread(shelf *Shelf, partners *Partners, placer *Placer) *spread {
 	d := shelf.Device
-	surveys := &surveys{Device: d, shelf: shelf, burdens: placer.burdens, findings: map[VersionID]finding{}}
+	surveys := &surveys{Device: d, shelf: shelf, neighbours: placer.neighbours, findings: map[VersionID]finding{}}
 	return &spread{
-		Device: d, shelf: shelf, partners: partners, placer: placer, burdens: placer.burdens, surveys: surveys,
+		Device: d, shelf: shelf, partners: partners, placer: placer, neighbours: placer.neighbours, surveys: surveys,
 		pleas:     newPleas(shelf, partners, placer),
 		ownerless: newOwnerless(shelf, partners, surveys), handover: newHandover(shelf),
 		resting: map[attempt]time.Duration{}, levelAt: d.Now, fairAt: d.Now, firstStart: d.firstStart(), seenAbroad: map[store.Index]item.Version{},
@@ -118,11 +118,11 @@ func (s *spread) review() {
 	}
 	maps.DeleteFunc(s.resting, func(_ attempt, until time.Duration) bool { return s.Now >= until })
 	s.peers = s.Host.Peers()
-	if s.burdens.watchShift(s.peers); s.burdens.standing(s.Self) == aim.Sound {
-		s.burdens.lowSince = s.Now
+	if s.neighbours.watchShift(s.peers); s.neighbours.standing(s.Self) == aim.Sound {
+		s.neighbours.lowSince = s.Now
 	}
 	s.findStrangers()
-	s.burdens.watchRoom(s.peers)
+	s.neighbours.watchRoom(s.peers)
 	s.members = slices.DeleteFunc(slices.Clone(s.peers), func(peer Peer) bool { return !s.placer.mayTopUp(peer, aim.Safe) || s.placer.isShort(peer.ID) })
 	s.watchFellows()
 	s.shelf.checkForLowPartners()
@@ -136,7 +136,7 @@ func (s *spread) review() {
 	s.reconsider(channel)
 	jobs := s.jobs()
 	s.measureBacklog(jobs)
-	s.settled = s.burdens.isLow() && s.isSettled(jobs)
+	s.settled = s.neighbours.isLow() && s.isSettled(jobs)
 	if jobs = slices.DeleteFunc(jobs, func(j job) bool { return s.waits(j, channel) }); len(jobs) > 0 {
 		s.begin(jobs)
 	}
@@ -321,7 +321,7 @@ func (s *spread) noteHolder(b store.Body, id item.DeviceID, countedOn bool) {
 
 // canStandIn reports whether a neighbour is fit to be a further holder.
 func (pl *Placer) canStandIn(id item.DeviceID) bool {
-	return pl.burdens.standing(id) == aim.Sound && pl.shelf.lasts(pl.shelf.fellowNow(id))
+	return pl.neighbours.standing(id) == aim.Sound && pl.shelf.lasts(pl.shelf.fellowNow(id))
 }
 
 // prepare returns the placement for a step, or nil if no peer will do.
@@ -363,7 +363,7 @@ func (s *spread) aimAtThird(p *Placement, j job) {
 	p.ifHeard = j.Free() && !hastes
 	p.unsaved = s.shelf.lacksSecondDisk(j.Index)
 	p.suits = func(peer Peer) bool {
-		lastResort := p.unsaved && s.burdens.standing(peer.ID) == aim.Fading && !s.placer.isShort(peer.ID)
+		lastResort := p.unsaved && s.neighbours.standing(peer.ID) == aim.Fading && !s.placer.isShort(peer.ID)
 		return !s.shelf.knownToHold(j.Body, peer.ID) && (hastes || s.placer.mayTopUp(peer, lacking)) &&
 			(s.placer.canStandIn(peer.ID) || lastResort) && (!s.partners.isLeaving(peer.ID) || j.Presses()) && (!p.ifHeard || len(p.tried)-p.Refusals < triesForThird)
 	}

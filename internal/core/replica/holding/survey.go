@@ -29,10 +29,10 @@ const termAnyCopy, termProve = 1, 2
 // surveys ask the neighbours which of some bodies they have. Such a copy becomes a backup without a transfer.
 type surveys struct {
 	*Device
-	shelf    *Shelf
-	burdens  *burdens
-	latest   []*survey
-	findings map[VersionID]finding
+	shelf      *Shelf
+	neighbours *neighbours
+	latest     []*survey
+	findings   map[VersionID]finding
 }
 
 type survey struct {
@@ -73,7 +73,7 @@ func (ss *surveys) forgetOld() {
 
 // isNews reports whether a holder could give a body what it lacks. One that is known, or low, can only if that is a partner.
 func (ss *surveys) isNews(b store.Body, holder item.DeviceID) bool {
-	return b.Partner == 0 || !ss.shelf.knownToHold(b, holder) && ss.burdens.standing(holder) != aim.Fading
+	return b.Partner == 0 || !ss.shelf.knownToHold(b, holder) && ss.neighbours.standing(holder) != aim.Fading
 }
 
 // ask asks about the bodies that have not been asked about lately.
@@ -97,7 +97,7 @@ func (ss *surveys) ask(bodies []store.Body) {
 		for _, b := range batch {
 			s.ids = append(s.ids, ss.idOf(b))
 			f := finding{waitUntil: ss.Now + surveyWait, expires: ss.Now + min(max(ss.Now-b.Since, soonestSurvey), latestSurvey), countedOn: ss.shelf.restsOnFellows(b)}
-			if holder := ss.Host.Holder(b.Index); ss.shelf.current(b) && ss.isNews(b, holder) && !ss.burdens.silent(holder) {
+			if holder := ss.Host.Holder(b.Index); ss.shelf.current(b) && ss.isNews(b, holder) && !ss.neighbours.silent(holder) {
 				f.holder = holder
 			}
 			ss.idOf(b).Write(&w)

@@ -60,7 +60,7 @@ func (s *swap) noteRoom(id VersionID) {
 
 // lacksForRepair is how much would have to go for it to fit. Nothing is moved to a sender that will not stay.
 func (s *Shelf) lacksForRepair() int64 {
-	if s.roomOwed() == 0 || s.burdens.standing(s.swap.from) != aim.Sound || s.burdens.told[s.swap.from].leaving {
+	if s.roomOwed() == 0 || s.neighbours.standing(s.swap.from) != aim.Sound || s.neighbours.told[s.swap.from].leaving {
 		return 0
 	}
 	limit := s.uncrowdedBytes() - s.roomOwed()
@@ -75,7 +75,7 @@ func (ps *pleas) offerSwaps(peers []Peer, bytes int64) {
 		return
 	}
 	sender, movable := ps.shelf.swap.from, int64(0)
-	room := ps.shelf.burdens.free(sender)
+	room := ps.shelf.neighbours.free(sender)
 	canMove := func(b store.Body) bool {
 		owner := ps.ownerOf(b)
 		return b.Role == store.Pinned && owner != sender && owner == b.Partner && findPeer(peers, owner).Quality >= usableLink &&
@@ -102,7 +102,7 @@ func (ps *pleas) offerSwaps(peers []Peer, bytes int64) {
 func (ps *pleas) hasSwapTurn(peers []Peer) bool {
 	at := ps.shelf.swap.since
 	for _, peer := range peers {
-		lead := ps.shelf.burdens.free(peer.ID)/roomUnit - ps.shelf.roomForRepairs()/roomUnit
+		lead := ps.shelf.neighbours.free(peer.ID)/roomUnit - ps.shelf.roomForRepairs()/roomUnit
 		if peer.ID != ps.shelf.swap.from && peer.Quality >= usableLink && (lead > 0 || lead == 0 && peer.ID < ps.Self) {
 			at += swapTurn
 		}

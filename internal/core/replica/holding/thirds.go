@@ -10,7 +10,7 @@ import (
 	"example.com/cairn/internal/storage/store"
 )
 
-// A version's two partners count on each other, durably. Nobody counts on its third holder: when a partner
+// A version's two partners count on each other, durably. Nobody counts on its thirds: when a partner
 // is lost, the other makes sure of a new one as if there were no third, and that then costs only a handshake.
 
 // safeThirds make a version safe, beside its two partners.
@@ -21,20 +21,20 @@ func (s *Shelf) isRoomy() bool { return s.roomForThirds(false) > int64(copyShare
 
 // mayTopUp reports whether a neighbour would do as one more holder of a version that lacks so many, and is in no haste.
 func (pl *Placer) mayTopUp(peer Peer, lacking int) bool {
-	return peer.Member && peer.Quality >= GoodLink && (lacking > 1 || pl.burdens.crewIsRoomy && pl.burdens.told[peer.ID].roomy)
+	return peer.Member && peer.Quality >= GoodLink && (lacking > 1 || pl.neighbours.crewIsRoomy && pl.neighbours.told[peer.ID].roomy)
 }
 
 // watchRoom notes whether most members are roomy. If few are, the crew needs their room too for the versions that have no third.
-func (bs *burdens) watchRoom(peers []Peer) {
+func (ns *neighbours) watchRoom(peers []Peer) {
 	lead := 0
 	for _, peer := range peers {
-		if peer.Member && bs.told[peer.ID].roomy {
+		if peer.Member && ns.told[peer.ID].roomy {
 			lead++
 		} else if peer.Member {
 			lead--
 		}
 	}
-	bs.crewIsRoomy = lead >= 0
+	ns.crewIsRoomy = lead >= 0
 }
 
 // lacking counts the holders that a body needs to be safe.
@@ -64,7 +64,7 @@ func (s *Shelf) admitThird(b store.Body, id item.DeviceID, willing bool) bool {
 // standsIn reports whether a body would lack two holders that last, were it not for a device.
 func (s *Shelf) standsIn(b store.Body, id item.DeviceID) bool {
 	needed := 1
-	if !s.burdens.standing(s.Self).Lasts() {
+	if !s.neighbours.standing(s.Self).Lasts() {
 		needed++
 	}
 	return s.restsOnFellows(b) && s.keepers(b, runs, id) < needed
@@ -127,7 +127,7 @@ func (s *Shelf) dropThirds(bytes int64, within time.Duration) (some bool) {
 
 // giveWay leaves a copy, unless the disk is full and it may be a bundle's member, which would need a file of its own for that. A handover still covers it.
 func (s *Shelf) giveWay(b store.Body) {
-	if s.Store.Shortfall() == 0 || !b.MayBeBundled() || s.burdens.leaving() {
+	if s.Store.Shortfall() == 0 || !b.MayBeBundled() || s.neighbours.leaving() {
 		s.release(b)
 		return
 	}

@@ -61,7 +61,7 @@ func (s *spread) jobs() []job {
 func (s *spread) need(b store.Body) aim.Need {
 	var holders [2 + maxFellows]aim.Holder
 	v := aim.Version{Holders: holders[:1], Since: b.Since, Air: b.Bytes, Extra: !s.needsTwo(b) || b.Partner == s.Self}
-	holders[0] = s.burdens.holder(s.Self)
+	holders[0] = s.neighbours.holder(s.Self)
 	if s.handover.needs(b) {
 		holders[0].Standing = aim.Leaving
 	} else if b.Role == store.Copy {
@@ -122,16 +122,16 @@ func (s *spread) isAway(id item.DeviceID) bool {
 // goesBefore reports whether this device rather than another holder finds the next: the owner does, or else the lowest ID in reach.
 // Nobody waits for one whose time is up.
 func (s *spread) goesBefore(other, owner item.DeviceID) bool {
-	h := s.burdens.holder(other)
-	return owner == s.Self || other != owner && s.Self < other || findPeer(s.peers, other).Quality < usableLink || s.burdens.silent(other) ||
+	h := s.neighbours.holder(other)
+	return owner == s.Self || other != owner && s.Self < other || findPeer(s.peers, other).Quality < usableLink || s.neighbours.silent(other) ||
 		h.Standing == aim.Fading && h.Left < 0
 }
 
 // cannotLeaveTo reports whether this device is low, and another holder has not lately been heard to place their versions. That one
 // may have no taker in reach, or see no need: after a restart it counts dead holders. In the last minute nobody is waited for.
 func (s *spread) cannotLeaveTo(other item.DeviceID) bool {
-	self := s.burdens.holder(s.Self)
-	return self.Standing == aim.Fading && (self.IsEnding() || s.Now > max(s.burdens.lowSince, s.burdens.placedAt[other])+queuedRetry)
+	self := s.neighbours.holder(s.Self)
+	return self.Standing == aim.Fading && (self.IsEnding() || s.Now > max(s.neighbours.lowSince, s.neighbours.placedAt[other])+queuedRetry)
 }
 
 // partner also counts as silent one that would have been given up by now, had this device run all the time.
@@ -148,7 +148,7 @@ func (s *spread) partner(b store.Body) aim.Holder {
 // copies counts the members that list a body and could be its third holder, up to plenty.
 func (s *spread) copies(b store.Body) (count int) {
 	for id := range s.Host.Copies(b.Index) {
-		if !s.shelf.knownToHold(b, id) && s.burdens.standing(id) == aim.Sound && !s.placer.isShort(id) {
+		if !s.shelf.knownToHold(b, id) && s.neighbours.standing(id) == aim.Sound && !s.placer.isShort(id) {
 			if count++; count == plenty {
 				break
 			}
@@ -166,14 +166,14 @@ func (s *spread) isExposed(b store.Body) bool {
 
 // weigh works out what would be lost with the crew, and what would race if this device or a partner lost its disk.
 func (s *spread) weigh() {
-	s.burdens.atHome = Amount{}
+	s.neighbours.atHome = Amount{}
 	exposed := 0
 	for _, b := range s.shelf.Bodies() {
 		if s.isExposed(b) {
 			exposed += b.Bytes
 		}
 		if s.isOnlyAtHome(b) {
-			s.burdens.atHome.add(b)
+			s.neighbours.atHome.add(b)
 			s.lookAbroad(b)
 		}
 	}

@@ -12,7 +12,7 @@ func (s *spread) withheld(b store.Body) bool {
 
 // fadesAway reports whether a low battery or a stop is about to leave a body with fewer than two holders.
 func (s *spread) fadesAway(b store.Body) bool {
-	return (s.burdens.standing(s.Self) == aim.Fading || s.burdens.standing(b.Partner) == aim.Fading) && s.shelf.standsIn(b, Anyone)
+	return (s.neighbours.standing(s.Self) == aim.Fading || s.neighbours.standing(b.Partner) == aim.Fading) && s.shelf.standsIn(b, Anyone)
 }
 
 // Withholds reports whether a current version goes to no device until the news has come. One that still has its partner goes only while it is being placed.

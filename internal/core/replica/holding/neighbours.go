@@ -15,19 +15,19 @@ const (
 	hushedFor = 30 * time.Second
 	// toldFor is a little longer than the time between two beacons.
 	toldFor = 10 * time.Second
-	// burdenUnit is the step in which beacons tell a burden.
-	burdenUnit = 100_000
+	// pinnedUnit is the step in which beacons tell what is pinned.
+	pinnedUnit = 100_000
 	// One beacon in slowEvery tells what changes slowly.
 	slowEvery = 4
 	// They tell other sizes in these, up to maxTold of them.
 	atHomeUnit, roomUnit, maxTold = 1000, 10_000, 1 << 30
 )
 
-// burdens knows what the loss of each disk nearby would take to repair, and how likely that is.
-type burdens struct {
+// neighbours knows the room on each disk nearby, and how far its device can be counted on.
+type neighbours struct {
 	*Device
 	shelf       *Shelf
-	told        map[item.DeviceID]burden
+	told        map[item.DeviceID]neighbour
 	atHome      Amount                          // versions that it answers for, and that no other crew is known to keep
 	beacons     int                             // sent
 	toldFree    int64                           // the room for repairs that they last told
@@ -41,20 +41,20 @@ type burdens struct {
 	reliefFrom  time.Duration                   // those that have started later will outlast it
 }
 
-// burden is what a neighbour's latest beacon said of its disk.
-type burden struct {
+// neighbour is what a device's latest beacon said of its disk.
+type neighbour struct {
 	pinned   int           // that it has, less those whose partner is this one
 	shared   int           // those
 	silentAt time.Duration // when it is overdue, unless it may just have walked away
 
-	atHome     Amount // as in burdens
+	atHome     Amount // as in neighbours
 	room       int64  // within the backups' share, rounded up; 0 until it has been told
 	free       int64  // for repairs, rounded down
 	roomAbroad int64  // for other crews' versions
 	roomy      bool   // see Shelf.isRoomy
 	keeps      bool   // it has told what is free, and keeps backups
 	low        bool
-	leaving    bool          // as in burdens
+	leaving    bool          // as in neighbours
 	endsAt     time.Duration // if it is low
 	saidAt     time.Duration // when it last told those three, by radio or by a link
 	startedAt  time.Duration // once room has been told
@@ -63,30 +63,30 @@ type burden struct {
 	standing       aim.Standing  // Sound until its silence has been judged
 }
 
-func newBurdens(s *Shelf) *burdens {
-	return &burdens{Device: s.Device, shelf: s, told: map[item.DeviceID]burden{}, endsAt: wire.Never, lowSince: s.Now, placedAt: map[item.DeviceID]time.Duration{}}
+func newNeighbours(s *Shelf) *neighbours {
+	return &neighbours{Device: s.Device, shelf: s, told: map[item.DeviceID]neighbour{}, endsAt: wire.Never, lowSince: s.Now, placedAt: map[item.DeviceID]time.Duration{}}
 }
 
 // AppendBeacon tells how much is pinned on this disk for good.
 // Now and then, and always if either is near its end, it adds its battery's time, how long it has run and its room for backups and repairs, with what would be lost with its crew, and whether it is leaving.
 func (h *Holder) AppendBeacon(w *wire.Writer) {
-	w.Uint(uint64(h.Shelf.boundBytes() / burdenUnit))
-	bs, room := h.Shelf.burdens, max(h.Shelf.backupAllowance()-h.Shelf.backupBytes(), 0)
-	if h.Shelf.roomForRepairs() < bs.toldFree-h.reserve/4 {
-		bs.tellUntil = bs.beacons + slowEvery
+	w.Uint(uint64(h.Shelf.boundBytes() / pinnedUnit))
+	ns, room := h.Shelf.neighbours, max(h.Shelf.backupAllowance()-h.Shelf.backupBytes(), 0)
+	if h.Shelf.roomForRepairs() < ns.toldFree-h.reserve/4 {
+		ns.tellUntil = ns.beacons + slowEvery
 	}
-	shrunk := bs.beacons < bs.tellUntil // a beacon that leaves the room out says that it stands, and the one before may have been lost
-	if bs.beacons++; bs.beacons%slowEvery == 1 || shrunk || bs.isLow() || bs.leaving() || room < max(h.reserve, h.Shelf.backupAllowance()/2) {
-		bs.writeEnd(w)
-		w.Uint(uint64(bs.atHome.Items))
-		w.Uint(uint64((bs.atHome.Bytes + atHomeUnit - 1) / atHomeUnit))
+	shrunk := ns.beacons < ns.tellUntil // a beacon that leaves the room out says that it stands, and the one before may have been lost
+	if ns.beacons++; ns.beacons%slowEvery == 1 || shrunk || ns.isLow() || ns.leaving() || room < max(h.reserve, h.Shelf.backupAllowance()/2) {
+		ns.writeEnd(w)
+		w.Uint(uint64(ns.atHome.Items))
+		w.Uint(uint64((ns.atHome.Bytes + atHomeUnit - 1) / atHomeUnit))
 		w.Uint(uint64(min(room/roomUnit, maxTold-1) + 1))
 		w.Uint(uint64(min(max(h.Shelf.roomForThirds(true), 0)/roomUnit, maxTold)))
 		w.Uint(uint64(min((h.Now-h.StartedAt)/runningUnit, longestRun)))
-		WriteFlag(w, bs.leaving())
+		WriteFlag(w, ns.leaving())
 		WriteFlag(w, h.Shelf.isRoomy())
-		bs.toldFree = h.Shelf.roomForRepairs()
-		w.Uint(uint64(min(bs.toldFree/roomUnit, maxTold)))
+		ns.toldFree = h.Shelf.roomForRepairs()
+		w.Uint(uint64(min(ns.toldFree/roomUnit, maxTold)))
 		if !h.Shelf.keepsBackups() { // which is rare, so the others save the byte
 			WriteFlag(w, false)
 		}
@@ -95,10 +95,10 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 
 // ReadBeacon takes a neighbour's. overdue is when the lack of any further word would be a sign of trouble, or wire.Never.
 func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Duration) {
-	bs := h.Shelf.burdens
-	pinned := burdenUnit * int(r.Uint(1<<20))
-	was, known := bs.told[from]
-	b := burden{pinned: pinned - h.Shelf.sharedBytes()[from], shared: h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now, saidAt: h.Now}
+	ns := h.Shelf.neighbours
+	pinned := pinnedUnit * int(r.Uint(1<<20))
+	was, known := ns.told[from]
+	b := neighbour{pinned: pinned - h.Shelf.sharedBytes()[from], shared: h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now, saidAt: h.Now}
 	if b.atHome, b.room, b.free, b.roomAbroad, b.roomy, b.keeps, b.startedAt = was.atHome, was.room, was.free, was.roomAbroad, was.roomy, was.keeps, was.startedAt; r.More() {
 		b.readEnd(r, h.Now)
 		b.atHome, b.room = Amount{int(r.Uint(maxTold)), atHomeUnit * int64(r.Uint(maxTold))}, roomUnit*int64(r.Uint(maxTold))
@@ -115,8 +115,8 @@ func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Dur
 	h.Placer.heedRoom(from, was.free, b.free)
 }
 
-func (h *Holder) noteTold(from item.DeviceID, b burden) {
-	told := h.Shelf.burdens.told
+func (h *Holder) noteTold(from item.DeviceID, b neighbour) {
+	told := h.Shelf.neighbours.told
 	if b.low && !told[from].low {
 		h.LookAgain()
 	}
@@ -124,85 +124,85 @@ func (h *Holder) noteTold(from item.DeviceID, b burden) {
 }
 
 // pinned is what a neighbour last told, with what this device has since given it or taken from it.
-func (bs *burdens) pinned(id item.DeviceID) int {
-	return bs.told[id].pinned + bs.shelf.sharedBytes()[id]
+func (ns *neighbours) pinned(id item.DeviceID) int {
+	return ns.told[id].pinned + ns.shelf.sharedBytes()[id]
 }
 
 // free is the room for repairs that a neighbour last told, less what this device has since come to share with it.
-func (bs *burdens) free(id item.DeviceID) int64 {
-	b := bs.told[id]
-	return max(b.free-int64(max(bs.shelf.sharedBytes()[id]-b.shared, 0)), 0)
+func (ns *neighbours) free(id item.DeviceID) int64 {
+	b := ns.told[id]
+	return max(b.free-int64(max(ns.shelf.sharedBytes()[id]-b.shared, 0)), 0)
 }
 
 // isLarge reports whether a neighbour has room for twice this device's budget, as a vehicle or a base may.
-func (bs *burdens) isLarge(id item.DeviceID) bool { return bs.told[id].room/2 >= bs.budget }
+func (ns *neighbours) isLarge(id item.DeviceID) bool { return ns.told[id].room/2 >= ns.budget }
 
 // silent reports whether a device that stood close by is overdue, and no word of it has come through others either.
-func (bs *burdens) silent(id item.DeviceID) bool {
-	b, known := bs.told[id]
-	if !known || bs.Now <= b.silentAt {
+func (ns *neighbours) silent(id item.DeviceID) bool {
+	b, known := ns.told[id]
+	if !known || ns.Now <= b.silentAt {
 		return false
 	}
-	last, _, _, _ := bs.Host.Word(id)
-	return last < b.silentAt && bs.Now > last+askLapse && (bs.shiftEnds || bs.Now > last+hushedFor)
+	last, _, _, _ := ns.Host.Word(id)
+	return last < b.silentAt && ns.Now > last+askLapse && (ns.shiftEnds || ns.Now > last+hushedFor)
 }
 
 // standing says how far a holder can be counted on, by what its beacons have shown.
-func (bs *burdens) standing(id item.DeviceID) aim.Standing {
-	b := bs.told[id]
+func (ns *neighbours) standing(id item.DeviceID) aim.Standing {
+	b := ns.told[id]
 	switch {
-	case id == bs.Self && bs.isLow(), b.low && !bs.outlived(id, b.endsAt):
+	case id == ns.Self && ns.isLow(), b.low && !ns.outlived(id, b.endsAt):
 		return aim.Fading
-	case id != bs.Self && bs.isUnheard(id):
+	case id != ns.Self && ns.isUnheard(id):
 		return aim.Unheard
 	}
-	standing := bs.silence(id)
-	if standing == aim.Sound && bs.isOfEndingShift(id) {
+	standing := ns.silence(id)
+	if standing == aim.Sound && ns.isOfEndingShift(id) {
 		return aim.Fading
 	}
 	return standing
 }
 
 // silence is Sound for a device that is heard, or may have walked away.
-func (bs *burdens) silence(id item.DeviceID) aim.Standing {
-	b := bs.told[id]
+func (ns *neighbours) silence(id item.DeviceID) aim.Standing {
+	b := ns.told[id]
 	switch {
-	case !bs.silent(id):
+	case !ns.silent(id):
 		return aim.Sound
-	case bs.Now < b.heardAt+hushedFor:
+	case ns.Now < b.heardAt+hushedFor:
 		return aim.Silent
 	case b.standing == aim.Sound:
-		if b.standing = aim.Silent; bs.fellSilentAlone(b) {
+		if b.standing = aim.Silent; ns.fellSilentAlone(b) {
 			b.standing = aim.Missing
 		}
-		bs.told[id] = b
+		ns.told[id] = b
 	}
 	return b.standing
 }
 
-func (bs *burdens) isUnheard(id item.DeviceID) bool {
-	if bs.Now < bs.StartedAt+presumedLost {
+func (ns *neighbours) isUnheard(id item.DeviceID) bool {
+	if ns.Now < ns.StartedAt+presumedLost {
 		return false
 	}
-	last, _, _, _ := bs.Host.Word(id)
-	return bs.ranSince(max(last, bs.StartedAt)) > presumedLost
+	last, _, _, _ := ns.Host.Word(id)
+	return ns.ranSince(max(last, ns.StartedAt)) > presumedLost
 }
 
 // outlived reports whether there is word of a device from well after its end, so that it has been charged or has started again.
-func (bs *burdens) outlived(id item.DeviceID, endsAt time.Duration) bool {
-	last, _, _, _ := bs.Host.Word(id)
+func (ns *neighbours) outlived(id item.DeviceID, endsAt time.Duration) bool {
+	last, _, _, _ := ns.Host.Word(id)
 	return last > endsAt+toldFor
 }
 
 // holder describes a device to package aim.
-func (bs *burdens) holder(id item.DeviceID) aim.Holder {
-	h := aim.Holder{Standing: bs.standing(id)}
+func (ns *neighbours) holder(id item.DeviceID) aim.Holder {
+	h := aim.Holder{Standing: ns.standing(id)}
 	switch {
 	case h.Standing != aim.Fading:
-	case id == bs.Self:
-		h.Left = bs.left()
-	case bs.told[id].low:
-		h.Left = bs.told[id].endsAt - bs.Now
+	case id == ns.Self:
+		h.Left = ns.left()
+	case ns.told[id].low:
+		h.Left = ns.told[id].endsAt - ns.Now
 	default: // it is of a shift that ends
 		h.Left = LowWithin
 	}
@@ -210,24 +210,24 @@ func (bs *burdens) holder(id item.DeviceID) aim.Holder {
 }
 
 // fellSilentAlone reports whether most who stood with a device are still heard. If many go at once, they have more likely gone behind a wall.
-func (bs *burdens) fellSilentAlone(b burden) bool {
-	went, stayed := bs.company(b)
+func (ns *neighbours) fellSilentAlone(b neighbour) bool {
+	went, stayed := ns.company(b)
 	return 2*went <= stayed
 }
 
 // hasDropped reports whether a silent device has more likely died than left.
-func (bs *burdens) hasDropped(id item.DeviceID) bool {
-	b := bs.told[id]
-	if !bs.silent(id) {
-		return b.low && b.endsAt < bs.Now && !bs.outlived(id, b.endsAt)
+func (ns *neighbours) hasDropped(id item.DeviceID) bool {
+	b := ns.told[id]
+	if !ns.silent(id) {
+		return b.low && b.endsAt < ns.Now && !ns.outlived(id, b.endsAt)
 	}
-	went, _ := bs.company(b)
-	return b.low || went <= fewHolders || bs.fellSilentAlone(b)
+	went, _ := ns.company(b)
+	return b.low || went <= fewHolders || ns.fellSilentAlone(b)
 }
 
 // company counts those who fell silent with a device, itself among them, and those who stood with it and are still heard.
-func (bs *burdens) company(b burden) (went, stayed int) {
-	for _, other := range bs.told {
+func (ns *neighbours) company(b neighbour) (went, stayed int) {
+	for _, other := range ns.told {
 		if other.metAt <= b.heardAt && other.heardAt > b.heardAt+toldFor {
 			stayed++
 		} else if other.silentAt != wire.Never && (other.heardAt-b.heardAt).Abs() <= toldFor {
@@ -238,7 +238,7 @@ func (bs *burdens) company(b burden) (went, stayed int) {
 }
 
 // onTime reports whether a device stands close by, and its next beacon is not yet overdue.
-func (bs *burdens) onTime(id item.DeviceID) bool {
-	b, known := bs.told[id]
-	return known && b.silentAt != wire.Never && bs.Now <= b.silentAt
+func (ns *neighbours) onTime(id item.DeviceID) bool {
+	b, known := ns.told[id]
+	return known && b.silentAt != wire.Never && ns.Now <= b.silentAt
 }
