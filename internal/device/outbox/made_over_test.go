@@ -8,6 +8,8 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/core/write/writing"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/disk/fake"
 )
 
 // itsVersion, as a condition, stands for the item's saved version.
@@ -228,4 +230,44 @@ func TestAQueuedDeletionDropsNoWriteThatItsBaseLacks(t *testing.T) { // bug 1214
 			t.Error("readers are told of no conflict")
 		}
 	}
+}
+
+// Bug 1700. The edit has a lower number than its user has seen, as after a lost disk.
+func TestAWriteThatIsJudgedOnlyNowErasesOnlyWhatItsUserHasSeen(t *testing.T) {
+	for _, write := range []writing.Request{edit("empty"), deletion("deleted")} {
+		for _, write.Keyless = range []bool{false, true} {
+			for above, kept := range []bool{false, true} {
+				d := newOwner(t)
+				edited := d.saved("2 trapped")
+				write.Seen = &writing.Seen{Versions: []item.Version{edited + item.Version(above)}, OnlyNow: true}
+				d.queues(write)
+				d.restart()
+				if d.meet(); d.hasConflict() != kept {
+					t.Errorf("for %q, keyless %v, it is not %v that both are kept", write.IdempotencyKey, write.Keyless, kept)
+				}
+			}
+		}
+	}
+}
+
+// Bug 1700.
+func TestAWriteThatWasJudgedOnlyThenErasesNoVersionThatTurnsUpLater(t *testing.T) {
+	d := newOwner(t)
+	read := d.saved("not searched")
+	d.saved("2 trapped")
+	d.data = fake.NewPool().NewDisk(4)
+	d.restart()
+	d.run(10 * time.Second)
+	write := edit("empty")
+	write.Keyless, write.Seen = true, &writing.Seen{Versions: []item.Version{read}, OnlyNow: true}
+	d.queues(write)
+	if d.meet(); !d.hasConflict() {
+		t.Error("readers are told of no conflict")
+	}
+}
+
+func (d *owner) hasConflict() bool {
+	d.linked = true
+	d.run(time.Minute)
+	return d.node.List(d.clock(), core.Query{WithDeleted: true}).Items[0].Conflict
 }

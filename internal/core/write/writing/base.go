@@ -33,6 +33,18 @@ func (known *receipt) noteBase(r Request, isFirstMet bool) {
 	}
 }
 
+// keepSeenAsBase is for a write whose condition ends as it is queued. It is no overwrite from then on, and erases no more than that has named.
+func (wr *Writer) keepSeenAsBase(w *write) {
+	over := wr.tipAhead(w)
+	if w.missed = !wr.mayErase(w, over); !w.hasBase {
+		if w.hasBase, w.base = true, over.Version; over.Version == 0 && over.Ticket != nil {
+			w.base = over.Ticket.Ceiling()
+		}
+	}
+	wr.receipts.put(w.receipt)
+	wr.Store.Flush()
+}
+
 // mayErase reports whether a write names a tip, or need not.
 func (wr *Writer) mayErase(w *write, t tip) bool {
 	switch holds, names := wr.meets(w, t); {
@@ -40,6 +52,8 @@ func (wr *Writer) mayErase(w *write, t tip) bool {
 		return true
 	case w.Seen != nil:
 		return wr.namesSeen(w, t)
+	case w.missed:
+		return false
 	}
 	return !w.hasBase || wr.standsFor(w.base, w.receipt, t) || wr.standsFor(w.SentOver, w.receipt, t)
 }
@@ -75,7 +89,9 @@ func (wr *Writer) doubtOf(r *receipt) (d order.Doubt) {
 	over := wr.receipts.byVersion[holding.VersionID{Key: r.key, Version: r.over}]
 	followsOwnRun := r.sawOver && over != nil && over.ticket.Run == r.ticket.Run
 	if d.HeldUp = r.missed || r.hasBase && !r.ticket.Restore && !followsOwnRun; d.HeldUp {
-		d.Except = append(slices.Clone(r.settles), r.base)
+		if d.Except = slices.Clone(r.settles); !r.missed || r.base != r.over { // a condition goes before a base
+			d.Except = append(d.Except, r.base)
+		}
 	}
 	return d
 }

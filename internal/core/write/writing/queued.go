@@ -37,24 +37,32 @@ func (wr *Writer) Accept(r Request) (order.Ticket, Result) {
 		wr.Withdraw(r.IdempotencyKey, false)
 		return order.Ticket{}, Result{Outcome: ConditionFailed}
 	}
+	if w.held && w.Seen != nil && w.Seen.OnlyNow {
+		wr.keepSeenAsBase(w)
+	}
 	w.hadSeen, w.Seen = cmp.Or(w.Seen, w.hadSeen), w.Seen.OnceAccepted()
 	return w.ticket, Result{}
 }
 
 // isBoundToFail judges a write's condition ahead of its turn, as if those before it had had theirs.
 func (wr *Writer) isBoundToFail(w *write) bool {
-	over := wr.tip(w.key)
-	ahead := wr.ahead(w)
-	if len(ahead) > 0 && w.ticket.IsNewIn(wr.run) && wr.missesQueued(w, ahead[len(ahead)-1]) {
+	if ahead := wr.ahead(w); len(ahead) > 0 && w.ticket.IsNewIn(wr.run) && wr.missesQueued(w, ahead[len(ahead)-1]) {
 		return true
 	}
-	for _, before := range ahead {
+	over := wr.tipAhead(w)
+	t := wr.judge(w, over)
+	return t.verdict != order.IsTip && t.verdict != order.AwaitTip && !wr.mayBeOwn(w, over) && wr.failsAsNew(t)
+}
+
+// tipAhead returns what a write will go over if those before it have their turns.
+func (wr *Writer) tipAhead(w *write) tip {
+	over := wr.tip(w.key)
+	for _, before := range wr.ahead(w) {
 		if wr.judge(before, over).goes() {
 			over = before.asTip()
 		}
 	}
-	t := wr.judge(w, over)
-	return t.verdict != order.IsTip && t.verdict != order.AwaitTip && !wr.mayBeOwn(w, over) && wr.failsAsNew(t)
+	return over
 }
 
 // hasLostRace reports whether a new write began to arrive ahead of one whose condition the outbox has since judged without it.

@@ -61,7 +61,7 @@ type receipt struct {
 	labels     Labels         // as it was signed
 	hasBase    bool           // it is no plain overwrite
 	base       item.Version   // that its client has named
-	missed     bool           // it was signed beside over, which it had not named
+	missed     bool           // it was signed beside over, which it had not named, or was queued behind such a write
 	settles    []item.Version // the conflicts that the owner knew of when it met the write as new
 
 	lastBefore order.Ticket // what its ticket was drawn above. It is not noted on the disk
