@@ -35,7 +35,9 @@ func (c *Client) sendingOf(ctx context.Context, id ItemID, anySpelling bool, o W
 	if s.base == 0 {
 		floor, _ := c.raiseFloor(id, 0) // floors that fail are reported once it is saved
 		page := c.tip(ctx, id, anySpelling)
-		s.base, prefix = max(floor, page.Tip), page.KeyPrefix
+		if prefix = page.KeyPrefix; !o.OverNothing {
+			s.base = max(floor, page.Tip)
+		}
 	}
 	if s.key == "" { // it carries the time and the base to any later call
 		s.key = schema.WithPrefix(schema.ClientKeys.NewOver(time.Now(), s.base), prefix)

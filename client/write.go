@@ -35,6 +35,7 @@ type WriteOptions struct {
 	IfAbsent       bool                        // writes only if the item does not exist
 	After          string                      // writes only over the write that has this IdempotencyKey, such as one in the outbox
 	Seen           *Seen                       // writes only over what is no later than this, and erases only what this names
+	OverNothing    bool                        // its writer knows of no version, so it erases none but what Seen names: both are kept, as a conflict
 	Queue          bool                        // if it cannot be saved now, it waits in the device's outbox
 	Wait           time.Duration               // for a second device, on each try; if 0, 5 s, and twice its airtime for a large body
 	Settle         time.Duration               // how long an unconfirmed write is repeated once its body has stopped moving; DefaultSettle if 0, not at all if NoWait

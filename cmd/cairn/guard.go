@@ -14,13 +14,15 @@ import (
 const maxGuardedTries = 8
 
 // writeOverSeen writes on the condition that nobody else has changed the item since this user last read or wrote it.
-// It may also go over a write that it only repeats.
+// It may also go over a write that it only repeats. A put by a user who has had nothing to do with the item keeps what that has, as a conflict.
 func (w *writeFlags) writeOverSeen(s *session, name string, next content, options client.WriteOptions, repeats func(change) bool) (client.Written, error) {
 	id, err := s.itemID(s.ctx, client.Me, name)
 	if err != nil {
 		return client.Written{}, err
 	}
-	options.Seen = w.condition(id)
+	if options.Seen = w.condition(id); options.Seen == nil && !w.saysWhatItReplaces() && !next.deleted && !w.isRepeat() {
+		options.Seen, options.OverNothing = &client.Seen{Versions: []uint64{0}, OnlyNow: true}, true
+	}
 	for tries := 1; ; tries++ {
 		written, refusal := s.write(s.ctx, name, next, options)
 		if bad, ok := errors.AsType[*client.Error](refusal); ok && strings.Contains(bad.Detail, `no parameter "seen"`) {
@@ -38,10 +40,15 @@ func (w *writeFlags) writeOverSeen(s *session, name string, next content, option
 		if last.isIn(*options.Seen) {
 			last = s.unconfirmedChange(id)
 		}
-		if tries == maxGuardedTries || !widen(options.Seen, id, last, repeats(last) || w.startsAfresh && len(last.body) == 0) {
-			if inDoubt {
-				return written, refusal
-			}
+		isFirst := options.Seen.OnlyNow
+		switch {
+		case tries < maxGuardedTries && widen(options.Seen, id, last, repeats(last) || w.startsAfresh && len(last.body) == 0 || isFirst && last.deleted):
+			options.OverNothing = false
+		case isFirst:
+			options.Seen, options.OverNothing = nil, true
+		case inDoubt:
+			return written, refusal
+		default:
 			return written, &client.Error{
 				Kind: client.ErrConditionFailed, Reason: "changed-unseen",
 				Detail: "Not written. Since you last read or wrote it, " + last.told + ". --overwrite writes over that.",
@@ -49,6 +56,8 @@ func (w *writeFlags) writeOverSeen(s *session, name string, next content, option
 		}
 	}
 }
+
+func (w *writeFlags) saysWhatItReplaces() bool { return w.overwrite || w.IfVersion != 0 || w.IfAbsent }
 
 // fallsWith reports whether a new write would be refused for an unseen edit whenever a queued one is.
 func (w *writeFlags) fallsWith(s *session, q *client.QueuedWrite) bool {
@@ -59,7 +68,7 @@ func (w *writeFlags) fallsWith(s *session, q *client.QueuedWrite) bool {
 // condition returns nil for a write that has its own, or whose user has had nothing to do with the item.
 func (w *writeFlags) condition(id client.ItemID) *client.Seen {
 	keys := ownKeys{id}.list()
-	if w.overwrite || w.IfVersion != 0 || w.IfAbsent {
+	if w.saysWhatItReplaces() {
 		return nil
 	}
 	version := shownVersions{}.of(id)
