@@ -142,3 +142,47 @@ func TestABoardDoesNotGoBackFromARowWithoutItsBody(t *testing.T) {
 		t.Error("the row passes for a read")
 	}
 }
+
+// Bug 1703. An owner that has lost its disk uses its IDs again.
+func TestARecordThatWasWrittenOverUnseenStaysOnTheBoardUntilItIsDiscarded(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	crew := crewtest.New()
+	t.Cleanup(crew.Close)
+	device, ctx, saved := crew.Add("ada", 0), t.Context(), client.WriteOptions{Wait: time.Minute}
+	ada, bo := must(client.New(client.Config{URL: device.URL})), must(client.New(client.Config{URL: crew.Add("bo", 0).URL}))
+	crew.Add("cy", 1)
+	trapped := map[string]uint64{}
+	for _, name := range []string{"records/victim/1", "records/victim/2", "records/victim/3"} {
+		trapped[name] = must(ada.Put(ctx, name, []byte(`{"people": 5}`), saved)).Version
+	}
+	device.Stop()
+	must(0, os.RemoveAll(device.DataDir))
+	device.MoveTo(1)
+	device.Start()
+	for name := range trapped {
+		must(ada.Put(ctx, name, []byte(`{"people": 2}`), saved))
+	}
+	must(ada.Put(ctx, "records/victim/2", []byte(`{"people": 2, "status": "evacuated"}`), saved))
+	must(ada.Delete(ctx, "records/victim/3", saved))
+	device.MoveTo(0)
+	expect := func(want string) {
+		t.Helper()
+		got := ""
+		for giveUp := time.Now().Add(time.Minute); got != want; time.Sleep(50 * time.Millisecond) {
+			if time.Now().After(giveUp) {
+				t.Fatalf("the board has %s, not %s", got, want)
+			}
+			b := must(bo.Board(ctx, client.Selection{}, client.NoWait))
+			got = fmt.Sprint(b.Missing, " missing")
+			for _, c := range b.Counts {
+				got += fmt.Sprintf(", %d %s with %d uncounted", c.Records, c.Status, c.Uncounted)
+			}
+		}
+	}
+	expect("3 missing, 2 unknown with 2 uncounted, 1 reported with 1 uncounted")
+	for name, version := range trapped {
+		must(0, bo.DiscardDisplaced(ctx, "ada", name, version))
+	}
+	expect("0 missing, 1 reported with 0 uncounted, 1 evacuated with 0 uncounted")
+}

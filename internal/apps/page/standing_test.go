@@ -219,3 +219,17 @@ func TestThePageDoesNotGoBackFromARowWithoutItsBody(t *testing.T) {
 	isPutBack.Store(true)
 	b.see("Unknown\t≥1", "Evacuated\t0")
 }
+
+// Bug 1703.
+func TestTheBoardClosesNoRecordThatHasADisplacedVersion(t *testing.T) {
+	ada, _ := newPair(t)
+	ada.save("records/victim/7", `{"people": 5}`, at(0, 0))
+	unaware := at(0, 100)
+	unaware.OverNothing = true
+	ada.save("records/victim/7", `{"people": 2, "status": "evacuated"}`, unaware)
+	b := ada.open("board")
+	b.see("Unknown\t≥2", "Evacuated\t0")
+	b.tap("Victim 7")
+	b.see("It may hide another record", "Of this one ada said evacuated")
+	b.look("displaced-record")
+}

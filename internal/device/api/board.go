@@ -139,4 +139,7 @@ func (g *gathering) judge(record *schema.Record, first schema.Claim, thread []sc
 	if record.Heard = g.heardOf(kind, *record, thread); g.lacksSeenStatus(kind, *record) {
 		record.Outdate()
 	}
+	if g.device.Entry(record.Owner, record.Name).Displaced != 0 {
+		record.Displace()
+	}
 }

@@ -35,7 +35,7 @@ func (g *gathering) deletedRecords(t threads, listed []core.Listed) (records []s
 	return records
 }
 
-// withEnded returns the selection's deleted records that have no row. It adds a row for each whose client has seen a status that the catalog lacks.
+// withEnded returns the selection's deleted records that have no row. It adds a row for each that has a displaced version, or whose client has seen a status that the catalog lacks.
 func (g *gathering) withEnded(t threads, rows []schema.Record) (all, ended []schema.Record) {
 	hasRow := map[item.Key]bool{}
 	for _, r := range rows {
@@ -54,8 +54,8 @@ func (g *gathering) withEnded(t threads, rows []schema.Record) (all, ended []sch
 			continue
 		}
 		if last := t.standing(l.Owner, l.Name); last.Gone {
-			if record, _ := g.deletedRecord(kind, last, l, board.Part{}); record.Outdated {
-				rows, g.Behind = append(rows, record), true
+			if record, _ := g.deletedRecord(kind, last, l, board.Part{}); record.Outdated || l.Displaced != 0 {
+				rows, g.Behind = append(rows, record), g.Behind || record.Outdated
 			} else {
 				ended = append(ended, record)
 			}

@@ -109,7 +109,7 @@ paths:
             A lower version that it does not name is kept beside it, as a conflict.
           schema: {type: integer, format: int64, minimum: 0}
         - &wrote {name: wrote, in: query, description: "The key of an earlier write by the same user; may be repeated.", schema: {type: string}}
-        - &now {name: now, in: query, description: "With queue, seen and wrote are judged only as the outbox takes the write.", schema: {type: string, enum: [ok]}}
+        - &now {name: now, in: query, description: "With queue, seen and wrote are judged only as the outbox takes the write. It still erases only what they name.", schema: {type: string, enum: [ok]}}
         - &match {name: If-Match, in: header, description: "The versions of which one must be current, or * for any. A weak tag never matches.", schema: {type: string}}
         - {name: If-None-Match, in: header, description: The item must not exist., schema: {type: string, enum: ["*"]}}
         - name: Cairn-Place
@@ -698,7 +698,7 @@ components:
           properties: {version: *v, earlier_ms: *count}
         held: {type: boolean, description: This version's bytes are here.}
         held_version: *v
-        ended: {type: boolean, description: "In a listing: it is an urgent TAK event that is cancelled, deleted or replaced, or is such an ending."}
+        ended: {type: boolean, description: "In a listing: it is an urgent TAK event that is cancelled, deleted or replaced, or is such an ending, and has no displaced version."}
         one_holder: {type: boolean, description: "It is this device's own, and two holders of this version are not known."}
         displaced: {type: boolean, description: "Its owner wrote over a saved version unseen, which is kept."}
         displaced_version: *v
@@ -759,7 +759,7 @@ components:
         counts:
           type: array
           items: {type: object, properties: {kind: *text, sector: *text, status: *text, records: *count, people: *count, before_edit: *count,
-            uncounted: {type: integer, description: "Victims' records that cannot be read or are deleted. Each counts as one person, and may be more."}}}
+            uncounted: {type: integer, description: "Victims' records that cannot be read, are deleted or have a displaced version. They may be about more people than are counted."}}}
         records:
           type: array
           items:
@@ -774,7 +774,7 @@ components:
               place: *place
               usng: *text
               fields: {type: object, nullable: true, properties: {status: *text, sector: *text, people: *count, triage: *text, note: *text}}
-              problem: {type: object, description: "Why it has no fields, or no status. With the reason deleted, only follow-ups are left of it, and item is what stands in its place.", properties: {reason: *text, detail: *text}}
+              problem: {type: object, description: "Why it has no fields, or no status. With the reason deleted, only follow-ups are left of it, and item is what stands in its place. With displaced, such a version may be another record.", properties: {reason: *text, detail: *text}}
               present: {$ref: "#/components/schemas/Claim"}
               disputes: {type: array, description: "They say that it is further on, and nobody has knowingly taken them back.", items: {$ref: "#/components/schemas/Claim"}}
               after: {type: integer, description: "Versions up to this one were other records of its name. A follow-up about one of those does not count for it."}

@@ -140,7 +140,7 @@ function statusTags(record) {
     outdated && tag("doubted", "You have seen a later status"),
     problem && !fields && tag("doubted", { broken: "Broken", deleted: "Deleted by its owner" }[problem.reason] ?? "Details out of reach"),
     item && isUnheardOf(record) && tag("doubted", `No news for ${duration(item.checked_ms)}`),
-    item?.conflict && tag("doubted", "In conflict"),
+    item?.displaced && tag("doubted", item.conflict ? "In conflict" : "Has a displaced version"),
     item?.revoked ? tag("doubted", "From a lost device") : present.revoked && tag("doubted", "Status from a lost device"),
     waiting && tag("queued", "In your outbox"),
   ];
@@ -198,7 +198,9 @@ function panelOf(view, record, statuses, isAlone) {
   }));
   return [
     el("p", { className: "tags" }, ...statusLine(record)),
-    problem?.reason === "broken" ? notice("warning", "Broken", problem.detail) : problem && fields && notice("warning", "This device is behind", problem.detail),
+    problem?.reason === "broken" ? notice("warning", "Broken", problem.detail)
+      : problem && record.item?.displaced ? notice("warning", "It may hide another record", problem.detail)
+      : problem && fields && notice("warning", "This device is behind", problem.detail),
     disputes.length > 0 && notice("warning", `${count(disputes.length + 1, "report")} disagree`,
       ...disputes.map((claim) => el("p", {}, `${capital(claim.status)}, said `, ...source(claim), ".")), "Find out which is right, and say so below."),
     el("b", {}, "Mark it as"),

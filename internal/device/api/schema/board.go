@@ -86,7 +86,7 @@ type Count struct {
 	Status  string `json:"status"`
 	Records int    `json:"records"`
 	People  int    `json:"people"` // a victim's record that does not say counts as one
-	// Uncounted is how many of those records are victims' that cannot be read or are deleted. They count as one each, and may be many more.
+	// Uncounted is how many of those records are victims' that cannot be read, are deleted or have a displaced version. They may be about many more people.
 	Uncounted int `json:"uncounted,omitempty"`
 	// BeforeEdit is how many of the records have a status from before their last edit, which may have added people.
 	BeforeEdit int `json:"before_edit,omitempty"`

@@ -64,6 +64,24 @@ func (r *Record) Outdate() {
 	r.forgetStatus()
 }
 
+// ReasonDisplaced is the Problem of a record whose owner has written over a version unseen.
+const ReasonDisplaced = "displaced"
+
+// Displace marks such a record. That version may be another victim, since a device that has lost its disk counts from 1 again.
+// Nobody has closed it, so the record stays open until it is discarded.
+func (r *Record) Displace() {
+	if r.Problem == nil || r.Problem.Reason == ReasonDeleted {
+		reason := cmp.Or(r.Problem, &Problem{Reason: ReasonDisplaced}).Reason
+		r.Problem = &Problem{Reason: reason, Detail: "Its owner wrote over a version unseen, which may be another " + r.Kind + ". Read that displaced version, save what it adds, and discard it."}
+		if !r.Open && reason == ReasonDisplaced {
+			r.Problem.Detail += fmt.Sprintf(" Of this one %s said %s.", r.Present.By, r.Present.Status)
+		}
+	}
+	if !r.Open {
+		r.forgetStatus()
+	}
+}
+
 // Withhold takes all that a record says from it, since its reader has seen a later version. That may be another record by now, somewhere else.
 func (r *Record) Withhold() {
 	r.Fields, r.Place, r.USNG, r.Problem = nil, nil, "", &Problem{Reason: ReasonOnlyOlder, Detail: "Only an older version is in reach."}
@@ -96,7 +114,7 @@ func BoardOf(records []Record) Board {
 		} else if r.Kind == "victim" {
 			count.People++
 		}
-		if r.Fields == nil && r.Kind == "victim" {
+		if r.Kind == "victim" && (r.Fields == nil || r.Problem != nil && r.Problem.Reason == ReasonDisplaced) {
 			count.Uncounted++
 		}
 		if r.Present.BeforeEdit {
