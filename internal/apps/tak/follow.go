@@ -84,7 +84,7 @@ func (s *Server) load(ctx context.Context, listed client.Item) (err error) {
 	id := itemID{listed.Owner, listed.Name}
 	was, r := s.versions[id], s.shared.item(id)
 	readable := listed.HeldVersion > was.read && listed.Bytes <= cot.MaxStoredBytes
-	if listed.Version < was.known || listed.Version == was.known && !readable && listed.Conflict == r.conflict {
+	if listed.Version < was.known || listed.Version == was.known && !readable && listed.DisplacedVersion == r.displaced {
 		return nil
 	}
 	if s.versions[id] = (loaded{listed.Version, was.read}); listed.Deleted {
@@ -95,7 +95,7 @@ func (s *Server) load(ctx context.Context, listed client.Item) (err error) {
 		r.isBroken = listed.Bytes > cot.MaxStoredBytes
 		r.word = agedAs(cot.Listed(id.owner, id.name, listed.Type, listed.Bytes, listed.Version), listed)
 	}
-	if r.conflict = listed.Conflict; readable {
+	if r.displaced = listed.DisplacedVersion; readable {
 		var got client.Version
 		if got, err = s.device.Get(ctx, id.owner, id.name, client.ReadOptions{OlderOK: true, Wait: s.readWait()}); err == nil {
 			s.versions[id] = loaded{max(got.Version, listed.Version), got.Version}
@@ -155,7 +155,9 @@ func (s *Server) takeAway(id itemID, deletion client.Item) {
 	if rest.word = r.word.Withdrawn(); deletion.Type != "" {
 		rest.word = agedAs(cot.Listed(id.owner, id.name, deletion.Type, 0, 0), deletion).Removed()
 	}
-	s.shared.put(recordOf(rest))
+	left := recordOf(rest)
+	left.displaced = deletion.DisplacedVersion
+	s.shared.put(left)
 }
 
 func deletionOf(e *entry) *entry {

@@ -98,11 +98,17 @@ func noticeOf(v view, clients clock) (_ event, needed bool) {
 		if clients.known && clients.ahead.Abs() > clockSlack {
 			text += fmt.Sprintf(" Your clock and this device's differ by %v. Until they agree, your words replace nobody else's.", clients.ahead.Abs().Round(time.Second))
 		}
-	case first.conflict:
-		text = fmt.Sprintf("%.80q may not be the latest that %q has said. See \"cairn displaced\" on that device.", name, first.word.Owner)
 	case !first.isHere() && first.word.Kind == cot.Emergency:
 		text = fmt.Sprintf("There is an emergency, %.80q, at the device %q. Its latest details have not come yet.", name, first.word.Owner)
-	default:
+	}
+	// Only its holders have such a word, so it cannot be shown.
+	for _, r := range slices.SortedFunc(slices.Values(v.all), func(a, b record) int { return cmp.Compare(a.displaced, b.displaced) }) {
+		if r.displaced != 0 {
+			id = fmt.Sprint(id, r.displaced)
+			text += fmt.Sprintf(" The device %q wrote over a word on %.80q unseen, which may be a warning or an emergency that still holds. Read it, and then discard it: \"cairn displaced\" has it on two devices.", r.word.Owner, name)
+		}
+	}
+	if text = strings.TrimSpace(text); text == "" {
 		return event{}, false
 	}
 	return notice(hashOf([]byte(id))[:32], text), true

@@ -57,10 +57,10 @@ func idOf(w cot.Word) itemID { return itemID{w.Owner, w.Name} }
 
 // record is all that is known of one item.
 type record struct {
-	word     cot.Word // of its latest version
-	entry    *entry   // the latest that is here, or nil
-	conflict bool     // its owner has written over a version that may be the later
-	isBroken bool     // its latest version is no event, so there is nothing to wait for
+	word      cot.Word // of its latest version
+	entry     *entry   // the latest that is here, or nil
+	displaced uint64   // the version that its owner has written over unseen, or 0
+	isBroken  bool     // its latest version is no event, so there is nothing to wait for
 }
 
 func recordOf(e *entry) record { return record{word: e.word, entry: e} }

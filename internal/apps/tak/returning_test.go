@@ -2,6 +2,7 @@ package tak
 
 import (
 	"fmt"
+	"os"
 	"net/http"
 	"strings"
 	"testing"
@@ -140,6 +141,7 @@ func TestAPutOverAClientsWordStaysTheSameVersionWhenItIsMadeUrgent(t *testing.T)
 	at := time.Now().Add(time.Second).Truncate(time.Millisecond)
 	s[0].put("house", marker("house", "GAS", at), at)
 	merge(0, s...)
+	time.Sleep(time.Second) // beyond which a type tells how long its word has waited
 	must(s[0].api.Put(t.Context(), "tak/house", []byte(marker("house", "GAS", at)), client.WriteOptions{Type: schema.EventTypeAt(at), Urgent: true, Wait: time.Minute}))
 	if listed := must(s[0].api.Entry(t.Context(), "ada", "tak/house")); listed.SameAs == nil {
 		t.Errorf("it is a new version, of type %s", listed.Type)
@@ -210,5 +212,33 @@ func TestAPhoneIsLastSentWhatStandsThoughItsWordHasCrossedTheOldOne(t *testing.T
 		if last := crew.see(uid, stands); !last.Moment("time").After(old[uid].Moment("time")) {
 			t.Errorf("the phone would ignore %s", last.Bytes())
 		}
+	}
+}
+
+// Bug 1701. The words take the items that the lost disk had, and only a single write over each would be a conflict.
+func TestClientsAreToldOfAWordThatALostDiskHasWrittenOver(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy")
+	s[2].MoveTo(1)
+	s[0].connectAs("Crew").say(s[:2], emergency("sos", "TRAPPED", time.Now()), marker("house", "GAS", time.Now()), marker("shed", "GAS", time.Now()))
+	s[0].stop()
+	s[0].Stop()
+	must(0, os.RemoveAll(s[0].DataDir))
+	s[0].MoveTo(1)
+	s[0].Start()
+	s[0].serve(nil)
+	apart, chief := []*station{s[0], s[2]}, s[0].connectAs("Chief")
+	settle := func() { chief.settle(); merge(1, apart...) }
+	chief.send(cancellation("sos", time.Now()), marker("house", "SEARCHING", time.Now()), marker("shed", "SEARCHING", time.Now()))
+	settle()
+	chief.send(marker("house", "CLEAR", time.Now()))
+	settle()
+	must(s[0].api.Delete(t.Context(), "tak/shed", client.WriteOptions{Wait: time.Minute}))
+	merge(0, s...)
+	crew := s[1].connect()
+	for _, uid := range []string{"sos", "house", "shed"} {
+		crew.hear("wrote over a word on", uid)
+	}
+	if listed := must(s[1].api.Entry(t.Context(), "ada", "tak/sos")); listed.Ended || !strings.Contains(s[1].features("house"), "cairn_disputed") {
+		t.Errorf("the emergency is listed as %+v, and the map has %s", listed, s[1].features("house"))
 	}
 }

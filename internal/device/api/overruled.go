@@ -40,9 +40,9 @@ func (s *Server) standingOf(l core.Listed) (standing eventStanding) {
 	words := each(append(others, l), func(l core.Listed) cot.Word { return s.wordOf(l, len(others) > 0) })
 	shown, own := cot.OnMap(words), words[len(others)]
 	isPlacedEnding := own.Kind == cot.Ending && l.Place.Known // as a program's is
-	standing = eventStanding{Word: own, disputed: len(shown) > 1}
+	standing = eventStanding{Word: own, disputed: len(shown) > 1 || l.Displaced != 0}
 	standing.overruled = isPlacedEnding || !slices.ContainsFunc(shown, own.Is) || own.HasLapsed(l.Age, l.AgeAtLeast)
-	standing.ended = own.Kind == cot.Ending || standing.overruled
+	standing.ended = (own.Kind == cot.Ending || standing.overruled) && l.Displaced == 0
 	for i, other := range others {
 		if words[i].Kind == cot.Emergency && !item.IsUrgent(other.Type) && slices.ContainsFunc(shown, words[i].Is) {
 			standing.ended = false
