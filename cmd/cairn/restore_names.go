@@ -42,10 +42,17 @@ func (r *restorer) settleName(it *restored, e archive.Entry) error {
 		home, isHere, err := r.restoredFrom(owner, name, first, isForeign)
 		if err != nil {
 			return err
-		} else if isHere {
-			owner, name, isForeign = home.Owner, home.Name, false
-			break
+		} else if !isHere {
+			continue
 		}
+		if isForeign && owner != e.Owner {
+			if hidden, err := r.wouldBeTakenBack(home, uint64(about)); hidden || err != nil {
+				it.Outcome = nameTaken
+				return err
+			}
+		}
+		owner, name, isForeign = home.Owner, home.Name, false
+		break
 	}
 	if isForeign {
 		it.Outcome = noSubject
@@ -58,6 +65,16 @@ func (r *restorer) settleName(it *restored, e archive.Entry) error {
 		}
 		return under + schema.NthLabel(schema.WithoutNumber(label), n)
 	})
+}
+
+// wouldBeTakenBack reports whether a follow-up is about an earlier record with the ID of one that this device now owns.
+// Another's word keeps that record on the board, but the owner's own goes with its deletion.
+func (r *restorer) wouldBeTakenBack(home client.Item, about uint64) (bool, error) {
+	if _, _, isRecord := board.KindOf(home.Name); !isRecord || home.Owner != r.device.Device || about == 0 {
+		return false, nil
+	}
+	record, err := r.unseen.Record(r.ctx, home.Owner, home.Name, client.NoWait)
+	return about <= record.After, err
 }
 
 // restoredFrom finds the item that has been restored from a version: on this device or, if the original is not in the incident, on any.
