@@ -253,6 +253,9 @@ func outgrowTheBudget(t *testing.T, policyName string) {
 	if toppedUp := int(s.Counters()["thirds_made"] - before); toppedUp > len(sc.Items) || sent["data"] > toppedUp*125_000 || lacks() == 0 || lacks() > 11 {
 		t.Errorf("with %d of the kept maps lacking, %d more bytes were sent", lacks(), sent["data"])
 	}
+	if sent := s.airOver(10 * time.Minute); sent["data"] > 0 {
+		t.Errorf("%d bytes were sent once the top-ups had ended", sent["data"])
+	}
 	s.End()
 }
 

@@ -40,7 +40,7 @@ func TestALowDeviceCountsOnNoHolderThatItHasNotHeardSinceItsStart(t *testing.T) 
 	s := beginUnder(t, "lru", crew(4, 60_000))
 	s.Play(owner, scenario.Kill)
 	s.Play(backup, scenario.Kill, scenario.Start)
-	if sent := s.airOver(50 * time.Second)["data"]; sent > 0 { // so the story ends before a top-up is due
+	if sent := s.airOver(115 * time.Second)["data"]; sent > 0 { // after two minutes a top-up is due
 		t.Errorf("a restart alone set off %d bytes", sent)
 	}
 	if only := s.Status(backup).OnlyHere; only.Items != 1 {
