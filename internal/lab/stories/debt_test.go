@@ -6,13 +6,12 @@ import (
 
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
-// Bug 1730. The maps start on two holders, as after an upgrade, and reads never leave the air idle for their top-ups.
+// The maps start on two holders, as after an upgrade. Reads never leave the air idle.
 // Then a writer out of earshot takes half of the channel from the repair.
-func TestAHeavyDiskThatBeganWithTwoHoldersIsRepairedInTime(t *testing.T) {
+func TestAHeavyDiskGetsThirdsBeforeItIsLost(t *testing.T) { // bug 160
 	t.Parallel()
 	longtest.Slow(t)
 	const devices, maps, reader, reads = 6, 40, 5, 300
@@ -35,7 +34,7 @@ func TestAHeavyDiskThatBeganWithTwoHoldersIsRepairedInTime(t *testing.T) {
 		s.RunFor(time.Second)
 	}
 	if !s.onTwoDevices(maps) {
-		knownbug.Expect(t, 1730, `^after a minute, \d maps have one holder$`).Errorf("after a minute, %d maps have one holder", s.singles(owner))
+		t.Errorf("after a minute, %d maps have one holder", s.singles(owner))
 	}
 	s.EndTogether()
 }
