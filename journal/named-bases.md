@@ -48,7 +48,12 @@ The product's code is 368 lines shorter (257 added, 625 removed), and an edit's 
 
 Writers that race, or pipeline keyed edits over one base, now leave conflicts. Those count as backups, so [bug 1048](bugs/1048-read-without-room.md), a read that lacks room, comes more often where budgets are tiny.
 
-In 1,600 seeds of `lab search --order`, two failed so, where the last release had one failure of another kind.
+| `lab search`, from seed 1 | Failed at 8756eff2 | Failed now |
+| --- | --- | --- |
+| `--wide`, 2,000 seeds | none | none |
+| `--order`, 1,600 seeds | 916, `level-too-soon` | 1288, bug 1048 |
+
+Other changes of that day are in the new figures too. On earlier commits, seeds 522 and 1237 met bug 1048 in place of 1288.
 
 The checker has a new rule, `erased-unnamed`, with a planted bug.
 
