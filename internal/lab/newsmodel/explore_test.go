@@ -19,7 +19,6 @@ type incident struct {
 	links             [][3]int // the two ends, and a site
 	radio             [][]path // what crosses while two are in range
 	paths             []path   // to draw from
-	calm              bool
 }
 
 func newIncident(seed uint64, m mistake) *incident {
