@@ -132,12 +132,19 @@ func TestAListenerThatNobodyHasDialledWaitsNoLongerThanADialler(t *testing.T) {
 	s.Within(7*time.Second, "it is level", func() bool { return s.Status(eastVan).Level })
 }
 
-func TestAStartWaitsForNewsThatItsFarEndStillLacks(t *testing.T) { // bug 1260
+func TestAStartWaitsForNewsThatItsFarEndStillLacks(t *testing.T) { // bugs 1260, 1730
+	t.Parallel()
+	t.Run("a base", func(t *testing.T) { startBehindAHubThatLacksNews(t, false) })
+	t.Run("a lone van", func(t *testing.T) { startBehindAHubThatLacksNews(t, true) })
+}
+
+func startBehindAHubThatLacksNews(t *testing.T, hasRadio bool) {
 	t.Parallel()
 	sc := sitesWithLongNames(manySurveys + 1)
 	sc.Links = nil
 	hub := addBase(sc, westVan)
 	base := addBase(sc, hub)
+	sc.Specials[len(sc.Specials)-1].NoRadio = !hasRadio
 	sc.Links[0].BitsPerS = core.MinLinkBitsPerSecond
 	for n := range sc.Items {
 		sc.Items[n].Exists = false
@@ -161,6 +168,9 @@ func TestAStartWaitsForNewsThatItsFarEndStillLacks(t *testing.T) { // bug 1260
 	s.Within(3*time.Minute, "the base is level", func() bool { return s.Status(base).Level })
 	if s.listedAt(base, roster) <= old.Version {
 		t.Errorf("at %v it is level, and would write over its later version", s.Now())
+	}
+	if left := s.linkTo(westVan, hub).NewsToSend; left > 0 {
+		t.Errorf("it is level, though its hub lacks the news of %d items", left)
 	}
 	s.Close()
 }

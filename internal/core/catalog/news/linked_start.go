@@ -53,9 +53,9 @@ func readLacking(sentAt time.Duration, r *wire.Reader) time.Duration {
 }
 
 // waitsThrough reports whether a far end's word does not count yet, for the news that it lacks. That may be of this device's own items.
-// One with a radio has its backups elsewhere, and so waits only until there is doubt.
+// One with a neighbour saves by radio, and so waits only until there is doubt.
 func (n *News) waitsThrough(now time.Duration, f *FarEnd) bool {
-	return f.lackingAt > wire.LongAgo && (n.NoRadio || now < n.start.at+overdueAfar)
+	return f.lackingAt > wire.LongAgo && (len(n.Links.Neighbours()) == 0 || now < n.start.at+overdueAfar)
 }
 
 // LevelWith takes a far end's word that it is settled, or has been waited for long enough. Its news up to then is still awaited.
