@@ -11,6 +11,7 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
 )
 
 func (s story) handsOverTo(leaves, stays int) func() bool {
@@ -27,9 +28,11 @@ func (s story) bringNewsAlone(deleteFirst bool) *sim.Call {
 		s.Expect(s.Delete(owner, owner, note), record.Saved)
 	}
 	write := s.Save(owner, note)
+	s.Drop = func(frame medium.Delivery, to int) bool { return to == newcomer && s.carriesKind(frame, wire.Piece) } // or it might be a third
 	s.Place(newcomer, beside(camp, newcomer))
 	s.awaitNews(time.Minute, newcomer, write)
 	s.walk(hill, newcomer)
+	s.Drop = nil
 	s.awaitNews(time.Minute, backup, write)
 	return write
 }
