@@ -1,5 +1,7 @@
 # One loop, and a third holder
 
+[Four holders](four-holders.md) has since replaced the third and the rules of burden.
+
 ## Problem
 
 With two holders every lost disk starts a race, and [several schedules](needs.md) had failed to win it. Repair, relief, precaution, adoption and the third-holder duty each decided by themselves where a version should be.

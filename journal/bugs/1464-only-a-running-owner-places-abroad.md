@@ -1,6 +1,6 @@
 # 1464. A version stays in one crew if its owner is off, or has restarted
 
-**Fixed in part.** This is the rest of R1.9. The loss of a whole crew is beyond the promise. **Found** by a model reading the journal.
+**Fixed.** This is the rest of R1.9. The loss of a whole crew is beyond the promise. **Found** by a model reading the journal.
 
 **Showed** in a story. A map is saved, and its owner is switched off or restarts. Another crew then stands beside them for a minute, and gets no pin.
 
@@ -17,6 +17,6 @@
 
 **Tried before.** With no backlog at all, that `harbor` missed 18.58% against 15.60%.
 
-**Still open.** Nobody stands in for an owner that left with a larger party, or that has not been heard since its holders started. It may be meeting other crews itself.
+**The rest.** Nobody stood in for an owner that left with a larger party, or that had not been heard since its holders started. With [four holders](../four-holders.md), one does once a member has been unheard for two minutes. If that owner meets other crews itself, the version gets a second pin abroad.
 
-**Tests.** Both cases of `TestAMeetingTakesAVersionAbroadWhateverBecameOfItsOwner` failed before, and have lost their mark. `TestACrewTellsAndEndsTheRiskOfAnOwnerThatIsOff` and `TestAnOwnerThatIsOffHasNoVersionTakenAbroadAgain` are new. `TestAMeetingTakesAVersionAbroadWhoseOwnerHasStayedOff` is marked.
+**Tests.** Both cases of `TestAMeetingTakesAVersionAbroadWhateverBecameOfItsOwner` failed before, and have lost their mark. `TestACrewTellsAndEndsTheRiskOfAnOwnerThatIsOff` and `TestAnOwnerThatIsOffHasNoVersionTakenAbroadAgain` are new. `TestAMeetingTakesAVersionAbroadWhoseOwnerHasStayedOff` has lost its mark too.

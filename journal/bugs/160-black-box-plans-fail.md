@@ -229,3 +229,5 @@ That is within the noise. We think that a survivor which gets almost no air make
 In `TestThreeWipedOwnersGetTheirItemsBackAndCanReadMeanwhile`, about 36 repairs and 84 own items fill the channel for 65 s on average, and the story allows 70. It failed on seed 5 after the fixes of bugs 1476 and 1485 to 1489.
 They are not the cause. Without them it fails on seed 40 of 120, at d71846ea, and 48 draws take 65.35 s against 65.33 s with them.
 Thirds take about 6% of that air. Pausing those of sound versions beside an owner's pulls gained only 0.4 s, and is not in. The story is now marked for up to three items, which must come within 5 s more.
+
+**With [four holders](../four-holders.md),** items that were written through the product start no race in these faults: see `TestHeavyDisksThatAreLostOnBusyAirStartNoRace`. The plans still begin with two holders, and keep their mark. Most precautions after a loss have gone, which makes their slowest repairs 4 to 9 s later.

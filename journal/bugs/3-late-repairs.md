@@ -13,3 +13,5 @@
 **Cost.** Beside endangered repairs most large writes are refused, and reads miss more.
 
 **Test.** `TestARepairIsInTimeBesideABurstOfWrites`; the black box's `TestPromises` is marked for `slow-repair`.
+
+**With [four holders](../four-holders.md),** items that were written through the product start no race in these faults: see `TestHeavyDisksThatAreLostOnBusyAirStartNoRace`. The plans still begin with two holders, and keep their mark. Most precautions after a loss have gone, which makes their slowest repairs 4 to 9 s later.

@@ -1,0 +1,99 @@
+# Four holders
+
+## Problem
+
+[Four rounds of tuning repairs](bugs/160-black-box-plans-fail.md) gained nothing that lasted. With two holders, a lost disk starts a race that the channel cannot always win.
+But one broadcast reaches a whole crew. Ten seconds after a save in `harbor`, 6% of versions had four pins, though most lay on four devices.
+
+## Design
+
+- **An offer names the members that are to listen** (`holding/named.go`). They reserve a third's room, and keep the pieces and chunks that pass. When its own pin is synced, the sender offers the version to each, with the first offer's token as the ticket. Repairs and top-ups name listeners too.
+- **Any holder tops up** to four. The owner does it, or the lowest ID in reach once the owner has been unheard for two minutes. The same holder takes the version abroad (bug 1464).
+- **Only a version with one holder that lasts races.** Wariness after a lost disk, the heaviest disk, a disk's debt and their two fields in beacons are gone.
+
+| Option | Verdict |
+| --- | --- |
+| Listeners pin when the news of the save comes | not built. It saves one message each, but pins before the owner's card has, which was bug 465. Unsigned news would also make pins |
+| Only raise the aim from three to four | not built. It needs no new message, but a large body's chunks would go three times, and each pin takes five messages, not three |
+| Send an edit whole if no listener has its base | not built: the write would wait for it, and other crews would lose the delta |
+| Name strangers where a crew has too few members | not built. `waypoint` has no crews, so only 4% of its versions have four pins in 10 s |
+
+Two thirds needed three more rules.
+
+| Without it | Rule |
+| --- | --- |
+| Once the backup was lost, each third took the other for it, and both gave way | The list of holders says which are the partners. An earlier release's list does not, so its thirds stand until their next audit |
+| When an owner was lost, all three survivors raced and became backups that never give way | A third turns to the other partner and stays a third. It repairs unless it hears of that one within 8 s |
+| In a story with small budgets, fourth pins left 11 of 20 versions with no third | A fourth pin needs its device, and most of the crew, to have under a quarter of their budgets pinned |
+
+## What each change gave
+
+`harbor --crews 8 --seconds 900 --measure-from 300 --seed 6201`, one run each. Each row adds to the last kept one. Miss moves by about 0.3 between near-equal builds.
+
+| Build | Four pins after 10 s, % | Miss, % | Saved in 5 s, % |
+| --- | --- | --- | --- |
+| 8756eff2 | 6.4 | 20.14 | 100 |
+| naming, top-ups, and the deletions | 88.7 | 18.11 | 100 |
+| room for fourths; a failed top-up rests for 30 s | 78.2 | 18.12 | 100 |
+| a device saves up its share of the air for 3 minutes | 77.1 | 18.26 | 100 |
+| a listener's refusal no longer rests the transfer that should follow | 92.1 | 18.26 | 100 |
+| (not kept: a top-up goes ahead of copies for 15 s after its write) | 85.7 | 18.51 | 100 |
+| it is worth 400 reads for those 15 s, and does not wait for a pin abroad | 95.9 | 18.60 | 100 |
+| an exposed owner has the whole share | FINAL |
+
+PARTS
+
+We had guessed that the class above copies was the quicker. It is not, on busy air: it keeps a tenth of the periods, where a worthy copy keeps all.
+Nearly all that are late are first edits of items that the lab laid on two disks. Nobody else has their base, so they must go once more, whole.
+
+| Other runs | Miss before, % | After | Four pins, % | Saved in 5 s, before and after, % |
+| --- | --- | --- | --- | --- |
+| the same with seed 6202 | 20.14 | 18.80 | 97.5 | 100, 100 |
+| `waypoint`, as above | 20.49 | 19.96 | 3.6 | 99.6, 100 |
+| `harbor`, 6 crews, 700 s, ten times the writes, seed 6203 | 22.98 | 21.69 | 81.0 | 100, 99.8 |
+SMALL
+
+Those were played before the last row of the first table. The gain in miss comes early in a run, when the debt used to be paid, so a whole run should show less of it.
+
+## Cost
+
+**Versions that begin on two holders are repaired later.** These are the black box's plans in the simulator, one draw each, timed by the lab's checker.
+
+| Plan | Slowest repair before, s | After | Miss before, % | After |
+| --- | --- | --- | --- | --- |
+| 1 | 64 | 68 | 71 | 61 |
+| 2 | under 60 | 63 | 64 | 58 |
+| 3 | 63 | 72 | 74 | 66 |
+
+Written through the product, the overload plan at 6 crews lost nothing, and had nothing excused.
+
+**One rule of debt came back, in a small form.** Without any, an owner's 40 maps on two holders got no third while reads went on, and 1 to 3 of them missed their minute. So an owner that has over 20 s of air with only two holders takes the whole eighth of the channel, not its own part of that. It needs no word from others, and ranks among copies.
+
+**The code is longer, by about 250 lines** (543 added, 291 removed). The deleted rules were small, since most of `burden.go` tells of room, batteries and silence. It is now `neighbours.go`. Naming and the rules for two thirds are new.
+The keeping of overheard repairs (`core/overheard.go`) might now go too, but full crews name nobody, and we did not try it.
+
+A pair that is apart for two minutes now makes thirds on both sides. The owner releases what is over four when they meet.
+
+## An upgrade
+
+Six real nodes of 8756eff2 saved 24 items, and had 48 pins for others. Started again on the same folders, they had 72 within 15 s, so four holders of each.
+Such a folder is no backlog, since it knows its first start. What no member has a copy of goes within the eighth.
+
+## Changed tests
+
+All ran under the rule of three holders, or of no new pin in a split.
+
+| Test | Change |
+| --- | --- |
+| `aim`: `TestOf`, `TestCompare`, `TestStepsComeToRest` | The cases of burden and wariness went with their rules. Steps must end at four holders |
+| `TestOutOfReachIsNotLostUntilHalfAnHour` | It looks at who the partner is, since a third now comes earlier. The fifth holder is the surplus one |
+| `TestWritesOnAChannelThatLosesAThird` | All four devices may have the latest pinned |
+| `TestAWriteGetsAThirdHolderFromTheSameBroadcast` | Replaced by `TestAWriteAndItsEditsGetTheSameFourHoldersFromTheirOwnBroadcast`, with the same bound on air |
+| `TestABackupIsMerelyOutOfReach` | A split must send nothing for versions that have four holders |
+| `TestANightWithAllDevicesOffMakesNoBackups`, now `...GivesUpNoPartner`; `TestABackupIsRolledBackFarAway` | They count new partners, and not thirds too |
+| `TestALowDeviceCountsOnNoHolderThatItHasNotHeardSinceItsStart`, `TestABackupHandsOverForAnOwnerThatIsAway` | Their quiet time ends before a top-up is due |
+| `TestAThirdThatGaveWayDoesNotStandInForADeadPartner`, `TestTheItemsOfADeviceThatDiesBesideItsCrewGetAnotherHolder`, `TestARevokedOwnersCopiesAreNotPinnedBesideItsBackups`, `TestAMemberThatComesBackFreesItsPins` | Their counts are for four holders |
+| `TestAKeepThatHasOutgrownTheBudgetLeavesTheAirQuiet` | It allows the air of the top-ups that were made |
+| Both stories of `moves_test.go` | A low battery starts the moves, as a lost disk nearby no longer does |
+| `TestALargeReadThatLacksRoomIsToldSo`, `TestARangeOfALargeBodyFetchesOnlyItsChunks`, `TestAKeeperSyncsTheChunksThatItHadAsCopiesBeforeTheWriteIsSaved`, `TestADeviceThatNoNewsReachesWithholdsItsCopies`, `largeBeyondLink`, `TestALargeReadBesideALinkEndsOnceNothingCanCome`, `bringNewsAlone`, the riders' `apart` | Each needs a device that lacks a version. Their set-up keeps it from becoming a third, and their checks are as they were |
+| `TestSeedsOfOpenBugs` | Seed 74200841 has gone with its half of bug 1506 |
