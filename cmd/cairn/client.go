@@ -9,10 +9,14 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"regexp"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"example.com/cairn/client"
 )
@@ -150,4 +154,19 @@ func (s *session) input() io.Reader {
 		w.CloseWithError(err)
 	}()
 	return r
+}
+
+func readToken(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	}
+	if err != nil {
+		return "", fmt.Errorf("--token-file: %w", err)
+	}
+	token := strings.TrimSpace(string(text))
+	if !regexp.MustCompile(`^[!-~]+$`).MatchString(token) {
+		return "", fmt.Errorf("%s must hold one word of ASCII, such as the output of \"openssl rand -hex 16\"", path)
+	}
+	return token, nil
 }

@@ -11,8 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/device/node"
-	"example.com/cairn/internal/model/identity"
 	"example.com/cairn/internal/storage/archive"
 )
 
@@ -112,17 +110,5 @@ func (o *exportOptions) produce(s *session, file io.Writer) error {
 	if o.dataDir == "" {
 		return s.Export(s.ctx, file, o.filter)
 	}
-	inspect := func(id *identity.Identity, dataDir string) (*node.Device, error) {
-		return node.Inspect(id, dataDir, clockStopsWhenOff())
-	}
-	return o.open(inspect, func(device *node.Device) (err error) {
-		order := archive.Order{Prefix: o.filter.Prefix, Owner: o.filter.Owner, Displaced: len(device.Status().Displaced), Stopped: true, Damage: device.Damage()}
-		if order.Owner == client.Me {
-			order.Owner = device.Identity().Device
-		}
-		if order.Queued, err = o.countQueued(s.log); err != nil { // which must not keep the saved items on a failing card
-			fmt.Fprintf(s.log, "NOT in the file: any writes in the outbox, which cannot be read: %v.\n", err)
-		}
-		return archive.Export(file, device, order)
-	})
+	return o.exportTo(file, o.filter, s.log)
 }

@@ -14,9 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/device/node"
 	"example.com/cairn/internal/storage/archive"
-	"example.com/cairn/internal/storage/disk"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -177,12 +175,5 @@ func (s *session) importFiles(stopped stoppedDevice, paths ...string) (imported 
 	if stopped.dataDir == "" {
 		return s.Import(s.ctx, metered)
 	}
-	err = stopped.open(node.OpenStopped, func(device *node.Device) (err error) {
-		if disk.InMemory(stopped.dataDir) {
-			fmt.Fprintln(s.log, node.InMemoryRisk)
-		}
-		imported, err = archive.Import(metered, device)
-		return err
-	})
-	return imported, err
+	return stopped.importFrom(metered, s.log)
 }

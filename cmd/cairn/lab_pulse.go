@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -19,6 +21,9 @@ func init() {
 	labCommand.SetOut(labOut)
 	labCommand.SetErr(labLog)
 }
+
+func startPulse() { labPulse.start(inForeground(os.Stderr)) }
+func stopPulse()  { labPulse.stop() }
 
 // pulse shows that a command is at work whenever it has printed nothing for a moment.
 // A log gets that only until the command's first line.

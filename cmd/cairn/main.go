@@ -37,6 +37,14 @@ func (e exitError) Unwrap() error { return e.error }
 // badInput marks err as the fault of the command line or of a file named on it.
 func badInput(err error) error { return exitError{exitUsage, err} }
 
+// blameInput marks err as bad input if it is of that kind.
+func blameInput(err, kind error) error {
+	if errors.Is(err, kind) {
+		return badInput(err)
+	}
+	return err
+}
+
 // Each command's file adds it to one of these.
 var (
 	rootCommand = &cobra.Command{
@@ -67,7 +75,7 @@ func run() int {
 	rootCommand.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		err := errors.Join(cmd.ValidateRequiredFlags(), refuseEmptyFlags(cmd), refuseRepeatedFlags(cmd, os.Args[1:]), cmd.ValidateFlagGroups())
 		if accepted = err == nil; cmd.Parent() == labCommand {
-			labPulse.start(inForeground(os.Stderr))
+			startPulse()
 		}
 		return err
 	}
@@ -75,7 +83,7 @@ func run() int {
 	if accepted { // a run that has broken a promise fails, and its records matter most
 		err = cmp.Or(err, syncLabResults(command))
 	}
-	if labPulse.stop(); err == nil {
+	if stopPulse(); err == nil {
 		return 0
 	}
 	fmt.Fprintln(os.Stderr, "cairn:", asText(err.Error()))

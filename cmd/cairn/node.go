@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -5,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"time"
@@ -180,17 +183,10 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 	return workers.Wait()
 }
 
-// blameInput marks err as bad input if it is of that kind.
-func blameInput(err, kind error) error {
-	if errors.Is(err, kind) {
-		return badInput(err)
-	}
-	return err
-}
-
 // Values outside these are surely a slip, such as megabits given as bits.
 const (
 	minBudgetBytes = 10_000
+	maxBudgetBytes = math.MaxInt / 2 // bytes are summed in ints, which may have 32 bits
 	maxBitRate     = 1_000_000_000
 )
 
@@ -202,6 +198,8 @@ func (o *nodeOptions) check() error {
 		return errors.New("give the radio's network interface with --interface, or say --no-radio")
 	case o.iface != "" && (o.config.BitsPerSecond < core.MinBitsPerSecond || o.config.BitsPerSecond > maxBitRate), o.config.BitsPerSecond <= 0:
 		return fmt.Errorf("--bit-rate is in bits a second, from %d to %d; a slower channel cannot spread news within a minute", core.MinBitsPerSecond, maxBitRate)
+	case o.config.BudgetBytes > maxBudgetBytes:
+		return fmt.Errorf("--copy-budget is at most %dMB on this processor", maxBudgetBytes/1_000_000)
 	case o.labRadio == "" && o.config.BudgetBytes < minBudgetBytes:
 		return fmt.Errorf("--copy-budget is only %d bytes; give a unit, as in %[1]dMB", o.config.BudgetBytes)
 	}

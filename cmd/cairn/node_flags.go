@@ -1,16 +1,13 @@
+//go:build linux
+
 package main
 
 import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"os"
-	"regexp"
 	"strconv"
 	"strings"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"example.com/cairn/internal/device/api"
 )
@@ -38,21 +35,6 @@ func (o *nodeOptions) loadAccess() (err error) {
 	}
 	o.access.Certificate = &certificate
 	return nil
-}
-
-func readToken(path string) (string, error) {
-	text, err := os.ReadFile(path)
-	if err == nil {
-		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
-	}
-	if err != nil {
-		return "", fmt.Errorf("--token-file: %w", err)
-	}
-	token := strings.TrimSpace(string(text))
-	if !regexp.MustCompile(`^[!-~]+$`).MatchString(token) {
-		return "", fmt.Errorf("%s must hold one word of ASCII, such as the output of \"openssl rand -hex 16\"", path)
-	}
-	return token, nil
 }
 
 // byteSize is a flag in bytes, KB, MB or GB.

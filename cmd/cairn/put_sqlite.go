@@ -1,9 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"example.com/cairn/internal/device/api/schema"
@@ -24,8 +26,12 @@ func checkDatabase(file *os.File) error {
 	}
 	// This finds the file behind a link or the standard input.
 	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", file.Fd()))
-	if err != nil {
-		path = file.Name()
+	if err != nil && file == os.Stdin { // as on any system but Linux
+		return errors.New("the standard input is an SQLite database that may have its latest edits in a file beside it: name its file")
+	} else if err != nil {
+		if path, err = filepath.EvalSymlinks(file.Name()); err != nil {
+			return err
+		}
 	}
 	for _, suffix := range []string{walSuffix, journalSuffix} {
 		// SQLite is done with one that it has emptied, or whose head it has zeroed.

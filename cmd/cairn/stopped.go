@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -8,32 +10,14 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/spf13/cobra"
-
+	"example.com/cairn/client"
 	"example.com/cairn/internal/device/node"
 	"example.com/cairn/internal/device/outbox"
 	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/storage/archive"
 	"example.com/cairn/internal/storage/disk"
 	"example.com/cairn/internal/storage/store"
 )
-
-// stoppedDevice lets export and import work on a data folder, in place of a running node.
-type stoppedDevice struct{ identityFile, dataDir string }
-
-func (d *stoppedDevice) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&d.identityFile, "identity", "", "a stopped device's identity `file`")
-	command.Flags().StringVar(&d.dataDir, "data", "", "a stopped device's data `folder`")
-	command.MarkFlagsRequiredTogether("identity", "data")
-	command.MarkFlagsMutuallyExclusive("node", "data")
-}
-
-// recognize catches a mistaken folder, which opening would turn into an empty device.
-func (d *stoppedDevice) recognize() error {
-	if err := store.Recognize(os.DirFS(d.dataDir)); err != nil {
-		return fmt.Errorf("%s is no device's data folder: %w", d.dataDir, err)
-	}
-	return nil
-}
 
 func (d *stoppedDevice) open(open func(*identity.Identity, string) (*node.Device, error), use func(*node.Device) error) error {
 	id, err := identity.Load(d.identityFile)
@@ -61,4 +45,31 @@ func (d *stoppedDevice) countQueued(log io.Writer) (int, error) {
 		return 0, err
 	}
 	return len(queued.List()), folder.Close()
+}
+
+func (d *stoppedDevice) importFrom(source io.Reader, log io.Writer) (imported client.Imported, err error) {
+	err = d.open(node.OpenStopped, func(device *node.Device) (err error) {
+		if disk.InMemory(d.dataDir) {
+			fmt.Fprintln(log, node.InMemoryRisk)
+		}
+		imported, err = archive.Import(source, device)
+		return err
+	})
+	return imported, err
+}
+
+func (d *stoppedDevice) exportTo(file io.Writer, filter client.Filter, log io.Writer) error {
+	inspect := func(id *identity.Identity, dataDir string) (*node.Device, error) {
+		return node.Inspect(id, dataDir, clockStopsWhenOff())
+	}
+	return d.open(inspect, func(device *node.Device) (err error) {
+		order := archive.Order{Prefix: filter.Prefix, Owner: filter.Owner, Displaced: len(device.Status().Displaced), Stopped: true, Damage: device.Damage()}
+		if order.Owner == client.Me {
+			order.Owner = device.Identity().Device
+		}
+		if order.Queued, err = d.countQueued(log); err != nil { // which must not keep the saved items on a failing card
+			fmt.Fprintf(log, "NOT in the file: any writes in the outbox, which cannot be read: %v.\n", err)
+		}
+		return archive.Export(file, device, order)
+	})
 }

@@ -47,7 +47,7 @@ func ThisMachine(c *Config) (Machine, error) {
 	if err != nil {
 		return m, fmt.Errorf("%s: %w", path, err)
 	}
-	m.DiskBytes = int64(disk.Bavail) * disk.Bsize
+	m.DiskBytes = int64(disk.Bavail) * int64(disk.Bsize)
 	// What an earlier process of this part left is reused or deleted.
 	_ = filepath.WalkDir(c.partFolder(), func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil {

@@ -91,7 +91,7 @@ func (d *device) follow(p *process, stderr io.Reader) {
 	}
 	if state := p.command.ProcessState; state != nil {
 		used := state.SysUsage().(*syscall.Rusage)
-		u := usage{d.number, time.Since(p.born), cpuOf(used), p.private, used.Oublock * blockBytes}
+		u := usage{d.number, time.Since(p.born), cpuOf(used), p.private, int64(used.Oublock) * blockBytes}
 		d.part.outbox.add(func(n *news) { n.Usage = append(n.Usage, u) })
 	}
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {

@@ -166,7 +166,7 @@ func (s *Scenario) readOps(file *textfile.File, yield func(Op) bool) error {
 	t := textfile.NewTable(file, opColumns)
 	for t.Next() {
 		op := Op{
-			At:   time.Duration(inRange(t, opColumns, ms, 1000*mobility.MaxSeconds)) * time.Millisecond,
+			At:   time.Duration(inRange(t, opColumns, ms, maxMs)) * time.Millisecond,
 			Kind: OpKind(t.Word(kind, opNames[:])), Client: inRange(t, opColumns, client, maxClient+1),
 			Device: inRange(t, opColumns, device, s.Devices()), Item: inRange(t, opColumns, number, len(s.Items)),
 		}
@@ -212,7 +212,7 @@ func (s *Scenario) readFaults(file *textfile.File, warnings io.Writer) error {
 	t := textfile.NewTable(file, faultColumns, "arg")
 	for t.Next() {
 		f := Fault{
-			At:   time.Duration(inRange(t, faultColumns, ms, 1000*mobility.MaxSeconds)) * time.Millisecond,
+			At:   time.Duration(inRange(t, faultColumns, ms, maxMs)) * time.Millisecond,
 			Kind: faultKinds[t.Word(kind, words)], Device: inRange(t, faultColumns, device, s.Devices()),
 		}
 		if f.Kind == Skew {
@@ -247,3 +247,6 @@ func (s *Scenario) readFaults(file *textfile.File, warnings io.Writer) error {
 	}
 	return nil
 }
+
+// maxMs bounds a time in a table. On 32 bits that is 24 days.
+const maxMs = min(1000*mobility.MaxSeconds, math.MaxInt)

@@ -78,7 +78,7 @@ func (s *Scenario) readForecasts(file *textfile.File) error {
 	t := textfile.NewTable(file, forecastColumns)
 	for t.Next() {
 		f := Forecast{
-			At:     time.Duration(inRange(t, forecastColumns, ms, 1000*mobility.MaxSeconds)) * time.Millisecond,
+			At:     time.Duration(inRange(t, forecastColumns, ms, maxMs)) * time.Millisecond,
 			Lasts:  time.Duration(inRange(t, forecastColumns, lasts, int(longestForecast.Milliseconds())+1)) * time.Millisecond,
 			Device: inRange(t, forecastColumns, device, s.Devices()),
 			Near:   mobility.Point{X: t.Float(x), Y: t.Float(y)}, WithinM: t.Float(within),

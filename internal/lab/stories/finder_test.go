@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"math"
 	"sort"
 	"testing"
 	"time"
@@ -21,7 +22,7 @@ func (s story) deleteAtTheTop(v *speaker, finder *identity.Identity) {
 	const deletionForm = 2
 	var notice wire.Writer
 	notice.Uint(1 + deletionForm)
-	notice.Bytes(deletion(sort.Search(int(item.MaxVersion), func(below int) bool { return s.Identities[backup].Verify(deletion(below)) == nil })).Bytes)
+	notice.Bytes(deletion(sort.Search(int(min(item.MaxVersion, math.MaxInt)), func(below int) bool { return s.Identities[backup].Verify(deletion(below)) == nil })).Bytes)
 	notice.Age(0, time.Second)
 	s.MayBreak("whole/never-written", "the deletion is forged with the owner's key").AtLeast(1)
 	v.say(wire.Notices, notice)

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -100,7 +101,11 @@ func SyncTree(folder string, except string) error {
 func SyncName(path string) error { return syncPath(filepath.Join(path, "..")) }
 
 func syncPath(path string) error {
-	file, err := os.Open(path)
+	access := os.O_RDONLY
+	if info, err := os.Stat(path); runtime.GOOS == "windows" && err == nil && !info.IsDir() {
+		access = os.O_WRONLY // which it needs to sync a file. It syncs no folder that Go can open
+	}
+	file, err := os.OpenFile(path, access, 0)
 	if err == nil {
 		err = errors.Join(file.Sync(), file.Close())
 	}

@@ -7,6 +7,12 @@ import (
 	"syscall"
 )
 
+var (
+	errRemounted = errors.New("the disk has been mounted again, and may lack the latest changes")
+	errAway      = errors.New("the folder is not there") // unlike a missing file, it may come back with all its files
+	errReplaced  = errors.New("another folder has taken its place; if that is meant, restart the node")
+)
+
 // IsFull reports whether err says that the disk, or the user's share of it, is full.
 func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
@@ -25,7 +31,7 @@ func IsGone(err error) bool {
 
 // isDamage knows Linux's words for a bad sector, a file system's broken structure and its failed checksum.
 func isDamage(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
+	return errors.Is(err, syscall.EIO) || errors.Is(err, errBrokenStructure) || errors.Is(err, syscall.EBADMSG)
 }
 
 // Explain says in a sentence why a write failed, with the system's own words.

@@ -1,3 +1,5 @@
+//go:build linux
+
 package disk
 
 import (
@@ -13,12 +15,6 @@ import (
 
 // A card that drops off its bus and is mounted again has the same path, but the old handle neither locks nor syncs it.
 // And while it is away, the path may lead to the bare mount point, where nothing must be written.
-
-var (
-	errRemounted = errors.New("the disk has been mounted again, and may lack the latest changes")
-	errAway      = errors.New("the folder is not there") // unlike a missing file, it may come back with all its files
-	errReplaced  = errors.New("another folder has taken its place; if that is meant, restart the node")
-)
 
 // mount is a folder as one mounting of its file system has it.
 type mount struct {
@@ -40,9 +36,6 @@ type folderID struct {
 	system syscall.Fsid
 	inode  uint64
 }
-
-// LabelFile has a text that only this folder and its copies have. For a folder inside that one, it is in the parent.
-const LabelFile = "format"
 
 func (d *Dir) readLabel() string {
 	text, err := os.ReadFile(filepath.Join(d.path, LabelFile))

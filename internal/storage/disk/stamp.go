@@ -1,12 +1,8 @@
+//go:build linux
+
 package disk
 
 import "golang.org/x/sys/unix"
-
-// Stamp has a file's times in nanoseconds, each 0 if it is unknown.
-type Stamp struct {
-	Born, Changed int64 // of its inode: no program can give them to a copy
-	Written       int64
-}
 
 // Stamp returns those of a file.
 func (d *Dir) Stamp(name string) (s Stamp) {

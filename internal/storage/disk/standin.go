@@ -1,3 +1,5 @@
+//go:build linux
+
 package disk
 
 import (
@@ -13,9 +15,6 @@ import (
 // Its file lives on under the name with standIn appended, and callers never see that.
 // An empty file with retired appended says so for good, or the old file would come back once it is mended.
 const standIn, retired = ".standin", ".retired"
-
-// Unreadable is the Size of a file whose inode is damaged.
-const Unreadable = -1
 
 // needsStandIn reports whether this path is damaged, as opposed to its whole folder.
 func needsStandIn(path string) bool {

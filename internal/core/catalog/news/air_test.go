@@ -43,7 +43,7 @@ func enroll(name string) *identity.Identity {
 func listing(n, second int) store.Listing {
 	return store.Listing{
 		Owner: owner.Device, Name: fmt.Sprint("notes/", n), Type: "text/plain", Place: item.PlaceAt(50, float64(n%100)),
-		Version: thisMorning + item.Version(second<<item.VersionRandomBits+n%1000), Size: 100 + second%1000,
+		Version: thisMorning + item.Version(second)<<item.VersionRandomBits + item.Version(n%1000), Size: 100 + second%1000,
 	}
 }
 

@@ -73,7 +73,7 @@ type extent struct {
 }
 
 func (l *ledger) had(e extent, version item.Version) bool {
-	later := min(int(l.straggled-e.straggled), len(l.stragglers))
+	later := int(min(uint64(l.straggled-e.straggled), uint64(len(l.stragglers))))
 	return version < e.below && !slices.Contains(l.stragglers[len(l.stragglers)-later:], version)
 }
 

@@ -1,6 +1,7 @@
 package holding
 
 import (
+	"math"
 	"time"
 
 	"example.com/cairn/internal/core/replica/holding/aim"
@@ -96,7 +97,7 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 // ReadBeacon takes a neighbour's. overdue is when the lack of any further word would be a sign of trouble, or wire.Never.
 func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Duration) {
 	ns := h.Shelf.neighbours
-	pinned := pinnedUnit * int(r.Uint(1<<20))
+	pinned := int(min(pinnedUnit*r.Uint(1<<20), math.MaxInt/2)) // a base may have more than 32 bits count
 	was, known := ns.told[from]
 	b := neighbour{pinned: pinned - h.Shelf.sharedBytes()[from], shared: h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now, saidAt: h.Now}
 	if b.atHome, b.room, b.free, b.roomAbroad, b.roomy, b.keeps, b.startedAt = was.atHome, was.room, was.free, was.roomAbroad, was.roomy, was.keeps, was.startedAt; r.More() {

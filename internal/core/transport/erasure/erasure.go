@@ -59,7 +59,7 @@ func slice(blob []byte, pieceBytes, index int) []byte {
 
 // weight is the share of one of the blob's own pieces in a parity piece.
 func weight(parity, own int) byte {
-	h := uint64(parity<<16|own) * 0x9e3779b97f4a7c15
+	h := (uint64(parity)<<16 | uint64(own)) * 0x9e3779b97f4a7c15
 	return 1 + byte(((h^h>>32)*0xd6e8feb86659fd93>>32)*255>>32)
 }
 

@@ -2,6 +2,8 @@ package erasure
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"math/rand/v2"
 	"testing"
 )
@@ -40,6 +42,17 @@ func TestNearlyAnyCountPiecesGiveTheBlob(t *testing.T) {
 	}
 	if extra == 0 || extra > trials/100 {
 		t.Errorf("%d needless pieces in %d trials, where one in 255 is expected", extra, trials)
+	}
+}
+
+// Devices of every processor and release must compute alike. packaging runs this on 32-bit ARM too.
+func TestPiecesAreTheSameEverywhere(t *testing.T) { // bug 1690
+	blob, sum := randomBlob(10_000), sha256.New()
+	for index := 0; index < MaxPieces; index += 97 {
+		sum.Write(Piece(nil, blob, 1300, index))
+	}
+	if got := hex.EncodeToString(sum.Sum(nil)); got != "1b1258db94a5d3193122e2073434c3a3fe2c32fce78d58333a452a42322c5dc7" {
+		t.Errorf("their digest is %s", got)
 	}
 }
 

@@ -63,7 +63,7 @@ func openSocket(iface *net.Interface) (*socket, error) {
 	}
 	in, err := bind(iface, Port, func(fd int) error {
 		return errors.Join(
-			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1),
 			unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVHOPLIMIT, 1),
 		)
 	})
@@ -164,8 +164,8 @@ type arrival struct {
 func (s *socket) hear(heard func(arrival)) {
 	buffer := make([]byte, radio.MaxFrameBytes)
 	// The kernel puts the time of arrival first.
-	control := append(make([]byte, unix.CmsgSpace(int(unsafe.Sizeof(unix.Timespec{})))), ipv6.NewControlMessage(ipv6.FlagHopLimit)...)
-	stamp := (*unix.Timespec)(unsafe.Pointer(&control[unix.CmsgLen(0)]))
+	control := append(make([]byte, unix.CmsgSpace(int(unsafe.Sizeof(unix.Timeval{})))), ipv6.NewControlMessage(ipv6.FlagHopLimit)...)
+	stamp := (*unix.Timeval)(unsafe.Pointer(&control[unix.CmsgLen(0)]))
 	for {
 		n, controlBytes, flags, from, err := s.in.ReadMsgUDPAddrPort(buffer, control)
 		if errors.Is(err, net.ErrClosed) {

@@ -73,7 +73,7 @@ func (s *Set) outworn() (chosen []*bundle) {
 		}
 	}
 	if taken-used > taken/wastedPart+slackBytes {
-		slices.SortStableFunc(candidates, func(a, b sparse) int { return cmp.Compare(a.used*b.taken, b.used*a.taken) })
+		slices.SortStableFunc(candidates, func(a, b sparse) int { return cmp.Compare(int64(a.used)*int64(b.taken), int64(b.used)*int64(a.taken)) })
 		for _, c := range candidates {
 			chosen = append(chosen, c.bundle)
 		}
