@@ -81,6 +81,15 @@ A wrong guess: a device that keeps no backups was first told by what it had pinn
 | Writes when every protected part of the budget is full | Struck. Kept items and urgent notes give way to writes and their repair, in `TestProtectedCopiesGiveWayToWritesAndTheirRepair`. Last copies are evicted by the same code, and were not played |
 | A mistyped revocation does not stop the exports | Reproduced and fixed: [1670](bugs/1670-import-goes-on-without-its-revocation.md) |
 
+## Searches
+
+| `lab search` | At | Failed |
+| --- | --- | --- |
+| `--wide`, 2,500 seeds from 91000000 | bb596293 | 91001824: [bug 1675](bugs/1675-answer-from-before-a-crash.md) |
+| `--wide`, 7,500 from 92000000 | 63ce338f | 92001051: bugs [1676](bugs/1676-offer-spoils-a-backups-age.md) and [1677](bugs/1677-writes-within-two-seconds.md) |
+| `--wide`, 2,000 from 93000000 | 306981cc | none |
+| `--order`, 1,500 from 94000000 | 306981cc | 94001064 and 94001468 by `needless-conflict`, and 94001301 by `not-erased`. **Not traced.** All three pass before 48219a46, and the first two fail before this rule |
+
 ## Tests that were changed
 
 | Test | Change | Why |
