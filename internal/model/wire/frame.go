@@ -42,6 +42,7 @@ func (h Header) Session() uint32 { return uint32(h.Counter >> 32) }
 // Cipher encrypts one device's frames and opens everyone's.
 type Cipher struct {
 	self item.DeviceID
+	key  [32]byte // of main
 	main stream
 	// lobby carries revocations alone. Its key never changes, so devices meet there whatever their main keys are.
 	lobby stream
@@ -64,11 +65,14 @@ func newAEAD(key [32]byte) cipher.AEAD {
 // NewCipher takes the incident's first key. It starts the counter at random, so that no old disk can repeat a nonce.
 func NewCipher(key [32]byte, self item.DeviceID, random uint64) *Cipher {
 	counter, lobbyKey := random&^(1<<31), sha256.Sum256(append([]byte("cairn lobby\n"), key[:]...))
-	return &Cipher{self, stream{newAEAD(key), counter}, stream{newAEAD(lobbyKey), counter}, stream{aead: newAEAD(key)}}
+	return &Cipher{self, key, stream{newAEAD(key), counter}, stream{newAEAD(lobbyKey), counter}, stream{aead: newAEAD(key)}}
 }
 
 // Rekey replaces the main key. Frames under the old one no longer open.
-func (c *Cipher) Rekey(key [32]byte) { c.main.aead = newAEAD(key) }
+func (c *Cipher) Rekey(key [32]byte) { c.key, c.main.aead = key, newAEAD(key) }
+
+// Key returns the main key.
+func (c *Cipher) Key() [32]byte { return c.key }
 
 // Session is the session of the frames that c seals.
 func (c *Cipher) Session() uint32 { return c.Sealed().Session() }
@@ -105,7 +109,7 @@ func (c *Cipher) OpenLobby(buf *[MaxFrameBytes]byte, frame []byte) (from item.De
 		return 0, nil, false
 	}
 	payload, ok = loneRevocation(plain[stampBytes:])
-	return senderOf(frame), payload, ok
+	return Sender(frame), payload, ok
 }
 
 // authenticated is what the tag covers besides the nonce and the contents. Format 1 left its number out.
@@ -138,13 +142,19 @@ func (c *Cipher) Mismatch(buf *[MaxFrameBytes]byte, frame []byte) (Mismatch, boo
 	}
 	for _, s := range []*stream{&c.main, &c.first, &c.lobby} {
 		if _, ok := s.decrypt(buf, frame); ok {
-			return Mismatch{senderOf(frame), int(frame[0]), frameFormat}, true
+			return Mismatch{Sender(frame), int(frame[0]), frameFormat}, true
 		}
 	}
 	return Mismatch{}, false
 }
 
-func senderOf(frame []byte) item.DeviceID { return item.DeviceID(binary.BigEndian.Uint32(frame[1:])) }
+// Sender returns whom a frame claims to be from, or 0 if it is too short to be one.
+func Sender(frame []byte) item.DeviceID {
+	if len(frame) < frameOverhead {
+		return 0
+	}
+	return item.DeviceID(binary.BigEndian.Uint32(frame[1:]))
+}
 
 // Open decrypts frame into buf. It fails for any frame that the key did not seal in this format.
 func (c *Cipher) Open(buf *[MaxFrameBytes]byte, frame []byte) (h Header, messages []byte, ok bool) {
@@ -154,7 +164,7 @@ func (c *Cipher) Open(buf *[MaxFrameBytes]byte, frame []byte) (h Header, message
 	}
 	r := NewReader(plain)
 	h = Header{
-		From:    senderOf(frame),
+		From:    Sender(frame),
 		Counter: binary.BigEndian.Uint64(frame[5:]),
 		Stamp:   time.Duration(r.Fixed(stampBytes)) * StampUnit,
 	}

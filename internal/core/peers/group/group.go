@@ -43,6 +43,8 @@ type Group struct {
 	members []item.DeviceID
 	changes int
 
+	assigned   bool // see Assign
+	relabelled bool // by that, since the last tick
 	started    bool
 	startedAt  time.Duration
 	wish       uint32 // the label that this device would rather wear
@@ -111,12 +113,19 @@ func (g *Group) peer(l *link.Link) *peer {
 	return p
 }
 
+// Assign gives the label from outside, from now on. Over a virtual radio every link is as good as any other, so links say nothing of who stays.
+func (g *Group) Assign(label uint32) {
+	g.relabelled = g.relabelled || g.assigned && label != g.label
+	g.assigned, g.label = true, label
+}
+
 // Tick reconsiders the label and the members. Call it about once a second, after the link table's.
 func (g *Group) Tick(now time.Duration) {
 	if !g.started {
 		g.started, g.startedAt = true, now
 	}
-	relabelled := g.reconsider(now)
+	relabelled := g.relabelled || !g.assigned && g.reconsider(now)
+	g.relabelled = false
 	if g.review(now) || relabelled {
 		g.countChange(relabelled)
 	}
@@ -134,7 +143,7 @@ func (g *Group) review(now time.Duration) bool {
 		}
 		was := p.member && g.Contains(l.ID)
 		p.member = p.size > 0 && p.label == g.label && len(members) < MaxMembers && !l.OneWay() &&
-			(l.Near >= admitNear || was && now-p.nearAt < dropHold)
+			(g.assigned || l.Near >= admitNear || was && now-p.nearAt < dropHold)
 		if p.member {
 			members = append(members, l.ID)
 			arrived = arrived || !was
