@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,6 @@ import (
 	"example.com/cairn/internal/device/radio"
 	"example.com/cairn/internal/device/radio/gpsd"
 	"example.com/cairn/internal/device/radio/stream"
-	"example.com/cairn/internal/device/radio/udp"
 	"example.com/cairn/internal/model/identity"
 	"example.com/cairn/internal/storage/store"
 )
@@ -36,6 +36,7 @@ type nodeOptions struct {
 	origins                    []string
 	tak                        takOptions
 	links                      linkOptions
+	mesh                       meshOptions
 	sys                        string
 	leaveWithin                waitFlag
 }
@@ -66,7 +67,8 @@ func init() {
 	flags.StringVar(&o.identityFile, "identity", "", "the device's identity `file`, from \"cairn enroll\"")
 	flags.StringVar(&o.config.DataDir, "data", "", "the device's data `folder`")
 	flags.StringVar(&o.iface, "interface", "", "the radio's network interface, such as wlan0")
-	flags.IntVar(&o.config.BitsPerSecond, "bit-rate", core.DefaultBitsPerSecond, "the channel's broadcast rate, in bits a second; CAIRN_BIT_RATE sets it too")
+	o.mesh.addTo(flags)
+	flags.IntVar(&o.config.BitsPerSecond, "bit-rate", core.DefaultBitsPerSecond, "the channel's broadcast rate, in bits a second, or with --mesh the most to send; CAIRN_BIT_RATE sets it too")
 	flags.StringVar(&o.gpsd, "gpsd", gpsd.DefaultAddress, "gpsd's `address`; empty for no position")
 	flags.BoolVar(&o.config.WithholdPosition, "withhold-position", false, "keep the device's position off the air")
 	flags.Var((*byteSize)(&o.config.BudgetBytes), "copy-budget", "room for other devices' items, in bytes or with KB, MB or GB")
@@ -93,7 +95,7 @@ func init() {
 
 func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 	node.TuneProcess()
-	if err := errors.Join(o.check(), o.links.check(), o.loadAccess()); err != nil {
+	if err := errors.Join(o.check(), o.mesh.check(), o.links.check(), o.loadAccess()); err != nil {
 		return badInput(err)
 	}
 	if o.config.Identity, err = identity.Load(o.identityFile); err != nil {
@@ -148,9 +150,9 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 	if air == nil && o.config.NoRadio {
 		air = radio.None()
 	} else if air == nil {
-		link, err := udp.Open(o.iface, o.config.BitsPerSecond)
+		link, err := o.openRadio(device)
 		if err != nil {
-			return blameInput(err, udp.ErrUnfit)
+			return blameInput(err, radio.ErrUnfit)
 		}
 		if air = link; o.gpsd != "" {
 			workers.Go(func() error { gpsd.Follow(ctx, o.gpsd, link.Fix); return nil })
@@ -191,12 +193,14 @@ const (
 )
 
 func (o *nodeOptions) check() error {
-	switch {
+	switch iface := cmp.Or(o.iface, o.mesh.iface); {
+	case o.mesh.iface != "" && (o.iface != "" || o.labRadio != "" || o.config.NoRadio):
+		return errors.New("a device has one radio: give only one of --interface, --mesh and --no-radio")
 	case o.config.NoRadio && (o.iface != "" || !o.links.any()):
 		return errors.New("--no-radio needs --link or --link-listen, and no --interface")
-	case (o.iface == "") == (o.labRadio == "") && !o.config.NoRadio:
-		return errors.New("give the radio's network interface with --interface, or say --no-radio")
-	case o.iface != "" && (o.config.BitsPerSecond < core.MinBitsPerSecond || o.config.BitsPerSecond > maxBitRate), o.config.BitsPerSecond <= 0:
+	case (iface == "") == (o.labRadio == "") && !o.config.NoRadio:
+		return errors.New("give the radio's network interface with --interface or --mesh, or say --no-radio")
+	case iface != "" && (o.config.BitsPerSecond < core.MinBitsPerSecond || o.config.BitsPerSecond > maxBitRate), o.config.BitsPerSecond <= 0:
 		return fmt.Errorf("--bit-rate is in bits a second, from %d to %d; a slower channel cannot spread news within a minute", core.MinBitsPerSecond, maxBitRate)
 	case o.config.BudgetBytes > maxBudgetBytes:
 		return fmt.Errorf("--copy-budget is at most %dMB on this processor", maxBudgetBytes/1_000_000)

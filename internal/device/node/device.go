@@ -73,6 +73,7 @@ type Device struct {
 	lastHeard time.Duration
 	lastNoted time.Duration
 	lateDrops uint64
+	forged    uint64
 	links     links
 	output    radio.Output
 	lastID    uint64
@@ -204,6 +205,12 @@ func (d *Device) take(in *radio.Input) {
 	d.skew, d.lastInput = in.Skew, in.At
 	clock := d.clock()
 	d.lateDrops += uint64(in.Late)
+	if d.forged += uint64(in.Forged); in.Forged > 0 {
+		d.lastHeard = clock.Running
+	}
+	if in.Group != 0 {
+		d.core.AssignGroup(in.Group)
+	}
 	if in.Rate > 0 {
 		d.core.SetRate(in.Rate)
 	}

@@ -27,10 +27,10 @@ type Status struct {
 func (d *Device) Status() Status {
 	return look(d, func(clock core.Clock) Status {
 		status := Status{Status: d.core.Status(clock)}
-		counters := map[string]uint64{"frames_late": d.lateDrops, "link_strangers": d.links.strangers}
+		counters := map[string]uint64{"frames_late": d.lateDrops, "announcements_dropped": d.forged, "link_strangers": d.links.strangers}
 		maps.Copy(counters, status.Counters)
 		status.Counters = counters
-		status.WrongKey = len(status.Neighbours) == 0 && counters["frames_foreign"] > 0 && clock.Running-d.lastHeard < heardLately
+		status.WrongKey = len(status.Neighbours) == 0 && counters["frames_foreign"]+d.forged > 0 && clock.Running-d.lastHeard < heardLately
 		if d.radio != nil {
 			status.Risks = slices.Concat(d.radio.Problems(), status.Risks)
 		}

@@ -2,6 +2,7 @@
 package radio
 
 import (
+	"errors"
 	"time"
 	"unsafe"
 
@@ -22,12 +23,17 @@ const (
 // ages, and word of who is in reach, which a longer wait would make wrong.
 const MaxFrameWait = time.Second
 
+// ErrUnfit means that an interface is missing, or of a kind that cannot carry frames.
+var ErrUnfit = errors.New("the interface cannot be used")
+
 // Input is what a radio has for its node at one moment.
 type Input struct {
 	Frames [][]byte // heard
 	Late   int      // frames that the radio itself dropped, as they had waited too long
 	Left   int      // frames that left the queue, sent or not
 	Rate   int      // if not 0, the channel's rate as newly measured, in bits a second
+	Group  uint32   // if not 0, the label of the group in which a virtual radio has put the device
+	Forged int      // announcements that were dropped as forged, malformed or of another incident
 	HasFix bool     // Fix is a fresh reading, which may be the unknown place
 	Fix    item.Place
 	Skew   time.Duration // how far the lab sets the node's wall clock from the machine's

@@ -108,6 +108,7 @@ func (f *field) eventually(what string, holds func() bool) {
 type device struct {
 	*field
 	name, namespace string
+	radio           []string // the flags that name its network
 	node            *exec.Cmd
 	client          http.Client
 }
@@ -123,14 +124,14 @@ func (f *field) enroll(name, incident string) *device {
 		f.run(f.path("cairn"), "incident", "new", incident, "--out", f.path(incident))
 	}
 	f.run(f.path("cairn"), "enroll", name, "--incident", f.path(incident), "--out", f.path(name+".id"))
-	d := &device{field: f, name: name, namespace: f.namespace()}
+	d := &device{field: f, name: name, namespace: f.namespace(), radio: []string{"--interface", "radio0"}}
 	d.client = http.Client{Timeout: patience, Transport: &http.Transport{DialContext: d.dial, DisableKeepAlives: true}}
 	d.plugIn()
 	return d
 }
 
 func (d *device) nodeCommand() []string {
-	return []string{d.path("cairn"), "node", "--identity", d.path(d.name + ".id"), "--data", d.path(d.name + ".data"), "--interface", "radio0"}
+	return append([]string{d.path("cairn"), "node", "--identity", d.path(d.name + ".id"), "--data", d.path(d.name + ".data")}, d.radio...)
 }
 
 // startNode starts it with every default, under another program if one is given.

@@ -59,7 +59,7 @@ type socket struct {
 
 func openSocket(iface *net.Interface) (*socket, error) {
 	if iface.Flags&net.FlagMulticast == 0 {
-		return nil, fmt.Errorf("%w: %s does not carry multicast", ErrUnfit, iface.Name)
+		return nil, fmt.Errorf("%w: %s does not carry multicast", radio.ErrUnfit, iface.Name)
 	}
 	in, err := bind(iface, Port, func(fd int) error {
 		return errors.Join(

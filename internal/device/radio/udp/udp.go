@@ -8,17 +8,14 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/cairn/internal/device/radio"
-	"example.com/cairn/internal/model/item"
 )
 
 const (
-	maxHeardFrames = 1024 // waiting for the node; more are lost
 	lookEvery      = time.Second
 	readStackEvery = 5 * time.Second // a driver may ask its firmware about each station
 	// firstPatience is how long the kernel may hold a frame before the next is sent after it. Linux releases a multicast
@@ -27,22 +24,18 @@ const (
 	firstPatience = 500 * time.Millisecond
 )
 
-// ErrUnfit means that the interface is missing, or of a kind that cannot carry frames.
-var ErrUnfit = errors.New("the interface cannot be used")
-
 // Radio is a radio.Radio on one interface.
 type Radio struct {
+	*radio.Inbox
 	name          string
 	bitsPerSecond int
 	queue         chan []byte // with the frame on the air, radio.QueueFrames
-	ready         chan struct{}
 	closed        chan struct{}
 	workers       sync.WaitGroup
 	socket        atomic.Pointer[socket]
 	changes       *os.File // of any interface
 
 	mu        sync.Mutex
-	pending   radio.Input
 	traffic   traffic
 	hopLimits hopLimitsHeard
 	problems  []string
@@ -52,7 +45,7 @@ type Radio struct {
 func Open(name string, bitsPerSecond int) (*Radio, error) {
 	iface, err := net.InterfaceByName(name)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %q (%w); \"ip link\" lists them", ErrUnfit, name, err)
+		return nil, fmt.Errorf("%w: %q (%w); \"ip link\" lists them", radio.ErrUnfit, name, err)
 	}
 	r := newRadio(name, bitsPerSecond)
 	if r.changes, err = subscribe(); err != nil {
@@ -69,9 +62,10 @@ func Open(name string, bitsPerSecond int) (*Radio, error) {
 }
 
 func newRadio(name string, bitsPerSecond int) *Radio {
+	closed := make(chan struct{})
 	return &Radio{
 		name: name, bitsPerSecond: bitsPerSecond, traffic: traffic{rate: bitsPerSecond}, hopLimits: hopLimitsHeard{},
-		queue: make(chan []byte, radio.QueueFrames-1), ready: make(chan struct{}, 1), closed: make(chan struct{}),
+		queue: make(chan []byte, radio.QueueFrames-1), closed: closed, Inbox: radio.NewInbox(closed),
 	}
 }
 
@@ -151,74 +145,28 @@ func (r *Radio) transmit(broadcast func(frame []byte, patience time.Duration) er
 		if len(r.queue) == 0 {
 			free = time.Time{}
 		}
-		r.update(func() {
-			r.pending.Left++
+		r.mu.Lock()
+		r.Update(func(in *radio.Input) {
+			in.Left++
 			r.traffic.noteSend(err)
 			if d.overtaken = r.traffic.heard != heardBefore; err == nil && gauge.note(d) != rate {
-				r.pending.Rate, r.traffic.rate = gauge.rate, gauge.rate
+				in.Rate, r.traffic.rate = gauge.rate, gauge.rate
 			}
 		})
-	}
-}
-
-// update changes what waits for Receive, and wakes it.
-func (r *Radio) update(change func()) {
-	r.mu.Lock()
-	change()
-	r.mu.Unlock()
-	select {
-	case r.ready <- struct{}{}:
-	default:
+		r.mu.Unlock()
 	}
 }
 
 func (r *Radio) heard(a arrival) {
-	r.update(func() {
-		r.traffic.noteArrival(len(a.frame), r.hopLimits.missed(a))
-		if a.waited > radio.MaxFrameWait {
-			r.pending.Late++
-			return
-		}
-		if len(r.pending.Frames) == 0 {
-			r.pending.At = radio.Uptime() - max(a.waited, 0)
-		}
-		if len(r.pending.Frames) < maxHeardFrames {
-			r.pending.Frames = append(r.pending.Frames, slices.Clone(a.frame))
-		}
-	})
-}
-
-// Fix passes a position on to the node with its next input.
-func (r *Radio) Fix(place item.Place) {
-	r.update(func() { r.pending.HasFix, r.pending.Fix = true, place })
-}
-
-// Receive waits for something to happen, and returns all that has.
-func (r *Radio) Receive() (*radio.Input, error) {
-	select {
-	case <-r.closed:
-		return nil, net.ErrClosed
-	case <-r.ready:
-	}
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	in := r.pending
-	r.pending = radio.Input{}
-	if len(in.Frames) == 0 {
-		in.At = radio.Uptime()
-	}
-	return &in, nil
+	r.traffic.noteArrival(len(a.frame), r.hopLimits.missed(a))
+	r.mu.Unlock()
+	r.Hear(a.frame, a.waited)
 }
 
 // Send queues the frames that there is room for.
 func (r *Radio) Send(out *radio.Output) error {
-	for _, frame := range out.Frames {
-		select {
-		case r.queue <- frame.Bytes:
-		default:
-			r.update(func() { r.pending.Left++ })
-		}
-	}
+	r.Enqueue(r.queue, out)
 	return nil
 }
 

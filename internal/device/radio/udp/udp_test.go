@@ -89,7 +89,7 @@ func TestHeldFramesAreFollowedEverMoreSlowlyUntilOneIsReleased(t *testing.T) { /
 }
 
 func TestAMissingInterfaceIsRefused(t *testing.T) {
-	if _, err := Open("no-such-radio", 2_000_000); !errors.Is(err, ErrUnfit) {
+	if _, err := Open("no-such-radio", 2_000_000); !errors.Is(err, radio.ErrUnfit) {
 		t.Error(err)
 	}
 }
