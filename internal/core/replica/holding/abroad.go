@@ -116,7 +116,8 @@ func (s *spread) holderOf(b store.Body, id item.DeviceID) aim.Holder {
 // isOnlyAtHome reports whether a version that this device answers for would be lost with the crew.
 func (s *spread) isOnlyAtHome(b store.Body) bool {
 	keeps := func(f fellow) bool {
-		return f.id != s.Store.Entry(b.Index).OwnerID && s.shelf.isAbroad(f.id) && s.shelf.lasts(f)
+		left := s.neighbours.standing(f.id) == aim.Missing && !s.shelf.fellows.isLost(f) // the one of its crew that stood closest seems to fall silent alone
+		return f.id != s.Store.Entry(b.Index).OwnerID && s.shelf.isAbroad(f.id) && (s.shelf.lasts(f) || left)
 	}
 	return s.answersFor(b) && s.shelf.current(b) && !s.Store.Entry(b.Index).Deleted &&
 		!s.shelf.fellows.any(b, keeps) && (b.Partner == 0 || !keeps(partnerOf(b)))
