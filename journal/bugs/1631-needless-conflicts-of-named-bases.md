@@ -4,7 +4,7 @@
 
 | Seeds | Cause, as read from the owner's rulings | Not tried |
 | --- | --- | --- |
-| 94001064, 94001468: `needless-conflict` | A deletion passes a queued write whose base lacks the tip, and takes over its ruling. So the tip is kept, whatever the deletion names | In `turnOf`, ask `mayErase` of the deletion itself |
+| 94001064, 94001468: `needless-conflict`, and `not-erased` in the second | A deletion passes a queued write whose base lacks the tip, and takes over its ruling. So the tip is kept, whatever the deletion names | In `turnOf`, ask `mayErase` of the deletion itself |
 | 94001301: `not-erased` | The tip is the highest number among the waiting writes. A repeat that was met later, and has a lower number, is not named by it, and is kept under the deletion | Let the tip stand for the write that was met last |
 
 `cairn displaced --discard` drops what is kept.

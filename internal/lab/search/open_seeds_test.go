@@ -18,7 +18,7 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		rule string
 	}{
 		{Search{Order: true}, 94001064, 1631, "survives/needless-conflict"},
-		{Search{Order: true}, 94001468, 1631, "survives/needless-conflict"},
+		{Search{Order: true}, 94001468, 1631, "(survives/needless-conflict|converged/not-erased)"},
 		{Search{Order: true}, 94001301, 1631, "converged/not-erased"},
 		{Search{Order: true}, 69017769, 1394, "survives/latest-not-on-top"},
 		{Search{Order: true}, 70010705, 1394, "survives/latest-not-on-top"},
