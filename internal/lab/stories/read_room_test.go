@@ -58,13 +58,19 @@ func TestALargeReadThatLacksRoomIsToldSo(t *testing.T) { // bug 1369
 }
 
 // fullOfCopies gives a reader whose card is full, with 2 MB of copies.
-func fullOfCopies(t *testing.T, body []byte) (s story, reader int) {
+// Some of those become thirds, unless two other devices have read the notes first.
+func fullOfCopies(t *testing.T, body []byte, readFirst ...int) (s story, reader int) {
 	t.Parallel()
 	sc := crew(4, append([]int{1000}, notes(20, 100_000)...)...)
 	reader = addCrew(sc, 1, hill)[0]
 	s = beginUnder(t, "lru", sc)
 	s.saveLarge(body)
-	s.RunFor(2 * time.Minute) // after which the notes need no third holder
+	for _, device := range readFirst {
+		for n := range 20 {
+			s.Expect(s.ReadPatiently(device, 1+n), record.OK)
+		}
+	}
+	s.RunFor(2 * time.Minute)
 	s.walk(camp, reader)
 	for n := range 20 {
 		s.Expect(s.ReadPatiently(reader, 1+n), record.OK)
@@ -88,7 +94,7 @@ func TestCopiesGiveWayToAReadThatOnlyJustFits(t *testing.T) { // bug 1396
 }
 
 func TestNoCopyGivesWayToAReadThatCannotFit(t *testing.T) { // bug 1396
-	s, reader := fullOfCopies(t, noise.Bytes(3_000_000))
+	s, reader := fullOfCopies(t, noise.Bytes(3_000_000), colleague, newcomer) // a third that gives way takes room in the log
 	if read := s.Expect(s.readLarge(reader, time.Minute), record.NoRoom); read.End-read.Start > 10_000 {
 		t.Errorf("it was refused after %d ms", read.End-read.Start)
 	}
