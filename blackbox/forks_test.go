@@ -68,3 +68,28 @@ func TestEdgesOfAPause(t *testing.T) {
 		{"not that of one before it", "needless-bound", broken, sentAt(135)},
 	})
 }
+
+func TestEdgesOfAnOutdatedBase(t *testing.T) {
+	// Ada saves 28 at 142 s and 29 at 145 s, each over the base given, and then flags 28.
+	savedOver := func(base int64, before ...Exchange) func(*sample) {
+		return func(s *sample) {
+			for _, x := range before {
+				s.put("", 135, hazard, 12, x)
+				s.named[""].Status, s.named[""].Version = http.StatusGatewayTimeout, 0
+			}
+			s.put("", 142, hazard, 9, Exchange{Version: 28, First: true, Base: 20})
+			s.put("", 145, hazard, 10, Exchange{Version: 29, First: true, Base: base})
+			s.get("", 160, ada, hazard, Exchange{Version: 29, Displaced: 28, Conflict: true, Age: 15 * second, Content: sampleBody(10)})
+		}
+	}
+	checkEdges(t, []edge{
+		{"it makes a conflict", "needless-conflict", kept, savedOver(20)},
+		{"which a right one does not", "needless-conflict", broken, savedOver(28)},
+		{"whatever was left unconfirmed before", "needless-conflict", broken, savedOver(28, Exchange{First: true, Base: 20})},
+		{"nor does it excuse the write that settles it", "conflict-unsettled", broken, func(s *sample) {
+			savedOver(20)(s)
+			s.put("", 165, hazard, 11, Exchange{Version: 30, First: true, Base: 29})
+			s.get("", 260, ada, hazard, Exchange{Version: 30, Displaced: 28, Conflict: true, Age: 95 * second, Content: sampleBody(11)})
+		}},
+	})
+}

@@ -81,10 +81,16 @@ func (c *checker) checkDisplacedBytes(s *story, x *Exchange) {
 
 // wentUnnamed reports whether a write with a lower base may have gone over a version, which must then be kept.
 func (s *story) wentUnnamed(number int64) bool {
-	return slices.ContainsFunc(s.writes, func(w *write) bool {
-		above := len(w.versions) == 0 || slices.ContainsFunc(w.versions, func(v *version) bool { return v.number > number })
-		return above && w.began != never && w.tries[0].hasBase() && w.tries[0].Base < number
-	})
+	return slices.ContainsFunc(s.writes, func(w *write) bool { return s.mayHaveMissed(w, number) })
+}
+
+// mayHaveMissed says that of one write. If no answer has its number, it must not have had that before the version's write began.
+func (s *story) mayHaveMissed(w *write, number int64) bool {
+	above := slices.ContainsFunc(w.versions, func(v *version) bool { return v.number > number })
+	if v := s.versions[number]; len(w.versions) == 0 {
+		above = v == nil || v.write == nil || v.write != w && w.placed >= v.write.began
+	}
+	return above && w.began != never && w.tries[0].hasBase() && w.tries[0].Base < number
 }
 
 // sharedAPause reports whether a version's write can have waited out one pause with another of its item, after which they are read in any order.
@@ -115,7 +121,7 @@ func (c *checker) checkSettling(s *story) {
 	}
 	for _, x := range s.reads {
 		if x.Version == first.Version && c.together(x.Device, s.Owner, span{first.End, x.Sent}) {
-			c.holdUnless("conflict-unsettled", !x.Conflict || s.wentUnnamed(x.Displaced), c.sharedAPause(s, x.Displaced), x, "after", first)
+			c.holdUnless("conflict-unsettled", !x.Conflict || s.mayHaveMissed(last, x.Displaced), c.sharedAPause(s, x.Displaced), x, "after", first)
 		}
 	}
 }

@@ -174,7 +174,9 @@ func TestAResentFirstTryFromFarDownAnOldListStaysBelowEditsSinceTheUpgrade(t *te
 			baseless := old
 			baseless.NoBase = true
 			owner.expect(writing.NeedsBase, baseless)
-			owner.expect(writing.Saved, old)
+			if !owner.expect(writing.Saved, old).Conflict {
+				t.Error("its writer is told of no conflict")
+			}
 			c.run(time.Minute)
 			c.expectOnTop("2 trapped")
 			continue

@@ -195,7 +195,9 @@ func TestAFirstTryThatIsResentAfterManyEditsAndALostDiskStaysBelowThem(t *testin
 				owner.expect(writing.Saved, old)
 				c.devices[1].island = 0
 			} else if owner.wipe(); where == "beside its backup" { // before the names of its writes have come back
-				owner.expect(writing.Saved, old)
+				if !owner.expect(writing.Saved, old).Conflict {
+					t.Error("its writer is told of no conflict")
+				}
 			} else {
 				owner.save("note", "2 trapped")
 				owner.expectUnconfirmed(writing.Superseded, old)
