@@ -48,8 +48,20 @@ func (j *judge) checkUnnamed() {
 			return op.Kind.Writes() && j.writeOf(&op) == w && (op.Min >= below || op.Min != record.OverNothing && j.it.Version(op.Min) == nil)
 		}
 		if lost != nil && w != nil && lost != w && lost.acked != timeline.Never && j.t.RunsAtEnd(w.device) &&
-			!slices.ContainsFunc(j.it.Ops, mayName) && !j.mayBeDeletion(below) && !j.onAnyDisk(below) {
+			!slices.ContainsFunc(j.it.Ops, mayName) && !j.mayBeDeletion(below) && !j.onAnyDisk(below) && !j.mayBeSignedAgain(n-1) {
 			j.flag(erasedUnnamed, v.Seen, w.device, "erased version %d by version %d, whose base lacks it", below, v.Number)
 		}
 	}
+}
+
+// mayBeSignedAgain reports whether the nth version may have been put back on top under a new number, and so have been named by that.
+// An owner does so when it has forgotten the write before, and has saved that one's repeat.
+func (j *judge) mayBeSignedAgain(n int) bool {
+	if n == 0 || j.madeBy(j.it.Versions[n-1].Number) == nil {
+		return false
+	}
+	before := j.versionsOf(j.madeBy(j.it.Versions[n-1].Number))
+	repeat := before[len(before)-1].Number
+	next := slices.IndexFunc(j.it.Versions, func(v timeline.Version) bool { return v.Number > repeat })
+	return next > n+1 && slices.Contains([]*attempts{nil, j.madeBy(j.it.Versions[n].Number)}, j.madeBy(j.it.Versions[next].Number))
 }

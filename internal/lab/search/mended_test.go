@@ -13,6 +13,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{First: 52202551, Order: true},               // bug 1331
 		{First: 53008800, Wide: true},                // bug 1332
 		{First: 711, Wide: true},                     // a base stood for a write that a crash took before its receipt was synced
+		{First: 91700171, Order: true},               // a plain deletion passes a queued write whose base is outdated
+		{First: 91700392, Order: true},               // a version that was not named is signed again, and then named
 		{First: 1752},                                // bug 1382
 		{First: 51008882, Wide: true},                // an older version arrives just as a start pins a pending one
 		{First: 54200246, Chain: true},               // a deletion replaces a write that is pending on an image

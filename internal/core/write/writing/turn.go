@@ -86,7 +86,9 @@ func (wr *Writer) turnOf(key item.Key) turn {
 			break
 		}
 		if w.Delete || !slices.ContainsFunc(passed, func(p *write) bool { return !wr.makesWayFor(p, w) }) {
-			if next.tip, next.passed = first.tip, passed; first.verdict == order.Beside {
+			// A plain overwrite names the version that a write which it passes has missed.
+			overwrites := first.misses && !w.hasBase && !w.IsConditional() && w.Seen == nil && wr.judge(w, first.tip).verdict == order.Over
+			if next.tip, next.passed = first.tip, passed; first.verdict == order.Beside && !overwrites {
 				next.verdict, next.misses = order.Beside, first.misses
 			}
 			return next
