@@ -8,7 +8,8 @@ The cases came from the manual, and from reading the changes for what they left 
 
 | What | How | Result |
 | --- | --- | --- |
-| Random writers | 36 items, one of them large, on three or four devices. Keyed HTTP writes that are held up, resent unchanged or dated, and two users of `get`, `put` and `rm`, queued or not. Five faults a run, drawn from splits, kills, lost and put-back disks. Each acknowledged text must end on top, be displaced and flagged, or have been named | Two runs had 20 losses among 226 texts. Those that were read were all a user's first `put` (1702). After the fixes, six runs had none among 629, with a first `rm` allowed to erase |
+| Random writers | 36 items, one of them large, on three or four devices. Keyed HTTP writes that are held up, resent unchanged or dated, and two users of `get`, `put` and `rm`, queued or not. Five faults a run, drawn from splits, kills, lost and put-back disks. Each acknowledged text must end on top, be displaced and flagged, or have been named | Two runs had 20 losses among 226 texts. The eight that were traced were all a user's first `put` (1702). After the fixes, eight runs had none among 849, with a first `rm` allowed to erase |
+| A device's clock at 1970, or an hour off either way, after a lost disk | A program's edit, and then `put` and `rm`. The owner had got its items back by then | Nothing is erased |
 | `seen` after a lost disk | With and without `now=ok`, a key, and deletion | 1700 |
 | TAK, every day | Own and others' moves, drags, deletions and emergencies; clocks off by 3 and 30 s; reconnections; alone across a restart; feeds and tracks | As the manual says. No needless dispute with right clocks, but for feeds (1706) |
 | TAK and the board after a lost or put-back disk | Another phone or user speaks before the merge | 1701, 1703 |
@@ -17,9 +18,18 @@ The cases came from the manual, and from reading the changes for what they left 
 | The released command and plain HTTP against the new node | `put`, `get`, `rm`, `record`, `mark`, `board`, `restore`, large bodies, own keys | They work, but for the announced 428 and the conflict over a deletion |
 | The page, in Chromium, on devices in one process | A held-up save, a cancellation from an outdated form, and queued edits across a restart | All hold |
 
-The random runs drew no put-back disk, which only the TAK case had. Devices' own clocks were never wrong here, and TLS clients were not tried.
+Two of the random runs had their faults chosen, so as to have a put-back disk. TLS clients were not tried. After the fixes, 56 of the earlier fault scripts on writing, the picture, TAK and `restore` hold.
 
 The findings are in [1700](bugs/1700-judged-now-erases-unseen.md), [1701](bugs/1701-lost-disk-hides-tak-word.md), [1702](bugs/1702-first-put-erases.md), [1703](bugs/1703-lost-disk-hides-victims.md), [1704](bugs/1704-upgrade-erases-queued-correction.md), [1705](bugs/1705-restore-drops-deleted-find.md) and [1706](bugs/1706-needless-flags-of-named-writes.md). They are of two kinds. A base that a client looks up by itself names what no person has seen. And "kept as a displaced version" is not "shown" where an application reads only the top.
+
+`lab search --order` failed 2 of 400 new seeds, before these fixes too. Neither was a loss.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 91700171 | A plain deletion passed a queued write with an old base, and took over its conflict | It makes none |
+| 91700392 | `erased-unnamed` did not know that the kept version had been signed again, and then named by its new number | The rule spares a version whose forgotten predecessor has been saved a second time, and which may be the next. This eases it, for that case alone |
+
+Then 1 of 1,200 seeds failed, with the known bug 1048.
 
 **Wrong guess.** A restored record seemed likely to take the status of an earlier one with its ID. It keeps that boundary.
 
