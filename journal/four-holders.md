@@ -39,9 +39,10 @@ Two thirds needed three more rules.
 | a listener's refusal no longer rests the transfer that should follow | 92.1 | 18.26 | 100 |
 | (not kept: a top-up goes ahead of copies for 15 s after its write) | 85.7 | 18.51 | 100 |
 | it is worth 400 reads for those 15 s, and does not wait for a pin abroad | 95.9 | 18.60 | 100 |
-| an exposed owner has the whole share | FINAL |
+| an exposed owner has the whole share | 96.2 | 18.45 | 100 |
+| (the same, but aiming at three holders) | 7.5 | 18.48 | 100 |
 
-PARTS
+So the gain in miss is all from the deleted debt, and the fourth holder costs nothing that this run shows.
 
 We had guessed that the class above copies was the quicker. It is not, on busy air: it keeps a tenth of the periods, where a worthy copy keeps all.
 Nearly all that are late are first edits of items that the lab laid on two disks. Nobody else has their base, so they must go once more, whole.
@@ -51,9 +52,9 @@ Nearly all that are late are first edits of items that the lab laid on two disks
 | the same with seed 6202 | 20.14 | 18.80 | 97.5 | 100, 100 |
 | `waypoint`, as above | 20.49 | 19.96 | 3.6 | 99.6, 100 |
 | `harbor`, 6 crews, 700 s, ten times the writes, seed 6203 | 22.98 | 21.69 | 81.0 | 100, 99.8 |
-SMALL
+| `small`, whole, seed 6204 | 7.26 | 7.23 | 98.0 | 100, 100 |
 
-Those were played before the last row of the first table. The gain in miss comes early in a run, when the debt used to be paid, so a whole run should show less of it.
+Those were played before the rule for an exposed owner, and the builds after 8756eff2 also have the round's other changes. The gain in miss comes early in a run, when the debt used to be paid. The whole run of `small` shows none.
 
 ## Cost
 
@@ -79,6 +80,11 @@ A pair that is apart for two minutes now makes thirds on both sides. The owner r
 Six real nodes of 8756eff2 saved 24 items, and had 48 pins for others. Started again on the same folders, they had 72 within 15 s, so four holders of each.
 Such a folder is no backlog, since it knows its first start. What no member has a copy of goes within the eighth.
 
+## Checks
+
+`lab search --wide --holders` failed 3 of 1,500 new seeds, all by [bug 1506](bugs/1506-pin-and-file-name-disagree.md). With that fixed, none of another 1,500 failed.
+`--wide` failed 1 of 2,000, seed 62301623. No disk is lost in it: a queued deletion is signed beside a queued write.
+
 ## Changed tests
 
 All ran under the rule of three holders, or of no new pin in a split.
@@ -95,5 +101,5 @@ All ran under the rule of three holders, or of no new pin in a split.
 | `TestAThirdThatGaveWayDoesNotStandInForADeadPartner`, `TestTheItemsOfADeviceThatDiesBesideItsCrewGetAnotherHolder`, `TestARevokedOwnersCopiesAreNotPinnedBesideItsBackups`, `TestAMemberThatComesBackFreesItsPins` | Their counts are for four holders |
 | `TestAKeepThatHasOutgrownTheBudgetLeavesTheAirQuiet` | It allows the air of the top-ups that were made |
 | Both stories of `moves_test.go` | A low battery starts the moves, as a lost disk nearby no longer does |
-| `TestALargeReadThatLacksRoomIsToldSo`, `TestARangeOfALargeBodyFetchesOnlyItsChunks`, `TestAKeeperSyncsTheChunksThatItHadAsCopiesBeforeTheWriteIsSaved`, `TestADeviceThatNoNewsReachesWithholdsItsCopies`, `largeBeyondLink`, `TestALargeReadBesideALinkEndsOnceNothingCanCome`, `bringNewsAlone`, the riders' `apart` | Each needs a device that lacks a version. Their set-up keeps it from becoming a third, and their checks are as they were |
+| `TestALargeReadThatLacksRoomIsToldSo`, `TestARangeOfALargeBodyFetchesOnlyItsChunks`, `TestAKeeperSyncsTheChunksThatItHadAsCopiesBeforeTheWriteIsSaved`, `TestADeviceThatNoNewsReachesWithholdsItsCopies`, `largeBeyondLink`, `TestALargeReadBesideALinkEndsOnceNothingCanCome`, `bringNewsAlone`, `TestNoCopyGivesWayToAReadThatCannotFit`, the riders' `apart` | Each needs a device that lacks a version. Their set-up keeps it from becoming a third, and their checks are as they were |
 | `TestSeedsOfOpenBugs` | Seed 74200841 has gone with its half of bug 1506 |
