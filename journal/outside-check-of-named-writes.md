@@ -31,6 +31,10 @@ The findings are in [1700](bugs/1700-judged-now-erases-unseen.md), [1701](bugs/1
 
 Then 1 of 1,200 seeds failed, with the known bug 1048.
 
+**A second reading of that excuse,** by a model that had not written it. The seed's finding was false: a trace shows the owner signing that very version again, and the next write names the new number.
+But the excuse was **too wide**. Any version of unknown body after the repeat would do, even one that an unanswered write had made, or that was itself erased unnamed. Now neither does. `TestAVersionThatIsSignedAgainMustStillBeNamed` has both, and the first excuse fails both. The same 400 seeds pass, and the planted bug is still caught.
+One gap stays: if nobody reads the new version, the records cannot tell which of the kept versions was signed again.
+
 **Wrong guess.** A restored record seemed likely to take the status of an earlier one with its ID. It keeps that boundary.
 
 ## Can one rule end what is left in TAK?

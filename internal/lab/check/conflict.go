@@ -39,19 +39,22 @@ func (j *judge) checkNeedlessConflicts() {
 }
 
 // checkUnnamed finds a saved body that is gone from a whole owner's disks, though the next write was made over an earlier version.
-// A base that is no version may stand for that body's write while it waited.
 func (j *judge) checkUnnamed() {
 	for n := 1; n < len(j.it.Versions) && j.t.Inspected && !j.lostTrack(j.t.End); n++ {
 		below, v := j.it.Versions[n-1].Number, j.it.Versions[n]
 		lost, w := j.madeBy(below), j.madeBy(v.Number)
-		mayName := func(op record.Op) bool {
-			return op.Kind.Writes() && j.writeOf(&op) == w && (op.Min >= below || op.Min != record.OverNothing && j.it.Version(op.Min) == nil)
-		}
 		if lost != nil && w != nil && lost != w && lost.acked != timeline.Never && j.t.RunsAtEnd(w.device) &&
-			!slices.ContainsFunc(j.it.Ops, mayName) && !j.mayBeDeletion(below) && !j.onAnyDisk(below) && !j.mayBeSignedAgain(n-1) {
+			!j.mayName(w, below) && !j.mayBeDeletion(below) && !j.onAnyDisk(below) && !j.mayBeSignedAgain(n-1) {
 			j.flag(erasedUnnamed, v.Seen, w.device, "erased version %d by version %d, whose base lacks it", below, v.Number)
 		}
 	}
+}
+
+// mayName reports whether a write may have named a version. A base that is no version may stand for that one's write while it waited.
+func (j *judge) mayName(w *attempts, version uint64) bool {
+	return slices.ContainsFunc(j.it.Ops, func(op record.Op) bool {
+		return op.Kind.Writes() && j.writeOf(&op) == w && (op.Min >= version || op.Min != record.OverNothing && j.it.Version(op.Min) == nil)
+	})
 }
 
 // mayBeSignedAgain reports whether the nth version may have been put back on top under a new number, and so have been named by that.
@@ -63,5 +66,16 @@ func (j *judge) mayBeSignedAgain(n int) bool {
 	before := j.versionsOf(j.madeBy(j.it.Versions[n-1].Number))
 	repeat := before[len(before)-1].Number
 	next := slices.IndexFunc(j.it.Versions, func(v timeline.Version) bool { return v.Number > repeat })
-	return next > n+1 && slices.Contains([]*attempts{nil, j.madeBy(j.it.Versions[n].Number)}, j.madeBy(j.it.Versions[next].Number))
+	if next <= n+1 {
+		return false
+	}
+	again := j.it.Versions[next]
+	if w := j.madeBy(again.Number); w != nil {
+		return w == j.madeBy(j.it.Versions[n].Number) // and it is judged under its new number
+	}
+	// Nothing else judges a version whose body nobody has seen. So no unanswered write may account for it, and the next must name it.
+	mayHaveMade := func(op record.Op) bool {
+		return op.Kind.Writes() && op.Sent <= again.Seen && j.writeOf(&op).signed() && j.writeOf(&op).acked == timeline.Never
+	}
+	return !slices.ContainsFunc(j.it.Ops, mayHaveMade) && next+1 < len(j.it.Versions) && j.mayName(j.madeBy(j.it.Versions[next+1].Number), again.Number)
 }

@@ -72,3 +72,27 @@ func TestAWriteKeepsTheVersionThatItsBaseLacks(t *testing.T) {
 		{name: "overwritten, and yet kept", broken: breaks(needlessConflict), play: writes(0, true)},
 	})
 }
+
+// Version 30 is gone, and 40 did not name it. Version 50 repeats the write of 20, and nobody has seen the body of 60.
+func TestAVersionThatIsSignedAgainMustStillBeNamed(t *testing.T) {
+	writes := func(base uint64, unanswered bool) func(*script) {
+		return func(s *script) {
+			s.save(1000, 20)
+			s.save(1010, 30) // the three overlap, so the repeat goes over no later write
+			s.save(1020, 40).Min = 20
+			s.save(4000, 50).Digest = 20
+			if unanswered {
+				s.write(4500, 60, record.Unconfirmed)
+			}
+			s.pin(5000, backup, 60)
+			s.pin(5040, owner, 60)
+			s.save(6000, 70).Min = base
+			s.onDisks(70, 70, owner, backup)
+		}
+	}
+	tell(t, []story{
+		{name: "named by its new number", play: writes(60, false)},
+		{name: "named by neither", broken: breaks(erasedUnnamed), play: writes(50, false)},
+		{name: "another write has that number", broken: breaks(erasedUnnamed), play: writes(60, true)},
+	})
+}
