@@ -6,6 +6,6 @@
 
 **Fix.** Every displaced version of any of an event's items gets a chat message, until it is discarded. The item is not `ended`, and its feature is disputed.
 
-**What is left.** Phones get the new word, even if that is a cancellation and the displaced one an emergency. To show both needs the displaced body, which only its two holders have, and which nothing fetches. They could each save it as a further item, but need not run a TAK server.
+**What is left.** Phones get the new word, even if that is a cancellation and the displaced one an emergency. To show both needs the displaced body, which only its two holders have, and which nothing fetches. They could each save it as a further item, but need not run a TAK server. The rule for disputes does not help yet: it goes by each word's type, and other devices know only a displaced version's number.
 
-**Test.** `TestClientsAreToldOfAWordThatALostDiskHasWrittenOver`.
+**Tests.** `TestClientsAreToldOfAWordThatALostDiskHasWrittenOver`. What is left has `TestAnEmergencyThatALostDiskHasWrittenOverStands`, which is marked as expected to fail.

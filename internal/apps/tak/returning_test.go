@@ -10,6 +10,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 // correctApart has a phone call markers SAFE at one device, and FALLEN at the other beyond a split.
@@ -220,12 +221,7 @@ func TestClientsAreToldOfAWordThatALostDiskHasWrittenOver(t *testing.T) {
 	s := newStations(t, "ada", "bo", "cy")
 	s[2].MoveTo(1)
 	s[0].connectAs("Crew").say(s[:2], emergency("sos", "TRAPPED", time.Now()), marker("house", "GAS", time.Now()), marker("shed", "GAS", time.Now()))
-	s[0].stop()
-	s[0].Stop()
-	must(0, os.RemoveAll(s[0].DataDir))
-	s[0].MoveTo(1)
-	s[0].Start()
-	s[0].serve(nil)
+	s[0].loseDiskAndMoveTo(1)
 	apart, chief := []*station{s[0], s[2]}, s[0].connectAs("Chief")
 	settle := func() { chief.settle(); merge(1, apart...) }
 	chief.send(cancellation("sos", time.Now()), marker("house", "SEARCHING", time.Now()), marker("shed", "SEARCHING", time.Now()))
@@ -241,4 +237,32 @@ func TestClientsAreToldOfAWordThatALostDiskHasWrittenOver(t *testing.T) {
 	if listed := must(s[1].api.Entry(t.Context(), "ada", "tak/sos")); listed.Ended || !strings.Contains(s[1].features("house"), "cairn_disputed") {
 		t.Errorf("the emergency is listed as %+v, and the map has %s", listed, s[1].features("house"))
 	}
+}
+
+// In a dispute an emergency stands against a cancellation that had not seen it.
+func TestAnEmergencyThatALostDiskHasWrittenOverStands(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy")
+	s[2].MoveTo(1)
+	s[0].connectAs("Crew").say(s[:2], emergency("sos", "TRAPPED", time.Now()))
+	s[0].loseDiskAndMoveTo(1)
+	chief := s[0].connectAs("Chief")
+	chief.send(cancellation("sos", time.Now()))
+	chief.settle()
+	merge(1, s[0], s[2])
+	merge(0, s...)
+	crew := s[1].connect()
+	crew.hear("wrote over a word on", "sos")
+	eventually(knownbug.Always(t, 1701, "the emergency stands"), "the emergency stands", func() bool {
+		all := crew.about("sos")
+		return len(all) > 0 && remarksOf(all[len(all)-1]) == "TRAPPED"
+	})
+}
+
+func (s *station) loseDiskAndMoveTo(island int) {
+	s.stop()
+	s.Stop()
+	must(0, os.RemoveAll(s.DataDir))
+	s.MoveTo(island)
+	s.Start()
+	s.serve(nil)
 }

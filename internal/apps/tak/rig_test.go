@@ -137,7 +137,7 @@ func (s *station) features(uid string) (shown string) {
 	return shown
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
+func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
 	for giveUp := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(giveUp) {
