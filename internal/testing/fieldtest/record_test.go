@@ -153,6 +153,7 @@ func TestItemsAreRestoredAfterTheLossOfOwnerAndBackup(t *testing.T) {
 	f.connect(0, [2]string{"bob", "cy"})
 	f.eventually("cy has the news", func() bool { return cy.status().Storage.Items == len(before) })
 	bob.killNode()
+	passedOn := time.After(16 * time.Second) // for 15 s, cy can still pass on from memory what it had no room for
 	di := f.addDevice("di", "flood")
 	f.connect(0, [2]string{"spare", "cy"}, [2]string{"spare", "di"}, [2]string{"cy", "di"})
 	spare := cy.spareFor("ada", "bob")
@@ -160,19 +161,27 @@ func TestItemsAreRestoredAfterTheLossOfOwnerAndBackup(t *testing.T) {
 		return spare.status().Storage.Items == len(before) && di.status().Storage.Items == len(before)
 	})
 
-	survivors := 0 // even cy's budget has room for a few notes
-	for _, it := range cy.catalog("ada") {
-		if it.Held {
-			survivors++
+	<-passedOn
+	survivors := map[string]bool{} // even cy's budget has room for a few notes
+	for _, d := range []*device{cy, di, spare} {
+		for name, it := range d.catalog("ada") {
+			if it.Held {
+				survivors[name] = true
+			}
 		}
 	}
 	began := time.Now()
 	code, said := spare.exitOf("restore", f.path("shift"))
-	t.Logf("%d items, of which %d had survived, took %v", len(lost), survivors, time.Since(began))
+	t.Logf("%d items, of which %d had survived, took %v", len(lost), len(survivors), time.Since(began))
+	for _, name := range lost {
+		if !survivors[name] && !strings.Contains(said, "Saved ada/"+name+" on two devices") {
+			t.Errorf("%s was lost, and is not reported as saved", name)
+		}
+	}
 	var saved, unchanged int
 	_, said, _ = strings.Cut(said, "2001 items: ")
 	_, _ = fmt.Sscanf(said, "%d saved, %d unchanged", &saved, &unchanged) // else their sum is wrong
-	if code != 3 || time.Since(began) > time.Minute || saved+unchanged != len(lost) || unchanged > survivors || !strings.Contains(said, "out of reach: edited") {
+	if code != 3 || time.Since(began) > time.Minute || saved+unchanged != len(lost) || unchanged > len(survivors) || !strings.Contains(said, "out of reach: edited") {
 		t.Fatalf("exit %d after %v: %s", code, time.Since(began), said)
 	}
 	spare.cairn("restore", f.path("shift"), "--overwrite", "--wait", "10s")
