@@ -66,3 +66,4 @@ Every test, mark and checker that this work changed was read in its diff, apart 
 | The excuse of `level-too-soon` for news that a neighbour lost in a crash (bug 1675) | Accepted. That neighbour must run again and truly lack the version |
 | The black box's `mayHaveHeard` and plans, the timeline's lone devices, and the district's devices that have been off | The same judgement, or a stricter one |
 | Forged notices in the new format, the radio's and the package's tests | The same checks. A driver's own BSSID is now left alone, as bug 1626 orders |
+| `TestItemsAreRestoredAfterTheLossOfOwnerAndBackup` counts survivors on three devices, after 16 s | As strict. Every other item must now be reported as saved by its name |
