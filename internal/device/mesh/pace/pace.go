@@ -37,11 +37,11 @@ const (
 	lossPart, lossFrames = 5, 30
 
 	// After an overload a path falls to this share of what it carried, and takes creepFor to come back. That air is left to others.
-	backOff, creepFor = 0.7, 4 * time.Second
+	backOff, creepFor = 0.7, time.Second
 	// It creeps fairStep further, which is the same for all, so senders that share a queue tend to equal rates.
 	fairStep = 50_000
 	// Beyond that each prompt answer raises it by a step, which doubles with each second that has gone well.
-	busyStep, longestStep, idleStep = 5_000, 100_000, 40_000
+	busyStep, longestStep, idleStep = 30_000, 100_000, 40_000
 	// The channel's rate is the best pace of one or two of these. A lower one may only be a turn among other senders.
 	rateLasts = 5 * time.Second
 )
@@ -97,6 +97,9 @@ type Controller struct {
 	ceiling, pace float64
 	paths         []*Path
 	rate          recent
+	// What got through when the pace was last cut, and until when it is believed.
+	carried      float64
+	carriedUntil time.Duration
 }
 
 // New returns a controller that never goes above ceiling.
@@ -135,7 +138,13 @@ func (c *Controller) Pace(now time.Duration) int {
 }
 
 // Rate returns what the network has lately been able to carry. Call it several times a second.
-func (c *Controller) Rate(now time.Duration) int { return int(c.rate.note(now, rateLasts, c.pace)) }
+func (c *Controller) Rate(now time.Duration) int {
+	rate := c.pace
+	if now < c.carriedUntil { // the pace overshoots before each cut
+		rate = min(rate, c.carried)
+	}
+	return int(c.rate.note(now, rateLasts, rate))
+}
 
 // Admit reports whether a frame is to go on a path, and counts it if so.
 func (c *Controller) Admit(p *Path, bytes int) bool {
@@ -199,7 +208,10 @@ func (c *Controller) Answered(now time.Duration, p *Path, sentAt time.Duration, 
 		p.rate += idleStep
 	}
 	p.rate = min(max(p.rate, Floor), c.ceiling)
-	c.settle()
+	before := c.pace
+	if c.settle(); c.pace < before {
+		c.carried, c.carriedUntil = c.pace/backOff, now+rateLasts
+	}
 }
 
 // delivered returns the share of the latest frames that has arrived, or 1 unless that shows an overload.

@@ -174,6 +174,16 @@ func TestThePaceFollowsANetworkThatSlowsDownAndRecovers(t *testing.T) {
 	}
 }
 
+func TestTheRateIsWhatGetsThroughAndNotThePeakOfThePace(t *testing.T) {
+	n := newNetwork(network{bitsPerSecond: 400_000, longest: 10 * time.Second}, 1, 1)
+	n.run(15 * time.Second)
+	for range 30 {
+		if n.run(time.Second); n.senders[0].Rate(n.now) < 250_000 || n.senders[0].Rate(n.now) > 460_000 {
+			t.Fatalf("at %v the rate is %d", n.now, n.senders[0].Rate(n.now))
+		}
+	}
+}
+
 func TestADeviceThatOnlyReadsForgetsALowRate(t *testing.T) {
 	n := newNetwork(network{bitsPerSecond: 3e6, longest: time.Second}, 1, 7)
 	n.run(10 * time.Second)
