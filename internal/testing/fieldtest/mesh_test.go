@@ -105,9 +105,9 @@ func TestCrewsOnAMeshOutliveASplitAKillAndALostDisk(t *testing.T) {
 func TestAMeshAdmitsNoStrangerAndPassesARevocationOn(t *testing.T) {
 	t.Parallel()
 	f := newField(t)
-	f.route([]string{"ada", "bob", "cy", "eve"})
+	f.route([]string{"ada", "bob", "cy", "di", "eve"})
 	ada, bob, cy := f.addToMesh("ada", "flood", 0), f.addToMesh("bob", "flood", 0), f.addToMesh("cy", "flood", 0)
-	away, eve := f.addToMesh("away", "flood", 0), f.addToMesh("eve", "drill", 0)
+	di, away, eve := f.addToMesh("di", "flood", 0), f.addToMesh("away", "flood", 0), f.addToMesh("eve", "drill", 0)
 	ada.saves("hazard", "gas")
 	f.eventually("eve reports a wrong key", func() bool { return eve.status().Hearing == schema.HearingWrongKey })
 	f.eventually("bob counts eve's announcements", func() bool { return bob.status().Counters["announcements_dropped"] > 0 })
@@ -115,12 +115,19 @@ func TestAMeshAdmitsNoStrangerAndPassesARevocationOn(t *testing.T) {
 		t.Errorf("eve is sent frames: %+v", status)
 	}
 
-	f.run(f.path("cairn"), "revoke", "ada", "--incident", f.path("flood"), "--out", f.path("lost"))
+	f.run(f.path("cairn"), "revoke", "ada", "di", "--incident", f.path("flood"), "--out", f.path("lost"))
 	bob.cairn("import", f.path("lost"))
-	cy.awaitRevocation()
+	await := func(devices ...*device) {
+		for _, d := range devices {
+			f.eventually(d.name+" has the revocation", func() bool { return len(d.status().Revoked) == 2 })
+		}
+	}
+	await(cy, ada, di)
 	cy.saves("note", "ada is lost")
-	f.route([]string{"ada", "bob", "cy", "eve", "away"})
-	away.awaitRevocation()
+	// The two that are revoked stay on. They must not take the places of guests, by which the revocation travels.
+	f.eventually("they are given up", func() bool { return len(bob.status().Neighbours) == 1 && len(cy.status().Neighbours) == 1 })
+	f.route([]string{"ada", "bob", "cy", "di", "eve", "away"})
+	await(away)
 	away.reads("cy/note", "ada is lost")
 	if status, _ := ada.call("GET", "/v1/items/cy/note?min=0", ""); status == http.StatusOK {
 		t.Error("the revoked device reads on")

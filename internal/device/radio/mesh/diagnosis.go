@@ -29,6 +29,7 @@ type observations struct {
 	iface      *net.Interface
 	unusable   error
 	address    discovery.Address
+	revoked    bool
 	unresolved map[string]error
 
 	overlay.State
@@ -61,6 +62,8 @@ func (s *observations) problems(now time.Duration) (problems []string) {
 	}
 	lasting := func(since time.Duration) bool { return since != 0 && now > since+lately }
 	switch refused := s.refusal != nil && now < s.refusedAt+lately; {
+	case s.revoked:
+		return nil // the core says so
 	case s.iface == nil:
 		say("is gone: its adapter is unplugged, or its driver has failed.")
 	case s.unusable != nil:
@@ -84,7 +87,7 @@ func (s *observations) problems(now time.Duration) (problems []string) {
 		say("reaches some devices that cannot reach each other, so the network does not route between all. On a bare ad hoc radio, use --interface.")
 	}
 	if s.Neighbours > s.Silent && s.Rate < min(slowRate, s.ceiling) {
-		say("is on a network that is too slow or too busy: with %d neighbours it carries %d kbit/s of frames, and Cairn needs %d. Writes and reads may fail. "+
+		say("is on a network that is too slow or too busy: with %d neighbours it carries %d kbit/s of frames, and Cairn needs %d. Writes and reads may fail, and outdated copies may be served for over a minute. "+
 			"Raise the network's rate, or run Cairn beneath it with --interface.", s.Neighbours, s.Rate/1000, slowRate/1000)
 	}
 	if s.Full {

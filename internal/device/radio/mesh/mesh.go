@@ -158,6 +158,7 @@ func (r *Radio) step(s core.Standing) overlay.State {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	seeds := slices.Concat(slices.Collect(maps.Values(r.seeds))...)
+	r.seen.revoked = s.Revoked
 	r.overlay.Step(radio.Uptime(), overlay.Standing{Address: r.seen.address, Seeds: seeds, Key: s.RadioKey, Crew: s.Crew, Place: s.Place})
 	for lane, outlet := range r.outlets {
 		if !r.overlay.Uses(lane) {
@@ -169,9 +170,9 @@ func (r *Radio) step(s core.Standing) overlay.State {
 	return r.seen.State
 }
 
-// send is called under the lock.
+// send is called under the lock. A revoked device keeps silent, or it would for ever be a guest in the place of one that needs the new key.
 func (r *Radio) send(lane overlay.Lane, to netip.Addr, packet []byte) {
-	if r.iface == nil {
+	if r.iface == nil || r.seen.revoked {
 		return
 	}
 	outlet, err := r.outlets[lane], error(nil)
