@@ -1,0 +1,9 @@
+# 1721. On a mesh, a finder can delay a revocation
+
+**Open.** **Found** by reading.
+
+Two islands with different radio keys exchange frames only as guests, and a device has two places for those. They are given on an announcement under the incident's first key, which a revoked device can make. Cairn itself keeps silent once it is revoked, but a finder who changes the program can hold both places at the chooser.
+
+The islands then stay apart, as on a jammed channel, until the revocation file is imported on the other side.
+
+**Next.** Give the places by turns.

@@ -1,0 +1,94 @@
+# Over a network that routes by itself
+
+Closed mesh radios repeat every broadcast, and access points send it slowly. Through a flooding mesh Cairn saved 0 of 36 writes, and on IPv4 alone it did not start. [Beneath an open mesh](beneath-a-mesh.md) that can be avoided. Behind a cable it cannot.
+
+Figures are single runs of an outside test bed: 18 real nodes, three crews of six in a row, on a medium that charges airtime and has no collisions and no back-pressure. The machine's load was 30 to 160 on 32 cores. No real radio was at hand.
+
+## Links or a virtual radio
+
+Two throwaway prototypes had fixed peers, and a rate set by hand.
+
+| Design | Unicast | Writes; crews named; unread items there after a split | Verdict |
+| --- | --- | --- | --- |
+| Today's broadcast, flooded | | 0 of 36 | |
+| Links between peers | 20 Mbit/s | 36; 0 of 3; 0 of 12 | Fast, but groups, demand and plans do not cross links. It would be a second exchange |
+| **Each frame by unicast to each neighbour** | 20 | 36; 3; 12 | The core stays one. It gets a label for its group, and tells its crew and key |
+| The same | 2 | 28; 3; not measured | Fails |
+
+## What was built gives
+
+No rate or peers are given. Saves and far reads are of 200 KB, three each. The rows at 6 Mbit/s and of eight crews are from just before the last change to the rate.
+
+| Network | Idle air | Saves, s | Far reads, s | Writes, reads under load | Air then | Voice late | Merge, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| flooded once, 20 Mbit/s | 3% | 0.9 to 1.0 | 1.1 to 2.1 | all | 33% | 0.5% | 2.9 |
+| flooded three times | 5% | 0.9 to 1.1 | 1.4 to 2.4 | all | 34% | 0.2% | 2.7 |
+| the same, IPv4 alone | 4% | 0.9 to 1.1 | 1.6 to 2.3 | all | 31% | 0 | 2.4 |
+| an access point, 50 Mbit/s | 2% | 0.9 to 1.0 | 1.7 to 3.3; 4.2 in an earlier run | all | 25% | 2.5% | 4.1 |
+| flooded three times, 12 Mbit/s | 6% | 2.0 to 2.7 | 0.1 to 0.4 | all | 51% | 0 | 2.3 |
+| the same, 6 Mbit/s: **fails** | 13% | 4.6, then two fail | | 36 of 36, 203 of 212 | 102% | 0.5% | 5.8 |
+| a bare radio, 2 Mbit/s: **fails** | 20% | all fail | | 29 of 36, 83 of 204 | 105% | 11% | 14.8 |
+| the same with `--interface` | 1% | 1.3 to 1.6 | 1.1 to 1.6 | all | 22% | 2% | 1.5 |
+| eight crews in a row, 20 Mbit/s: **fails** | 5% | 1.0 to 1.5 | all fail | 96 of 96, 526 of 563 | 96% | 0 | 8.0 |
+
+On a bare radio seven copies of 200 KB take 6 s, so no pace can help. A fall back to broadcast was not built: it would have to tell that network from a slow one that floods, where broadcast is ruin. Status has a sentence for each cause, and both name `--interface`.
+The prototype passed at 6 Mbit/s, with a rate set by hand and no probes. Here probes and reports take a tenth of such a network, whose small packets are dear.
+Of eight crews named at once, two missed the 10 s. Without positions, ties also cross several hops for nothing, since a round trip to the chooser does not tell east from west. That is open: bug 1720.
+
+## The pace
+
+A cabled radio takes whatever it is given, so the kernel says nothing. The signs are the delay of probes, and the count of frames in their answers. The model is one queue with seven copies of each frame, at 3, 6 and 12 Mbit/s, for one sender or three.
+
+| Option | Model | Bed, 12 Mbit/s: saves in s |
+| --- | --- | --- |
+| Growth by a factor | One of three senders got a quarter of its share | |
+| A floor of 100 kbit/s | Three senders at 3 Mbit/s kept a queue for 16 s | |
+| Copies always in one order | A short queue dropped the same neighbours' copies, so the rest never saw loss: 6.7 Mbit/s were offered to 4 | |
+| Cut to 70% at a queue of 50 ms, and creep back in 4 s | 64 to 88% of the air; speech waits 34 to 49 ms (95th percentile) | 2.3, 5.0, failed |
+| **The same, back in 1 s** | 74 to 87%; 45 to 64 ms | 1.4 to 2.0 |
+| The same at 75 ms | 76 to 80%; 73 to 110 ms | 1.5 to 2.0; a far read failed |
+| Cut to 80% at 100 ms, back in 2 s | 88 to 95%; 93 to 109 ms | 1.3 to 1.4 |
+| Cut by no more than half | A poor neighbour's queue stood at 10 s | 1.4 |
+
+The wrong guess was that a slow return is the safe one. A writer is cut for a queue that another crew's copies have made, and its 5 s are over before it recovers.
+When the model's network falls from 20 to 3 Mbit/s in mid-stream, speech waits up to 1.1 s once. A program that keeps a long queue full, such as a download, will push the pace to its floor until that queue is taken for the path's own delay, after 20 to 40 s. That was not measured.
+The core was at first told the highest pace of late, which is the overshoot: 645 kbit/s on a network of 400. It is now told what got through, which in the model errs low by up to 30%.
+The pace never exceeds `--bit-rate`, since the core has been tuned and checked only near 2 Mbit/s.
+
+Idle probes each second took 21% of a network of 6 Mbit/s, with the rest. At one in 2.5 s it is 13%.
+
+## Who chooses
+
+| Option | Verdict |
+| --- | --- |
+| Each device asks for neighbours, and the other agrees | Not built. Full devices refuse, so nothing shows that the graph is connected |
+| All gossip all cards, and compute the same graph | Not built. The gossip needs the graph that it makes, and each card crosses every edge |
+| **The announcer chooses for all** | A mesh can afford only one announcer anyway. It keeps nothing that the cards do not say, so its death changes no cell and parts nothing |
+
+The choice takes 140 ms among 512 devices, during which the chooser's frames wait. In place of a delay of 30 s before a change, what exists counts as half as far.
+With only the two trees, and no further ties, a copy less goes out. But at 6 Mbit/s 127 of 210 reads succeeded against 170 of 212, and 8 of 12 unread items were abroad against all. So every device uses its ties.
+
+Over 1,000 merges of 2 to 48 devices in virtual time, with up to 10% of multicast lost, kills and restarts, half were joined in 1 s and the slowest in 10.25 s. These tests found:
+
+- Seats that the chooser sent unasked put off the next report, so a busy chooser gave its followers up. The graph was parted for 25 s.
+- With seeds and no multicast, a part without the seed could not find itself. Each answer now names eight more devices.
+- Where nothing routes, two islands can touch while neither hears the other's chooser: 13 or more of 100 rows. Followers now announce rarely, and become guests.
+- The two trees could share a device, whose death parted the graph.
+
+Only the bed showed that a socket of both families hears no IPv4 group unless it is told to. With IPv6 beside it, nothing seemed wrong.
+A first draft waited about 4 s to seat a device after its start, but the core takes itself to be alone after 2 s. It now takes under one.
+
+## Discovery
+
+No library fitted. With mDNS every device multicasts, and tells strangers its service. memberlist has no discovery, and probes pairs at random, each of which floods a question for a hardware address. So `discovery` is an AES-GCM envelope and a socket, from the standard library.
+
+Addresses travel inside the envelope, and nothing but a hint or a probe counts without an echo of the receiver's clock, so a recording moves nobody. All but hints are under the present radio key, so a revoked device cannot become the chooser. Once it knows that it is revoked it keeps silent: in the first draft, two that stayed on would have held both places for guests. A finder who changes the program can still do that: bug 1721.
+Frames show their sender's ID to a stranger on the path, as they do on the air. Remembered addresses do not outlast a restart.
+
+## Next
+
+1. **The simulator.** `overlay` has no sockets or clock, so run it unchanged between each core and `medium`. Give `medium` unicast with retries, shortest routes that are 2 s stale, airtime for each hop at `unicast_bits_per_s`, and floods. Move the loop of `radio/mesh` that paces the queue into `overlay`, so that both drivers share it. The checker keeps its physical islands. Then run the stories and the search over it, and price `harbor` at 20 and 50 Mbit/s. Until then **no checker has judged the five promises over a mesh**: they rest on the unchanged core, the joining tests and the field tests.
+2. **The black box.** Give its nodes namespaces on one bridge, with `--mesh`, and make its splits by the bridge's filter, as `fieldtest` does. Its workload and rules need no change.
+3. **`--lan`** needs a `discovery.Seal` with another purpose, `Listen` on its own interface, and a hint from the base. The link's TLS then admits the device.
+
+No older test was changed, but for the package of one error's name in `udp_test.go`.
