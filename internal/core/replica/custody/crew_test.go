@@ -31,6 +31,7 @@ type crew struct {
 	air     []sent
 	log     []sent
 	lose    func(m sent) bool
+	jammed  bool
 	results map[uint64]writing.Result
 	lastID  uint64
 
@@ -410,6 +411,11 @@ func (d *member) Copies(store.Index) iter.Seq[item.DeviceID] { return slices.Val
 
 func (d *member) Overheard(item.Key, item.Version) bool { return d.overhears }
 
-func (d *member) Channel() holding.Channel { return holding.Busy }
+func (d *member) Channel() holding.Channel {
+	if d.crew.jammed {
+		return holding.Jammed
+	}
+	return holding.Busy
+}
 
 func (d *member) SpareRoom() int64 { return math.MaxInt32 }

@@ -1,0 +1,45 @@
+# 1750. A write in a jam gets no thirds
+
+**Open.** Two fixes were measured, and each cost too many writes. **Found** by the black box's `TestWrittenItemsAreNotLost`, which counted one lost version at 4b787312 and still has no fix.
+
+**Showed** as a note of device 342 that only its two partners had pinned when both lost their disks, 6 s apart.
+
+| Time, s | What the records show |
+| --- | --- |
+| 1108.6 | The write begins. It ends unconfirmed |
+| 1126.1 | It is saved on 340, and twelve members serve a copy. The owner had run since 986 s |
+| 1130.5 | Six of those members lose power |
+| 1157.0, 1163.4 | 340 and 342 are wiped |
+| 1187.7 | Three members that ran throughout report their copies as dropped, as a device in doubt does |
+| 1242.0 | Device 373, itself wiped at 1213.5 s, fetches the version from a neighbour |
+| 1282.7 | It serves it again after a restart, and is in doubt 2 s later |
+| 1308.8 | A deletion is saved |
+
+So the bytes outlasted both pins by two minutes at least, and most likely lasted until the deletion ([bug 1752](1752-withheld-copies-pass-for-dropped.md)). Nobody pinned them again ([bug 1751](1751-copies-wait-for-a-wiped-owner.md)).
+
+**Cause.** `spread.waits` holds back every third while there is any jam, even the one offer to a member that has been named and has the bytes. Its reservation lapses, and the version waits for the jam's end.
+The records do not have the jam's level, so for this note that is inferred: its owner was long started, and had few writes under way. None of its five writes that were saved from 1099 to 1146 s had a third before 1200 s, however quickly it was saved. We had guessed that the late save was to blame.
+
+**How often.** These are the run's written versions that stood for 10 s. An owner counts as behind if three of its reads in that time ended as `catching-up`, which is the records' best sign of a jam.
+
+| Owner | Versions | Fewer than four pins after 10 s, % |
+| --- | --- | --- |
+| behind | 2,600 | 79 |
+| not behind, but just started | 1,186 | 58 |
+| neither | 24,648 | 7 |
+
+A device that is not yet level holds back its named members too, which may explain the second row. That was not traced.
+
+**Tried,** on the load of `TestWritesInAJamGetThirds`: 750 edits among 128 devices, counted 12 s after the last, on seeds 1, 2 and 3.
+
+| In a jam | Saved | Of those, with a third |
+| --- | --- | --- |
+| no thirds, as now | 541, 543, 568 | 6, 10, 7 |
+| named members get their offers (`channel == Jammed && !named`) | 403, 395, 438 | 130, 114, 145 |
+| only the first of them does | 437, 459, 448 | 134, 138, 141 |
+
+Each version that gains a third costs about one write that is not saved, and two thirds of the saved still gain none. Neither was kept. The likely reason is that all of custody's talk has one share of a jam.
+
+**Next.** A third in a jam must cost no message. A named member could pin when it overhears its owner's word that the version is pinned there. [Four holders](../four-holders.md) says why the news of the save is not enough.
+
+**Tests.** That story and `TestAWriteInAJamIsPinnedByTheMemberThatItNames` are marked. `TestAJamHoldsBackTheTopUpsThatNoOfferHasNamed` guards against too much of a fix.
