@@ -72,3 +72,5 @@ The gap casts doubt at 40 s as any does, whether or not the radio is still heard
 `harbor --crews 12 --seconds 500 --measure-from 200 --seed 1` missed 29.58%, against 29.53% before, and had one spell of doubt either way.
 
 **Not covered.** A radio that no single device hears steadily for 10 s. One that hears some neighbour but cannot be heard by it is doubted only after 40 s at one hearer, as before.
+
+**In a jam** the rule of 10 s is off, as the clocks that it replaced were. With it, beacons and news took 33.5 s of the 40 in `TestAJamEndsWithItsLoad`, whose limit is 30. Without the whole fix they took 24.7 s, and with this exception 26.0, in one run each. So a radio that is heard by turns in a jam is not covered either.

@@ -131,7 +131,8 @@ func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
 			return
 		}
 		// On busy air many do not hear this device for a while, but they hear its neighbours, who can ask them.
-		outsider := mayBeOneWay && l.Unheard() && g.heardAt > g.since+oneWayAfter && n.Links.Covered(l.ID).Without(n.Links.MaskOf(l.ID)).Empty()
+		// In a jam they hear none of those either, and calling each for a minute would keep the jam going.
+		outsider := n.jam == 0 && mayBeOneWay && l.Unheard() && g.heardAt > g.since+oneWayAfter && n.Links.Covered(l.ID).Without(n.Links.MaskOf(l.ID)).Empty()
 		if steady && (outsider || l.OneWay() && now > g.since+doubtAfter || now < g.oneWayUntil) {
 			g.oneWayUntil = g.heardAt + oneWayHeld
 		}
