@@ -67,3 +67,6 @@ Every test, mark and checker that this work changed was read in its diff, apart 
 | The black box's `mayHaveHeard` and plans, the timeline's lone devices, and the district's devices that have been off | The same judgement, or a stricter one |
 | Forged notices in the new format, the radio's and the package's tests | The same checks. A driver's own BSSID is now left alone, as bug 1626 orders |
 | `TestItemsAreRestoredAfterTheLossOfOwnerAndBackup` counts survivors on three devices, after 16 s | As strict. Every other item must now be reported as saved by its name |
+| The stories of last copies were overwritten for two minutes | They are back, and differ from the release's only in their imports |
+
+A last reading, at cdc6cf9d, found every test of this area that has lost its name told again under another. The last change to news in a jam came after the runs on real processes.
