@@ -114,7 +114,7 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 		}
 	}
 	// The folder comes before any port, so that a second node is told the real reason.
-	o.config.Links = o.links.expected()
+	o.config.Links, o.config.FindsWithin = o.links.expected(), o.mesh.findsWithin()
 	device, err := node.Open(o.config)
 	if err != nil {
 		return blameInput(err, store.ErrForeign)

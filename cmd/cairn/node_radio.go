@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 
+	"example.com/cairn/internal/device/mesh/overlay"
 	"example.com/cairn/internal/device/node"
 	"example.com/cairn/internal/device/radio"
 	"example.com/cairn/internal/device/radio/mesh"
@@ -42,6 +44,13 @@ func (o *meshOptions) check() error {
 		}
 	}
 	return nil
+}
+
+func (o *meshOptions) findsWithin() time.Duration {
+	if o.iface == "" {
+		return 0
+	}
+	return overlay.FindsWithin
 }
 
 // fieldRadio is a radio on a network interface. It also passes on the device's position.

@@ -70,6 +70,8 @@ type Config struct {
 	// NoRadio lets a device save over its links alone, with a far end as the second device. Set it on a base that has no radio.
 	// It is off so that a forgotten interface stays an error. See journal/links.md.
 	NoRadio bool
+	// FindsWithin is as in news.Config.
+	FindsWithin time.Duration
 	// Links are waited for at each start, since a far end may have what an old disk has forgotten.
 	Links ExpectedLinks
 	// WithholdPosition keeps the device's position off the air. Set it where a found device must not show where this one is. It is off since
@@ -194,7 +196,7 @@ func (n *Node) assemble() error {
 	n.news = news.New(news.Config{
 		Dissents: func() []presence.Dissent { return n.presence.Dissents(n.now) },
 		Store:    n.store, Identity: c.Identity, Links: n.links, Air: n.air, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
-		BitsPerSecond: c.BitsPerSecond, NoRadio: c.NoRadio, Proven: n.presence.Proven, Telling: n.telling, Items: lookedUp{n},
+		BitsPerSecond: c.BitsPerSecond, NoRadio: c.NoRadio, FindsWithin: c.FindsWithin, Proven: n.presence.Proven, Telling: n.telling, Items: lookedUp{n},
 		Connecting: func(now, since time.Duration) bool { return n.uplinks.Connecting(now, since) },
 	}, n.now)
 	n.assembleExchange(int(scratch))

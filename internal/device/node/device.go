@@ -41,6 +41,7 @@ type Config struct {
 	Policy        string
 	Plain         bool
 	NoRadio       bool               // it has only links
+	FindsWithin   time.Duration      // as in core.Config
 	Links         core.ExpectedLinks // that Link will keep up
 	ClockStops    bool               // see core.Config
 	NoOutbox      bool               // as in core.Config
@@ -111,7 +112,7 @@ func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, erro
 	start := core.Config{
 		Identity: config.Identity, Disk: &d.hasty, BudgetBytes: config.BudgetBytes,
 		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops, Boot: boot,
-		Stamp: dir.Stamp, Unwatched: config.Unwatched, NoOutbox: config.NoOutbox, NoRadio: config.NoRadio, Links: config.Links, InMemory: d.inMemory, WithholdPosition: config.WithholdPosition,
+		Stamp: dir.Stamp, Unwatched: config.Unwatched, NoOutbox: config.NoOutbox, NoRadio: config.NoRadio, FindsWithin: config.FindsWithin, Links: config.Links, InMemory: d.inMemory, WithholdPosition: config.WithholdPosition,
 	}
 	rand.Read(start.Seed[:])
 	if d.core, err = core.Start(start, d.clock()); err != nil {

@@ -107,6 +107,7 @@ func (n *News) stepStart(now time.Duration) {
 		return
 	}
 	n.compare.pause = 0
+	n.gatherWhileSearching(now)
 	if now-othersFor > s.gatherUntil {
 		n.Items.ForgoDisplaced(func(id item.DeviceID) bool { return n.mayBeOutOfReach(now, id) })
 	}

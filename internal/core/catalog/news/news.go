@@ -46,6 +46,8 @@ type Config struct {
 	BitsPerSecond int
 	// NoRadio says that the device has only links over IP.
 	NoRadio bool
+	// FindsWithin is how long a virtual radio may take to find the rest of its island. A real one hears its neighbours at once.
+	FindsWithin time.Duration
 	// Connecting, unless nil, reports whether a link that has been dialled since a time may be about to work.
 	Connecting func(now, since time.Duration) bool
 	// Proven reports whether a neighbour is known not to be a recording.

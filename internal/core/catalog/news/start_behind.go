@@ -30,6 +30,13 @@ func (n *News) holdsStartsFor(now time.Duration) time.Duration {
 // isHeld is false once a level neighbour has answered that lacks nothing. A start then gives what that one would.
 func (s *start) isHeld(now time.Duration) bool { return !s.level && !s.vouched && now < s.heldUntil }
 
+// gatherWhileSearching keeps up the greetings while no level device has answered, and a virtual radio may yet find one.
+func (n *News) gatherWhileSearching(now time.Duration) {
+	if s := &n.start; !s.vouched && s.joinedAt != wire.Never && now < s.joinedAt+n.FindsWithin {
+		s.gatherUntil = max(s.gatherUntil, min(now+gatherFor, s.joinedAt+n.FindsWithin))
+	}
+}
+
 // echoed is what a state says of its sender to those whose greetings it echoes.
 type echoed struct {
 	starting, catchingUp bool

@@ -25,6 +25,8 @@ const (
 	StepEvery = 100 * time.Millisecond
 	// MaxDevices bounds an island, and each table.
 	MaxDevices = 512
+	// FindsWithin is how long a device may take to find an island whose chooser has just gone, if one announcement is lost.
+	FindsWithin = goneAfter + 2*announceEvery + awaitCardsFor
 
 	announceEvery = 2500 * time.Millisecond
 	// A report is repeated sooner while it is unanswered.
