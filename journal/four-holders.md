@@ -56,6 +56,22 @@ Nearly all that are late are first edits of items that the lab laid on two disks
 
 Those were played before the rule for an exposed owner, and the builds after 8756eff2 also have the round's other changes. The gain in miss comes early in a run, when the debt used to be paid. The whole run of `small` shows none.
 
+## Whole runs
+
+8756eff2 and 4b787312 played alternately on a quiet machine, with all the changes of their day and not this one alone. A third seed did not fit the hour. No run broke a promise.
+
+| Scenario, seed | Miss before, % | After | `fresh` | Worst tenth | Saved in 5 s | Four pins after 10 s, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| `harbor`, 27011 | 18.08 | 18.10 | 79.5 to 79.4 | 23.0 to 23.9 | 99.9 to 100.0 | 96.1 |
+| `harbor`, 27012 | 17.52 | 17.56 | 80.2 to 80.2 | 24.1 to 23.5 | 99.9 to 99.8 | 94.6 |
+| `waypoint`, 27011 | 29.04 | 29.42 | 70.8 to 70.4 | 37.7 to 37.6 | 99.7 to 99.7 | 1.4 |
+| `waypoint`, 27012 | 29.11 | 29.59 | 70.8 to 70.3 | 38.3 to 38.4 | 99.8 to 99.8 | 1.3 |
+
+So the gain of the short runs is gone by the scored half, and `waypoint` pays about 0.4 points. Its top-ups probably cost that, since it has no members to name.
+
+The overload plan of [bug 42](bugs/42-overload-plan.md), on items that the crews had written themselves (`TestWrittenItemsAreNotLost`, 640 devices, seed 7, 4b787312), lost one version. On items that begin with two holders it had lost 228.
+That one is [bug 1750](bugs/1750-no-thirds-in-a-jam.md). In the jam at its end, 46 deleted bodies were erased late, and 32 repairs were late with an excuse.
+
 ## Cost
 
 **Versions that begin on two holders are repaired later.** These are the black box's plans in the simulator, one draw each, timed by the lab's checker.
