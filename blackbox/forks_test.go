@@ -93,3 +93,25 @@ func TestEdgesOfAnOutdatedBase(t *testing.T) {
 		}},
 	})
 }
+
+func TestEdgesOfTwoDisplacedVersions(t *testing.T) {
+	// Dee has 70 displaced, and also the lower 65. The write of 80 had the base given.
+	told := func(number, base int64, conflict bool, holders ...int) func(*sample) {
+		return func(s *sample) {
+			s.put("", 57, forked, 12, Exchange{Version: 65})
+			s.named["overwrite"].First, s.named["overwrite"].Base = true, base
+			for _, device := range holders {
+				s.get("", sampleAudit/second, device, forked, Exchange{Kind: kindDisplaced, Version: 65, Content: sampleBody(12)})
+			}
+			s.named["told"].Displaced, s.named["told"].Conflict = number, conflict
+		}
+	}
+	checkEdges(t, []edge{
+		{"readers are told of the higher", "displaced-untold", kept, told(70, 1, false, dee, bob)},
+		{"or of the lower, if it is in conflict", "displaced-untold", kept, told(65, 1, true, dee, bob)},
+		{"but not without the flag", "displaced-untold", broken, told(65, 1, false, dee, bob)},
+		{"nor if the write named it", "displaced-untold", broken, told(65, 65, true, dee, bob)},
+		{"nor if nobody has it", "displaced-untold", broken, told(65, 1, true)},
+		{"nor of none", "displaced-untold", broken, told(0, 1, true, dee, bob)},
+	})
+}

@@ -48,6 +48,9 @@ func (c *checker) checkDisplaced(s *story) {
 	for number, on := range holders {
 		c.hold("displaced-one-holder", len(on) >= 2, "item", s.number, "version", number, "is displaced on", on)
 	}
+	// Readers are told of the highest, unless a lower one is in conflict, as one is that a write has not named.
+	inConflict := func(number int64) bool { return len(holders[number]) > 0 && s.wasPassedOver(number) }
+	toldAsConflict := map[int64]bool{}
 	for _, x := range s.reads {
 		if x.Displaced != 0 {
 			c.holdUnless("falsely-displaced", c.lostDisk(s.Owner, 0, x.End) || s.wentUnnamed(x.Displaced), c.sharedAPause(s, x.Displaced), x)
@@ -56,7 +59,9 @@ func (c *checker) checkDisplaced(s *story) {
 			c.holdUnless("needless-conflict", c.lostDisk(s.Owner, 0, x.End) || s.wentUnnamed(x.Displaced), c.sharedAPause(s, x.Displaced), x)
 		}
 		if highest != 0 && x.Sent >= c.AuditAt && x.SupersededBy == 0 {
-			c.hold("displaced-untold", x.Displaced == highest, x, "though", highest, "is displaced on", holders[highest])
+			instead := x.Conflict && inConflict(x.Displaced)
+			toldAsConflict[x.Displaced] = toldAsConflict[x.Displaced] || instead
+			c.hold("displaced-untold", x.Displaced == highest || instead, x, "though", highest, "is displaced on", holders[highest])
 		}
 	}
 	if highest == 0 {
@@ -64,7 +69,7 @@ func (c *checker) checkDisplaced(s *story) {
 	}
 	for _, x := range c.catalogs {
 		if i := slices.IndexFunc(x.Entries, func(e Entry) bool { return e.Item == s.number }); i >= 0 {
-			c.hold("displaced-untold", x.Entries[i].Displaced == highest, x, "lists", x.Entries[i], "though", highest, "is displaced on", holders[highest])
+			c.hold("displaced-untold", x.Entries[i].Displaced == highest || toldAsConflict[x.Entries[i].Displaced], x, "lists", x.Entries[i], "though", highest, "is displaced on", holders[highest])
 		}
 	}
 }
@@ -84,7 +89,16 @@ func (s *story) wentUnnamed(number int64) bool {
 	return slices.ContainsFunc(s.writes, func(w *write) bool { return s.mayHaveMissed(w, number) })
 }
 
-// mayHaveMissed says that of one write. If no answer has its number, it must not have had that before the version's write began.
+// wasPassedOver reports whether a write with another base was saved above a version, and after it. That base is higher if the owner has lost it with its disk.
+func (s *story) wasPassedOver(number int64) bool {
+	v := s.versions[number]
+	return slices.ContainsFunc(s.writes, func(w *write) bool {
+		first := w.tries[0]
+		return first.hasBase() && first.Base != number && w.isAbove(number, 0) && (v == nil || v.write == nil || w.replaced >= v.write.began)
+	})
+}
+
+// mayHaveMissed is wentUnnamed for one write. If no answer has its number, it must not have had that before the version's write began.
 func (s *story) mayHaveMissed(w *write, number int64) bool {
 	above := slices.ContainsFunc(w.versions, func(v *version) bool { return v.number > number })
 	if v := s.versions[number]; len(w.versions) == 0 {

@@ -18,6 +18,6 @@ Each file records one decision: the problem, the options with their numbers, and
 | The API, commands and page | [api-answers](api-answers.md), [held-false](held-false.md), [kept-manual](kept-manual.md), [newcomer](newcomer.md), [page](page.md), [follow-ups](follow-ups.md), [places-from-files](places-from-files.md), [extents](extents.md), [common-picture](common-picture.md), [tak](tak.md), [board-named-status](board-named-status.md), [tak-named-words](tak-named-words.md) |
 | Running devices | [driver](driver.md), [staying-up](staying-up.md), [revocation](revocation.md), [restore](restore.md), [open-frames](open-frames.md), [beneath-a-mesh](beneath-a-mesh.md), [mesh](mesh.md), [other-computers](other-computers.md) |
 | The lab | [simulator](simulator.md), [process-lab](process-lab.md), [scenarios](scenarios.md), [lab-figures](lab-figures.md), [paired-gains](paired-gains.md), [one-command-for-figures](one-command-for-figures.md), [earlier-figures](earlier-figures.md) |
-| Checking the promises | [checker](checker.md), [promises-and-limits](promises-and-limits.md), [order-model](order-model.md), [order-remnants](order-remnants.md), [search-of-holders](search-of-holders.md), [search-of-order](search-of-order.md), [wider-checks](wider-checks.md), [outside-check](outside-check.md), [outside-excuses](outside-excuses.md), [outside-floors](outside-floors.md), [last-outside-check](last-outside-check.md), [fault-scripts](fault-scripts.md), [upgrades](upgrades.md), [outside-check-of-named-writes](outside-check-of-named-writes.md), [outside-check-of-holders](outside-check-of-holders.md) |
+| Checking the promises | [checker](checker.md), [promises-and-limits](promises-and-limits.md), [order-model](order-model.md), [order-remnants](order-remnants.md), [search-of-holders](search-of-holders.md), [search-of-order](search-of-order.md), [wider-checks](wider-checks.md), [outside-check](outside-check.md), [outside-excuses](outside-excuses.md), [outside-floors](outside-floors.md), [last-outside-check](last-outside-check.md), [fault-scripts](fault-scripts.md), [upgrades](upgrades.md), [outside-check-of-named-writes](outside-check-of-named-writes.md), [outside-check-of-holders](outside-check-of-holders.md), [outside-check-of-mesh](outside-check-of-mesh.md) |
 | The round of bug fixes | [bug-round-price](bug-round-price.md), [bug-round-checks](bug-round-checks.md) |
 | The tests themselves | [changed-tests](changed-tests.md), [eased-stories](eased-stories.md), [strict-stories](strict-stories.md), [quicker-ci](quicker-ci.md) |
