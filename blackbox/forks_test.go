@@ -107,11 +107,12 @@ func TestEdgesOfTwoDisplacedVersions(t *testing.T) {
 		}
 	}
 	checkEdges(t, []edge{
-		{"readers are told of the higher", "displaced-untold", kept, told(70, 1, false, dee, bob)},
-		{"or of the lower, if it is in conflict", "displaced-untold", kept, told(65, 1, true, dee, bob)},
-		{"but not without the flag", "displaced-untold", broken, told(65, 1, false, dee, bob)},
+		{"readers are told of the higher", "displaced-untold", kept, told(70, 70, false, dee, bob)},
+		{"or of the lower, if it is in conflict", "displaced-untold", kept, told(65, 70, true, dee, bob)},
+		{"but not without the flag", "displaced-untold", broken, told(65, 70, false, dee, bob)},
 		{"nor if the write named it", "displaced-untold", broken, told(65, 65, true, dee, bob)},
-		{"nor if nobody has it", "displaced-untold", broken, told(65, 1, true)},
-		{"nor of none", "displaced-untold", broken, told(0, 1, true, dee, bob)},
+		{"nor if that hides a higher one which no write named", "displaced-untold", broken, told(65, 1, true, dee, bob)},
+		{"nor if nobody has it", "displaced-untold", broken, told(65, 70, true)},
+		{"nor of none", "displaced-untold", broken, told(0, 70, true, dee, bob)},
 	})
 }

@@ -49,7 +49,10 @@ func (c *checker) checkDisplaced(s *story) {
 		c.hold("displaced-one-holder", len(on) >= 2, "item", s.number, "version", number, "is displaced on", on)
 	}
 	// Readers are told of the highest, unless a lower one is in conflict, as one is that a write has not named.
-	inConflict := func(number int64) bool { return len(holders[number]) > 0 && s.wasPassedOver(number) }
+	inConflict := func(number int64) bool {
+		return len(holders[number]) > 0 && s.wasPassedOver(number) && !s.wasNamed(number) &&
+			!slices.ContainsFunc(s.displaced, func(x *Exchange) bool { return x.Version > number && !s.wasNamed(x.Version) })
+	}
 	toldAsConflict := map[int64]bool{}
 	for _, x := range s.reads {
 		if x.Displaced != 0 {
@@ -89,6 +92,13 @@ func (s *story) wentUnnamed(number int64) bool {
 	return slices.ContainsFunc(s.writes, func(w *write) bool { return s.mayHaveMissed(w, number) })
 }
 
+// wasNamed reports whether a write with a version as its base was saved above it.
+func (s *story) wasNamed(number int64) bool {
+	return slices.ContainsFunc(s.writes, func(w *write) bool {
+		return w.tries[0].hasBase() && w.tries[0].Base == number && w.isAbove(number, 0)
+	})
+}
+
 // wasPassedOver reports whether a write with another base was saved above a version, and after it. That base is higher if the owner has lost it with its disk.
 func (s *story) wasPassedOver(number int64) bool {
 	v := s.versions[number]
@@ -104,7 +114,11 @@ func (s *story) mayHaveMissed(w *write, number int64) bool {
 	if v := s.versions[number]; len(w.versions) == 0 {
 		above = v == nil || v.write == nil || v.write != w && w.placed >= v.write.began
 	}
-	return above && w.began != never && w.tries[0].hasBase() && w.tries[0].Base < number
+	// A first try that leaves its key to the node sends no base, but its repeat does.
+	overLower := func(x *Exchange) bool {
+		return x.hasBase() && x.Base < number && (x == w.tries[0] || !x.refused() && w.tries[0].refused())
+	}
+	return above && w.began != never && slices.ContainsFunc(w.tries, overLower)
 }
 
 // sharedAPause reports whether a version's write can have waited out one pause with another of its item, after which they are read in any order.
