@@ -61,6 +61,8 @@ func TestAFollowUpByCommandIsAboutTheVersionThatItsWriterRead(t *testing.T) {
 func TestARestoredItemKeepsItsFollowUps(t *testing.T) {
 	ada, bo := newPair(t)
 	binary := buildCairn(t)
+	// An item that stays tells restore how old the export is. Without one, a restored age is only a lower bound.
+	ada.put("water", "at the school", client.WriteOptions{})
 	ada.put("victims", "two people", client.WriteOptions{})
 	bo.followUpByAge("searched", "")
 	bo.put("victims/@ada/evacuated", "", about(ada.get("victims").Version))
@@ -71,6 +73,7 @@ func TestARestoredItemKeepsItsFollowUps(t *testing.T) {
 	ada.replace("victims", "a child, attic")
 	bo.put("victims/@ada/cleared", "", about(ada.get("victims").Version))
 	must(ada.Delete(t.Context(), "victims", client.WriteOptions{}))
+	time.Sleep(2 * time.Second) // longer than "searched" came after the record
 	term.run("", "restore", "shift")
 	b := bo.open("item?owner=ada&name=victims")
 	b.seeInOrder("Latest follow-up: evacuated", "two people", "evacuated", "searched", "About an earlier version", "cleared")
