@@ -23,6 +23,18 @@ func (p *phone) deafen() {
 	}))
 }
 
+// hangUpDeaf ends the stream of a deaf phone that has sent something. That phone gets no acknowledgement, so after
+// the first timeout its kernel only repeats those bytes, and never sends the FIN. The session gets the same EOF here.
+func (s *station) hangUpDeaf(p *phone) {
+	sessions := s.server.sessions.Load()
+	for open := range s.server.open.Range {
+		if c := open.(*session); c.conn.RemoteAddr().String() == p.conn.LocalAddr().String() {
+			must(0, c.socket().CloseRead())
+		}
+	}
+	eventually(s.t, "the session has ended", func() bool { return s.server.sessions.Load() < sessions })
+}
+
 func cancellation(uid string, at time.Time) string { return eventText(uid, "b-a-o-can", at, "") }
 
 // put writes an event as a program does, with only its time in the type.
@@ -68,7 +80,7 @@ func TestAWordThatWasSentInVainIsNotTakenForSeen(t *testing.T) {
 	crew.say(s, marker("house", "GAS", time.Now()), marker("shed", "GAS", time.Now()))
 	chief.send(marker("shed", "CLEAR", time.Now()))
 	crew.see("shed", "CLEAR")
-	s[0].hangUp(chief)
+	s[0].hangUpDeaf(chief)
 	waiting := marker("house", "CLEAR", time.Now())
 	s[0].connect().say(s, report("phone-Chief", "Chief"), waiting)
 	s[1].draws("house", "CLEAR", "GAS")
