@@ -143,6 +143,9 @@ first_boot() {
 
 	dpkg --install cairn.deb
 	works upgrade
+
+	# NetworkManager would give the crowd's radio a Wi-Fi Direct device, beside which its frames may not arrive.
+	printf '[device-crowd]\nmatch-device=interface-name:wlan2\nmanaged=0\n' >/etc/NetworkManager/conf.d/crowd.conf
 	systemctl reboot
 }
 
