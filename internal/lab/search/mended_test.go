@@ -34,6 +34,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{First: 65004572, Order: true},               // a device answers a greeting, and is wiped
 		{First: 65012572, Order: true},               // or put back
 		{First: 91001824, Wide: true},                // or crashes: bug 1675
+		{First: 92001051, Wide: true},                // bugs 1676 and 1677
 		{First: 74200841, Wide: true, Holders: true}, // bug 1506
 	} {
 		s.Seeds = 1

@@ -53,6 +53,12 @@ func clockNumber(wall time.Time) item.Version {
 	return second<<item.VersionRandomBits + item.Version(wall.Nanosecond())<<item.VersionRandomBits/item.Version(time.Second)
 }
 
+// clockBetween returns how long a clock takes from one number to a higher one, less the step within which each was drawn.
+func clockBetween(lower, higher item.Version) time.Duration {
+	steps := max((higher-lower)/wideStep, 1) - 1
+	return time.Duration(steps) * (time.Duration(wideStep) * time.Second >> item.VersionRandomBits)
+}
+
 // IsPast reports whether a clock would give a new write a higher number than this.
 func IsPast(v item.Version, wall time.Time) bool { return v < clockNumber(wall) }
 

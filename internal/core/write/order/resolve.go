@@ -159,7 +159,9 @@ func outranks(run Run, lower, higher Saved) bool {
 	if lower.Ticket != nil {
 		return !higher.Again && (lower.At+lower.Restore.Age > written || higher.Trust == history.SetBack && !higher.IsRestored()) // an export's age may be a lower bound by itself
 	}
-	return higher.Ticket == nil && !higher.Again && min(lower.Trust, higher.Trust) >= history.WallClock && lower.At > written+lag // the owner's clock has had no part in these
+	// The owner's clock has had no part in these ages. They show it wrong if they differ from its numbers by more than an age may be out.
+	byAges, byNumbers := lower.At-written, -clockBetween(lower.Version, higher.Version)
+	return higher.Ticket == nil && !higher.Again && min(lower.Trust, higher.Trust) >= history.WallClock && byAges > max(byNumbers+lag, 0)
 }
 
 // sawContent reports whether a version descends from the one that another restores.

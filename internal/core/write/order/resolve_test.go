@@ -107,6 +107,27 @@ func TestAgesRankTwoWritesWhoseTicketsProveNothing(t *testing.T) {
 	}
 }
 
+// Bug 1677. Both backups have restarted, and the owner has lost its disk once more.
+func TestAgesUnderTwoSecondsApartOutrankOnlyNumbersThatTheyShowWrong(t *testing.T) {
+	const second, clock = 1 << item.VersionRandomBits, 1_800_000_000 << item.VersionRandomBits
+	for _, c := range []struct {
+		numberedEarlier item.Version
+		agedLater       time.Duration
+		again           bool
+	}{
+		{600 * second, 1910 * time.Millisecond, true},
+		{3 * second, 100 * time.Millisecond, true},
+		{600 * second, -100 * time.Millisecond, false},
+		{second, time.Second, false}, // the clock may be right, and the ages 2 s out
+		{2, 2100 * time.Millisecond, true},
+	} {
+		lower, higher := written(clock-c.numberedEarlier, time.Minute+c.agedLater, history.WallClock), written(clock, time.Minute, history.WallClock)
+		if r := resolve(lower, higher); r.Again != c.again || len(r.Earlier) > 0 {
+			t.Errorf("%+v: the ruling is %+v", c, r)
+		}
+	}
+}
+
 // A changed clock has aged 30. Its parent is known to be later than the fork, 10.
 func TestARepeatThatWasMetLastGivesWayToAWriteFromAfterItsDate(t *testing.T) {
 	for trust, again := range map[history.Trust]bool{history.OwnClock: true, history.SetBack: false} {
