@@ -10,7 +10,6 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/storage/store"
-	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
@@ -49,9 +48,9 @@ func TestWritesInAJamGetThirds(t *testing.T) {
 			}
 		}
 	}
-	t.Logf("%d of %d writes were saved", saved, len(edited))
-	if judge := knownbug.Always(t, 1750, "^a third has pinned"); withThirds <= saved/2 {
-		judge.Errorf("a third has pinned only %d of them", withThirds)
+	t.Logf("%d of %d writes were saved, and %d of those have a third", saved, len(edited), withThirds)
+	if withThirds <= saved/2 {
+		t.Errorf("a third has pinned only %d of them", withThirds)
 	}
 }
 

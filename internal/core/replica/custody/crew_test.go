@@ -248,6 +248,7 @@ func (d *member) hearNews(from *member) {
 		from.AppendBeacon(&beacon)
 		r := wire.NewReader(beacon)
 		d.ReadBeacon(from.Self, &r, wire.Never)
+		d.HearBeaconFields(d.clock(), from.Self, from.BeaconFields(from.clock()))
 	}
 	for i := range store.Index(from.Store.Len()) {
 		if e, s := from.Store.Entry(i), from.Store; e.Version > d.Highest(e.Key) && !d.newsless {
@@ -410,6 +411,15 @@ func (d *member) Lists(item.DeviceID, store.Index) bool { return false }
 func (d *member) Copies(store.Index) iter.Seq[item.DeviceID] { return slices.Values([]item.DeviceID{}) }
 
 func (d *member) Overheard(item.Key, item.Version) bool { return d.overhears }
+
+func (d *member) Passing(key item.Key, version item.Version) *item.Sealed {
+	for _, o := range d.neighbours() {
+		if s := o.Shelf.BodyOf(holding.VersionID{Key: key, Version: version}); d.overhears && s != nil {
+			return s
+		}
+	}
+	return nil
+}
 
 func (d *member) Channel() holding.Channel {
 	if d.crew.jammed {

@@ -50,6 +50,8 @@ type Host interface {
 	Pulled(key item.Key) bool
 	// Overheard reports whether most of a version that is not stored has been heard.
 	Overheard(key item.Key, version item.Version) bool
+	// Passing returns such a version if all of it has been heard and verified, or nil.
+	Passing(key item.Key, version item.Version) *item.Sealed
 	// Announce learns a saved version, calls Holder.Learned and spreads the news.
 	Announce(store.Listing, store.Guess)
 	// BitsPerSecond is the channel's present rate.

@@ -58,6 +58,7 @@ type reservation struct {
 	fresh         int // see Placement
 	motive        motive
 	insists       bool // its sender knows that this device may be switched off, and has found no other
+	unasked       bool // no offer has come, so nobody awaits an answer
 	terms         byte
 	stage         stage
 	lapses        time.Duration
@@ -247,7 +248,9 @@ func (in *intake) refuse(v *reservation, why refusal) {
 	if why == refuseLeaving { // it looks elsewhere now, and need not do so again for lack of room
 		in.turnAway(v.from)
 	}
-	in.broadcast(append(Message(opRefuse, v.from, v.token), byte(why)))
+	if !v.unasked {
+		in.broadcast(append(Message(opRefuse, v.from, v.token), byte(why)))
+	}
 }
 
 func (in *intake) release(v *reservation) {
@@ -449,6 +452,8 @@ func (in *intake) saved(v *reservation, s *item.Sealed, err error) {
 	switch b := in.shelf.Find(VersionID{v.key, s.Version}); {
 	case err == nil && b.Role == store.Copy:
 		in.refuse(v, refuseSuperseded)
+	case err == nil && v.unasked:
+		in.release(v)
 	case err == nil:
 		if _, _, session, _ := in.Host.Word(v.from); session != v.session { // the body may have come from another, since the sender lost it
 			in.shelf.toCompare = append(in.shelf.toCompare, v.from)

@@ -21,7 +21,7 @@ const namedFor = queuedRetry * 3 / 2
 type naming struct {
 	members []item.DeviceID
 	ticket  uint64
-	until   time.Duration
+	at      time.Duration // when that placement ended
 }
 
 // nameMembers chooses them, for an offer to the peer of the moment.
@@ -86,15 +86,17 @@ func (pl *Placer) noteNamed(p *Placement) {
 		return
 	}
 	if named := &pl.shelf.record(b).named; len(p.named) > 0 {
-		*named = naming{p.named, p.token, pl.Now + offerLapse}
+		*named = naming{p.named, p.token, pl.Now}
 	} else {
 		named.members = slices.DeleteFunc(named.members, func(id item.DeviceID) bool { return slices.Contains(p.tried, id) })
 	}
 }
 
 // awaitingOffer lists the members that have been named for a body, and have yet to be offered it.
-func (s *Shelf) awaitingOffer(b store.Body) []item.DeviceID {
-	if !s.current(b) || s.Now >= s.record(b).named.until {
+func (s *Shelf) awaitingOffer(b store.Body) []item.DeviceID { return s.namedWithin(b, offerLapse) }
+
+func (s *Shelf) namedWithin(b store.Body, within time.Duration) []item.DeviceID {
+	if !s.current(b) || s.Now >= s.record(b).named.at+within {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(s.record(b).named.members), func(id item.DeviceID) bool { return s.knownToHold(b, id) })
@@ -110,7 +112,7 @@ func (pl *Placer) takeTicket(p *Placement) {
 
 // overhearOffer reserves the room of a third, if an offer to another device names this one.
 func (in *intake) overhearOffer(m Heard) {
-	_, version, _ := m.Fixed(8), ReadVersion(&m.Reader), in.readTiming(&m.Reader)
+	_, version, timing := m.Fixed(8), ReadVersion(&m.Reader), in.readTiming(&m.Reader)
 	members, key, size := readNamed(&m.Reader)
 	if !m.OK() || !slices.Contains(members, in.Self) {
 		return
@@ -123,7 +125,7 @@ func (in *intake) overhearOffer(m Heard) {
 		}
 		in.reservations = append(in.reservations, v)
 	}
-	v.lapses = in.Now + namedFor
+	v.lapses, v.version, v.timing = in.Now+namedFor, version, timing
 }
 
 func (in *intake) namedBy(from item.DeviceID, ticket uint64) *reservation {

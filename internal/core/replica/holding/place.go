@@ -154,6 +154,9 @@ func (pl *Placer) Stage(p *Placement, b store.Body, s, previous *item.Sealed) {
 		parcel := item.Commit{Name: fmt.Sprintf("parcel %x %x", p.Key, s.Version), Version: s.Version, Mark: history.MarkOf(&s.Commit)}
 		p.Staged, p.head = pl.Identity.Seal(parcel, s.Body()), s.Head()
 	}
+	if p.Motive == ForWrite && pl.goesWhole(p) {
+		previous = nil
+	}
 	if p.needsStaging() {
 		pl.Emit(Stage{p.Staged, previous})
 	}

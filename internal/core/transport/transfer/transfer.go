@@ -185,7 +185,10 @@ func (t *Transfers) Size(ref Ref) int {
 }
 
 // Passing reports whether a version has lately come by whole, whether or not it was stored.
-func (t *Transfers) Passing(ref Ref) bool { return t.passing.find(ref).sealed != nil }
+func (t *Transfers) Passing(ref Ref) bool { return t.Passer(ref) != nil }
+
+// Passer returns such a version, which has been verified, or nil.
+func (t *Transfers) Passer(ref Ref) *item.Sealed { return t.passing.find(ref).sealed }
 
 func (t *Transfers) inMemory(ref Ref) *item.Sealed {
 	if s := t.staged[ref.Key]; s != nil && s.Version == ref.Version {
