@@ -49,6 +49,7 @@ func TestItemsOutlastHoldersWhoseBatteriesDieTogether(t *testing.T) {
 func TestABackupHandsOverForAnOwnerThatIsAway(t *testing.T) {
 	t.Parallel()
 	s := beginUnder(t, "lru", crew(3, 60_000))
+	s.stepAside(owner)
 	s.walk(hill, owner)
 	s.Node(backup).SetBattery(s.Clock(backup), core.Battery{Percent: 40, Left: 16 * time.Minute}) // so the story ends before a top-up is due
 	if s.RunFor(55 * time.Second); s.backupsOn(colleague) > 0 {

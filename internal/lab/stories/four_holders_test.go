@@ -105,6 +105,7 @@ func TestAnyHolderTopsUpAVersionWhoseOwnerIsAway(t *testing.T) {
 	s := beginUnder(t, "lru", sc)
 	s.writeAll(sc, note)
 	s.RunFor(10 * time.Second)
+	s.stepAside(owner)
 	s.walk(hill, backup, colleague)
 	s.Within(15*time.Minute, "they have joined the other group, and given it a holder", func() bool { return len(s.pinnedOn(note)) == 4 })
 	if s.RunFor(10 * time.Minute); len(s.pinnedOn(note)) != 4 {

@@ -10,7 +10,6 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 func TestACopyIsPinnedOnceBothItsHoldersAreGoneForGood(t *testing.T) {
@@ -173,7 +172,7 @@ func TestLastCopiesOfAWholePartyThatDiesOutOfSightAreKept(t *testing.T) {
 	s, readOthers, check := beginWithLastCopies(t, 20, true, 3)
 	s.RunFor(40 * time.Minute)
 	readOthers()
-	check(knownbug.Always(t, 1349, "^a last copy is gone$"))
+	check(t)
 }
 
 func TestAMemberThatComesBackFreesItsPins(t *testing.T) {

@@ -39,6 +39,7 @@ func timeToRead(t *testing.T, seed uint64, hops int) time.Duration {
 	}
 	s := beginUnder(t, "lru", sc)
 	defer s.End()
+	s.stepAside(backup)
 	s.Play(backup, scenario.Kill)
 	s.RunFor(time.Minute)
 	if holders := s.Holders(theMap, s.Holds(owner, theMap)[0]); len(holders) > 2 {

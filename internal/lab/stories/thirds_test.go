@@ -99,6 +99,7 @@ func TestANightWithAllDevicesOffGivesUpNoPartner(t *testing.T) {
 func TestAPauseIsNoSilenceOfPartners(t *testing.T) {
 	t.Parallel()
 	s := beginUnder(t, "lru", crew(3, 5000))
+	s.stepAside(backup)
 	s.walk(hill, backup)
 	s.Play(owner, scenario.Pause)
 	s.RunFor(35 * time.Minute)

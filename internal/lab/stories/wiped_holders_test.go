@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/medium"
-	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/scenario"
 )
 
 // Bug 1751. In a jam the owner had lost its disk, and got next to nothing back for minutes.
@@ -26,10 +27,41 @@ func TestCopiesArePinnedOnceAllHoldersHaveLostTheirDisks(t *testing.T) {
 	s.Drop = func(_ medium.Delivery, to int) bool { return to == owner }
 	s.loseDisks(holders...)
 	s.RunFor(2 * time.Minute)
-	if judge := knownbug.Always(t, 1751, "^beside four copies"); len(s.pinnedOn(note)) < 2 {
-		judge.Errorf("beside four copies, it is pinned on devices %v", s.pinnedOn(note))
+	if len(s.pinnedOn(note)) < 2 {
+		t.Errorf("beside four copies, it is pinned on devices %v", s.pinnedOn(note))
 	}
 	s.Drop = nil
 	s.Within(time.Minute, "its owner has it back, and a backup", func() bool { return len(s.pinnedOn(note)) >= 2 })
 	s.EndTogether()
 }
+
+// Bug 1731. Full budgets have the room for a repair, and little for thirds.
+func TestAFullCrewOfThreeRepairsWhatASilentDeviceKept(t *testing.T) {
+	t.Parallel()
+	sc := crew(3)
+	sc.CopyBudgetBytes = 3_000_000
+	photos := inTurn(sc, 3, "photos/", 100, 100_000)
+	s := begin(t, unwritten(sc))
+	s.RunFor(time.Minute)
+	photos = photos[:s.saveUntilRefused(photos)]
+	s.RunFor(time.Minute)
+	onOneDisk := func() (count int) {
+		for _, n := range photos {
+			if len(slices.DeleteFunc(s.pinnedOn(n), func(device int) bool { return device == owner })) < 2 {
+				count++
+			}
+		}
+		return count
+	}
+	if onOneDisk() < len(photos)/4 {
+		t.Fatal("the story needs items with two holders")
+	}
+	s.Play(owner, scenario.Kill)
+	if s.RunFor(95 * time.Second); onOneDisk() > 0 {
+		t.Errorf("%d of %d photos are on one disk", onOneDisk(), len(photos))
+	}
+	s.End()
+}
+
+// stepAside has a device seen to leave. One that vanishes at hand is taken for dead, and another takes its place.
+func (s story) stepAside(device int) { s.walk(mobility.Point{X: 100}, device) }

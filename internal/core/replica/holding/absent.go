@@ -8,15 +8,12 @@ import (
 	"example.com/cairn/internal/storage/store"
 )
 
-// fewHolders is the most devices that keep a version at home. If more fall silent at once, they have more likely driven off.
-const fewHolders = 3
-
 // absences knows which owners of the bodies here have gone unheard. That is in the notes, or each start would pass for word of them all.
 type absences struct {
 	*Device
 	shelf    *Shelf
 	unheard  marks // each with the last word of it
-	dropped  marks // of those, the members that fell silent at hand or as their batteries ended, or that left with few others
+	dropped  marks // of those, the members. Nothing here can tell whether they have died or work on, however many went together
 	reviewAt time.Duration
 }
 
@@ -66,23 +63,13 @@ func (a *absences) note(id item.DeviceID) bool {
 	if noted || a.Now < last+hushedFor {
 		return noted
 	}
-	dropped := a.shelf.mates.has[mateOf(id)] && a.shelf.neighbours.hasDropped(id)
-	if !dropped && a.Now < last+nearlyInReach {
+	mate := a.shelf.mates.has[mateOf(id)]
+	if !(mate && a.shelf.neighbours.hasDropped(id)) && a.Now < last+nearlyInReach {
 		return false
 	}
 	a.unheard.setSince(mateOf(id), last)
-	a.dropped.set(mateOf(id), dropped || a.shelf.mates.has[mateOf(id)] && last > a.StartedAt && a.matesGoneWith(last) <= fewHolders)
+	a.dropped.set(mateOf(id), mate)
 	return true
-}
-
-// matesGoneWith counts the members of whom the last word came at about a time.
-func (a *absences) matesGoneWith(at time.Duration) (count int) {
-	for id := range a.shelf.neighbours.told {
-		if last, _ := a.lastWord(id); a.shelf.mates.has[mateOf(id)] && a.Now > last+hushedFor && (last-at).Abs() < nearlyInReach {
-			count++
-		}
-	}
-	return count
 }
 
 // judge reports whether an owner has dropped out of this device's crew, and whether it has been unheard for so long that its disk counts as lost.
@@ -111,7 +98,13 @@ func (h *Holder) Gone(now time.Duration, id item.DeviceID) bool {
 
 // OwnerMayLack reports whether an item's owner has lately lost its disk, and has not listed the item since. Repairs get the air before its own fetching does.
 func (h *Holder) OwnerMayLack(now time.Duration, i store.Index) bool {
-	owner := h.Store.Entry(i).OwnerID
-	_, lostAt := h.Host.Starts(owner)
-	return owner != h.Self && now < lostAt+latelyFor && !h.Host.Lists(owner, i)
+	h.Now = now
+	return h.ownerLacks(i, 0)
+}
+
+// ownerLacks reports whether that has been so for a time.
+func (d *Device) ownerLacks(i store.Index, atLeast time.Duration) bool {
+	owner := d.Store.Entry(i).OwnerID
+	_, lostAt := d.Host.Starts(owner)
+	return owner != d.Self && d.Now < lostAt+latelyFor && d.Now >= lostAt+atLeast && !d.Host.Lists(owner, i)
 }

@@ -210,24 +210,9 @@ func (ns *neighbours) holder(id item.DeviceID) aim.Holder {
 	return h
 }
 
-// fellSilentAlone reports whether most who stood with a device are still heard. If many go at once, they have more likely gone behind a wall.
+// fellSilentAlone reports whether most who stood with a device are still here, this one among them. If many go at once, they have more likely gone behind a wall.
 func (ns *neighbours) fellSilentAlone(b neighbour) bool {
-	went, stayed := ns.company(b)
-	return 2*went <= stayed
-}
-
-// hasDropped reports whether a silent device has more likely died than left.
-func (ns *neighbours) hasDropped(id item.DeviceID) bool {
-	b := ns.told[id]
-	if !ns.silent(id) {
-		return b.low && b.endsAt < ns.Now && !ns.outlived(id, b.endsAt)
-	}
-	went, _ := ns.company(b)
-	return b.low || went <= fewHolders || ns.fellSilentAlone(b)
-}
-
-// company counts those who fell silent with a device, itself among them, and those who stood with it and are still heard.
-func (ns *neighbours) company(b neighbour) (went, stayed int) {
+	went, stayed := 0, 1
 	for _, other := range ns.told {
 		if other.metAt <= b.heardAt && other.heardAt > b.heardAt+toldFor {
 			stayed++
@@ -235,7 +220,13 @@ func (ns *neighbours) company(b neighbour) (went, stayed int) {
 			went++
 		}
 	}
-	return went, stayed
+	return 2*went <= stayed
+}
+
+// hasDropped reports whether a device fell silent at hand, or as its battery ended.
+func (ns *neighbours) hasDropped(id item.DeviceID) bool {
+	b := ns.told[id]
+	return ns.silent(id) || b.low && b.endsAt < ns.Now && !ns.outlived(id, b.endsAt)
 }
 
 // onTime reports whether a device stands close by, and its next beacon is not yet overdue.

@@ -14,6 +14,7 @@ const adoptAfter = 3
 // ownerless finds the copies of a revoked owner's versions. Their backups may be gone too, and nobody else would notice.
 // One that no neighbour has pinned is pinned here, and gets a second holder like any backup, until a replacement releases it.
 // The same goes for a member that has dropped out and stayed silent. That may yet be alive, so its versions get less room.
+// A member that has lost its disk is heard, and fetches its own. What it still lacks after the promised minute is pinned as an extra.
 type ownerless struct {
 	*Device
 	shelf    *Shelf
@@ -21,6 +22,7 @@ type ownerless struct {
 	surveys  *surveys
 	absences *absences
 	lookAt   time.Duration
+	holdAt   time.Duration
 	found    []store.Body
 	unpinned map[VersionID]int // how many surveys have found no pin
 }
@@ -28,11 +30,12 @@ type ownerless struct {
 func newOwnerless(s *Shelf, partners *Partners, surveys *surveys) *ownerless {
 	// Devices look at different times, so that the first to adopt a version spares the others.
 	phase := time.Duration(s.Self) * time.Millisecond % auditEvery
-	return &ownerless{Device: s.Device, shelf: s, partners: partners, surveys: surveys, absences: loadAbsences(s), lookAt: s.Now + phase}
+	return &ownerless{Device: s.Device, shelf: s, partners: partners, surveys: surveys, absences: loadAbsences(s), lookAt: s.Now + phase, holdAt: s.Now}
 }
 
 // copies returns the next few of which no pin is known.
 func (o *ownerless) copies() []store.Body {
+	o.holdForWiped()
 	if o.absences.review(); o.Now >= o.lookAt && o.Host.Level() {
 		o.lookAt, o.found, o.unpinned = o.Now+auditEvery, nil, map[VersionID]int{}
 		for b := range o.Store.Bodies() {
@@ -47,6 +50,35 @@ func (o *ownerless) copies() []store.Body {
 		}
 	}
 	return o.found[:min(len(o.found), bodiesPerSurvey)]
+}
+
+// holdForWiped pins the copies that may be the last, while their owner cannot fetch them. That is mostly for lack of air, so it asks
+// nobody and seeks no second holder. Unlike a copy, a pin goes to its owner even in doubt. That one's audit releases it.
+func (o *ownerless) holdForWiped() {
+	if o.Now < o.holdAt || !o.Host.Level() {
+		return
+	}
+	o.holdAt = o.Now + recheckEvery
+	var lacked []store.Body
+	for b := range o.Store.Bodies() {
+		e := o.Store.Entry(b.Index)
+		if b.Role == store.Copy && b.Version == e.Version && !e.Deleted && !o.shelf.isAbroad(e.OwnerID) && o.ownerLacks(b.Index, RepairWithin) && !o.Chunks.Lacks(b) {
+			lacked = append(lacked, b)
+		}
+	}
+	left := checkBytesAtOnce
+	for _, b := range lacked {
+		if left <= 0 {
+			o.holdAt = o.Now
+			return
+		}
+		if b = o.shelf.weighed(b); int64(b.Bytes) <= o.roomFor(b) {
+			o.shelf.noteExtra(b, true)
+			if o.pin(b) {
+				left -= max(b.Bytes, checkBytesAtOnce/bodiesPerSurvey)
+			}
+		}
+	}
 }
 
 func (o *ownerless) isOwnerless(b store.Body) bool {
@@ -83,7 +115,14 @@ func (o *ownerless) adopt(b store.Body) {
 	if b = o.shelf.Find(id); f.isPinned() || b.Role != store.Copy || !o.isOwnerless(b) || int64(b.Bytes) > o.roomFor(b) {
 		return
 	}
-	if s := o.shelf.Read(b); s != nil && o.shelf.Install(store.Body{Index: b.Index, Since: o.Now}, life.Place, s) == nil {
-		o.Counters["copies_adopted"]++
+	o.pin(b)
+}
+
+func (o *ownerless) pin(b store.Body) bool {
+	s := o.shelf.Read(b)
+	if s == nil || o.shelf.Install(store.Body{Index: b.Index, Since: o.Now}, life.Place, s) != nil {
+		return false
 	}
+	o.Counters["copies_adopted"]++
+	return true
 }
