@@ -44,6 +44,7 @@ const (
 	Lookup
 	Found
 	Receipt
+	Pages
 )
 
 // Purpose is what a frame's airtime is booked to.
@@ -51,7 +52,7 @@ func (k Kind) Purpose() string {
 	switch k {
 	case Beacon, Plans, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds, Pinned, FarTwins:
 		return "beacon"
-	case Notices, Ask, Sketch, Want, Filter, Answered, Lookup, Found, Revocation:
+	case Notices, Ask, Sketch, Want, Filter, Answered, Lookup, Found, Pages, Revocation:
 		return "news"
 	case Wants, Pull, Needs, Bid, Pool, Receipt:
 		return "request"

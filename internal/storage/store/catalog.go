@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -85,7 +86,7 @@ type catalog struct {
 	names     namePages
 	owners    stringTable
 	ownerIDs  []item.DeviceID
-	sums      map[item.DeviceID]uint32
+	sums      map[item.DeviceID]uint64
 	types     stringTable
 	rareTypes map[Index]string
 	proofs    proofs
@@ -104,7 +105,7 @@ type catalog struct {
 
 func newCatalog() catalog {
 	c := catalog{
-		limits: limitsAfter(0), tables: []table{newTable(0)}, sums: map[item.DeviceID]uint32{},
+		limits: limitsAfter(0), tables: []table{newTable(0)}, sums: map[item.DeviceID]uint64{},
 		proofs: proofs{of: map[Index]string{}}, rareTypes: map[Index]string{}, extents: map[Index]item.Extent{},
 		chunkOf: map[Index]item.Key{}, chunked: map[item.Key]bool{},
 	}
@@ -144,8 +145,27 @@ func (c *catalog) OwnerNamed(id item.DeviceID) string {
 	return ""
 }
 
-// Sum is the same on devices that list the same versions of an owner's items.
-func (c *catalog) Sum(owner item.DeviceID) uint32 { return c.sums[owner] }
+// PageSum is the same on devices that list the same versions of an owner's items, and 0 if there are none.
+func (c *catalog) PageSum(owner item.DeviceID) uint64 { return c.sums[owner] }
+
+// Sum is the part of PageSum that an owner's word has.
+func (c *catalog) Sum(owner item.DeviceID) uint32 { return uint32(c.sums[owner]) }
+
+// PageChange is what a rise of one item does to its PageSum, by XOR.
+func PageChange(key item.Key, from, to item.Version) uint64 {
+	return item.VersionHash(key, from) ^ item.VersionHash(key, to)
+}
+
+// Page yields an owner's items that have a version, without chunks. It visits the whole catalog, which takes about a millisecond.
+func (c *catalog) Page(owner item.DeviceID) iter.Seq[Index] {
+	return func(yield func(Index) bool) {
+		for i := range Index(c.count) {
+			if e := c.Entry(i); e.OwnerID == owner && e.Version > 0 && !c.IsChunk(i) && !yield(i) {
+				return
+			}
+		}
+	}
+}
 
 // Type returns the item's content type.
 func (c *catalog) Type(i Index) string {
@@ -312,7 +332,7 @@ func (c *catalog) raise(i Index, version item.Version, hallmark item.Hallmark, s
 		c.deleted--
 	}
 	if !c.IsChunk(i) {
-		c.sums[e.OwnerID] ^= uint32(item.VersionHash(e.Key, e.Version) ^ item.VersionHash(e.Key, version))
+		c.sums[e.OwnerID] ^= PageChange(e.Key, e.Version, version)
 	}
 	e.Version, e.Size, e.SavedAt, e.Deleted = version, int32(size), savedAt, false
 	e.Hallmark, e.measuredAt, e.Packed = hallmark, c.guessed, 0

@@ -183,6 +183,8 @@ func (d *device) hear(now time.Duration, from item.DeviceID, kind wire.Kind, pay
 		d.HearLevel(now, from, &r)
 	case wire.Notices:
 		d.HearNotices(now, now, from, &r)
+	case wire.Pages:
+		d.HearPages(now, now, from, &r)
 	default:
 		d.Hear(now, from, kind, &r)
 	}

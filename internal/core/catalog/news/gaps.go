@@ -32,6 +32,7 @@ type gap struct {
 	greeting bool   // it is starting itself
 	richer   bool   // it had at least this catalog's mass then
 	trail    trail
+	heads    *heads
 
 	since    time.Duration // when it opened
 	askAt    time.Duration

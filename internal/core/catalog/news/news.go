@@ -107,6 +107,7 @@ type News struct {
 	start     start
 	greeters  greeters
 	filling   filling
+	pages     pages
 	lookups   lookups
 	scratch   wire.Writer
 
@@ -289,7 +290,7 @@ func (n *News) stepNews(now time.Duration, frames int, idle bool) time.Duration 
 	}
 	due = min(due, n.stepEncores(now))
 	frames -= n.sendSketches(frames)
-	due = min(due, n.sendNotices(now, frames, idle))
+	due = min(due, n.sendNotices(now, frames, idle), n.stepPages(now, frames))
 	n.endAnswers()
 	if c := &n.compare; c.due == wire.Never {
 		return min(due, n.gaps.due)
