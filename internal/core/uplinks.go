@@ -143,7 +143,7 @@ func (n *Node) savesOverLinks() bool {
 	if n.config.NoRadio {
 		return true
 	}
-	dialling := n.config.Links != ExpectedLinks{} && n.now <= n.startedAt+RedialWithin
+	dialling := (n.config.Links.Dials > 0 || n.config.Links.Listens) && n.now <= n.startedAt+RedialWithin
 	return len(n.links.Neighbours()) == 0 && n.now > n.startedAt+news.ListenFor && (n.uplinks.Working() || dialling)
 }
 

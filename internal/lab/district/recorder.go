@@ -38,7 +38,7 @@ func (d *District) NewRecorder(dir, policy string, plain, live bool) (*Recorder,
 	setup := record.Setup{
 		Scenario: d.Name, Seed: int64(d.Seed), Policy: policy, Plain: plain, Live: live, Devices: d.Devices(),
 		MeasureFrom: record.MsOf(d.MeasureFrom()), ReadDeadline: record.MsOf(d.ReadDeadline()),
-		RangeM: d.Radio.RangeM, BudgetBytes: d.CopyBudgetBytes, Packs: d.Packs,
+		RangeM: d.Radio.RangeM, BudgetBytes: d.CopyBudgetBytes, Packs: d.Packs, LANBases: d.lanBases(),
 	}
 	for i, it := range d.Items {
 		if it.Urgent {

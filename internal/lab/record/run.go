@@ -29,6 +29,7 @@ type Setup struct {
 	Budgets      map[int32]int64 `json:"other_copy_budgets,omitempty"` // of the devices that differ
 	NoRadio      []int32         `json:"no_radio,omitempty"`
 	Uplinks      []Uplink        `json:"links,omitempty"`
+	LANBases     []int32         `json:"lan_bases,omitempty"`    // those on the LAN link to the first of these that is
 	UrgentItems  []int32         `json:"urgent_items,omitempty"` // in order
 	Items        []Item          `json:"-"`
 }
@@ -43,6 +44,12 @@ func (s *Setup) Budget(device int32) int64 { return cmp.Or(s.Budgets[device], s.
 const (
 	Unlink = "unlink"
 	Relink = "relink"
+)
+
+// The faults that put a device on the LAN, and take it off.
+const (
+	Plug   = "plug"
+	Unplug = "unplug"
 )
 
 // Uplink is a link over IP between two devices.

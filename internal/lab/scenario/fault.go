@@ -47,13 +47,15 @@ const (
 	Delay     FaultKind = "delay"     // frames are heard up to Arg ms late
 	Replay    FaultKind = "replay"    // frames are heard again after Arg ms
 	AirOK     FaultKind = "air-ok"    // ends Deaf, Duplicate, Delay and Replay
-	Become    FaultKind = "become"    // a stopped device gets device Arg's identity and an empty disk
+	Plug      FaultKind = "plug"      // the device is on the LAN
+	Unplug    FaultKind = "unplug"
+	Become    FaultKind = "become" // a stopped device gets device Arg's identity and an empty disk
 )
 
 var (
 	processKinds = []FaultKind{Kill, Start, Pause, Resume, Mute, Unmute, Deafen, Undeafen, Wipe, Snapshot, Rollback, Skew, LowBattery}
 	linkKinds    = []FaultKind{Unlink, Relink}
-	faultKinds   = append(slices.Concat(processKinds, linkKinds), BeenOff, Crash, DiskFull, FailSync, SlowDisk, DiskOK, Damage, Lose, Deaf, Duplicate, Delay, Replay, AirOK, Become)
+	faultKinds   = append(slices.Concat(processKinds, linkKinds), BeenOff, Crash, DiskFull, FailSync, SlowDisk, DiskOK, Damage, Lose, Deaf, Duplicate, Delay, Replay, AirOK, Become, Plug, Unplug)
 )
 
 // SimOnly reports whether the fault cannot be played on real processes.
@@ -90,7 +92,7 @@ type Fault struct {
 var errNoEffect = errors.New("it would change nothing")
 
 // deviceState is what the faults so far have done to a device.
-type deviceState struct{ stopped, crashing, paused, muted, deaf, unlinked, snapshotted bool }
+type deviceState struct{ stopped, crashing, paused, muted, deaf, unlinked, plugged, snapshotted bool }
 
 // apply follows one fault, or says why it makes no sense now.
 func (d *deviceState) apply(kind FaultKind) error {
@@ -120,6 +122,8 @@ func (d *deviceState) apply(kind FaultKind) error {
 		d.deaf = kind == Deafen
 	case Unlink, Relink:
 		d.unlinked = kind == Unlink
+	case Plug, Unplug:
+		d.plugged = kind == Plug
 	default:
 		return nil
 	}

@@ -227,6 +227,9 @@ func (s *Scenario) readFaults(file *textfile.File, warnings io.Writer) error {
 		if f.Kind == BeenOff && t.Check(nil) {
 			t.Check(s.checkBeenOff(f))
 		}
+		if f.Kind == Plug && s.LAN == (LAN{}) {
+			t.Failf("there is no lan in %s to plug into", settingsFile)
+		}
 		rows = append(rows, row{f, t.Line()})
 	}
 	if err := t.Err(); err != nil {

@@ -29,6 +29,15 @@ type Link struct {
 	RoundTrip time.Duration
 }
 
+// LAN is one network whose rate all share. The fault Plug puts a device on it. The zero value is none.
+type LAN struct {
+	BitsPerS    int `json:"bits_per_s"`
+	RoundTripMs int `json:"round_trip_ms"`
+}
+
+// RoundTrip is that of an idle network.
+func (l LAN) RoundTrip() time.Duration { return time.Duration(l.RoundTripMs) * time.Millisecond }
+
 // Special is one row of devices.csv: a device that differs from the others.
 type Special struct {
 	Device          int
@@ -71,8 +80,8 @@ func (s *Scenario) readDevices(file *textfile.File) error {
 			t.Failf("copy_budget_bytes is %d; want 1 or more", d.CopyBudgetBytes)
 		} else if slices.ContainsFunc(s.Specials, func(other Special) bool { return other.Device == d.Device }) {
 			t.Failf("device %d has a row already", d.Device)
-		} else if d.NoRadio && !slices.ContainsFunc(s.Links, func(l Link) bool { return l.A == d.Device || l.B == d.Device }) {
-			t.Failf("device %d has no radio, and no link in %s", d.Device, linksFile)
+		} else if d.NoRadio && s.LAN == (LAN{}) && !slices.ContainsFunc(s.Links, func(l Link) bool { return l.A == d.Device || l.B == d.Device }) {
+			t.Failf("device %d has no radio, no lan, and no link in %s", d.Device, linksFile)
 		}
 		s.Specials = append(s.Specials, d)
 	}

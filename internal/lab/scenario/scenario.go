@@ -30,6 +30,7 @@ type Scenario struct {
 type Settings struct {
 	// The fields are in the file's order.
 	CopyBudgetBytes int64   `json:"copy_budget_bytes"`
+	LAN             LAN     `json:"lan,omitzero"`
 	MeasureFromS    int     `json:"measure_from_s"`
 	Mobility        string  `json:"mobility"` // the movement's file in the folder
 	Name            string  `json:"name"`

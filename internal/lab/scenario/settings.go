@@ -42,6 +42,8 @@ func (s Settings) check() error {
 		{s.ReadDeadlineMs >= 1 && s.ReadDeadlineMs <= 600_000, settingError{"read_deadline_ms", "1 to 600000", s.ReadDeadlineMs}},
 		{s.Packs == 0 || s.Packs >= 1 && s.Packs <= 50, settingError{"packs", "1 to 50", s.Packs}},
 		{s.SyncMs >= 0 && s.SyncMs <= 60_000, settingError{"sync_ms", "0 to 60000", s.SyncMs}},
+		{s.LAN == LAN{} || s.LAN.BitsPerS >= minLinkBitsPerS, settingError{"lan", fmt.Sprintf("bits_per_s of %d or more", minLinkBitsPerS), s.LAN.BitsPerS}},
+		{s.LAN.RoundTripMs >= 0 && s.LAN.RoundTripMs <= int(maxLinkRoundTrip.Milliseconds()), settingError{"round_trip_ms", fmt.Sprint("0 to ", maxLinkRoundTrip.Milliseconds()), s.LAN.RoundTripMs}},
 		{r.BitsPerS >= 1000 && r.BitsPerS <= 1e9, settingError{"bits_per_s", "1000 to 1000000000", r.BitsPerS}},
 		{r.BackoffSlots >= 1 && r.BackoffSlots <= 1024, settingError{"backoff_slots", "1 to 1024", r.BackoffSlots}},
 		{r.RangeM > 0 && r.RangeM <= 1e6, settingError{"range_m", "more than 0, up to 1000000", r.RangeM}},

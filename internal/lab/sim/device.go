@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/device/lan"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/model/identity"
@@ -33,6 +34,8 @@ type device struct {
 	ears       ears
 	linkEvents []linkEvent
 	unlinked   bool
+	ends       map[core.UplinkID]*connection // of which this device has an end that was opened in this run
+	port       port
 	noRadio    bool
 	unsent     []*Call
 	waiting    []*Call
@@ -69,7 +72,7 @@ func (d *device) start() error {
 	clock := d.clock(s.Now())
 	node, err := core.Start(core.Config{
 		Identity: d.identity, Disk: d.disk, Template: s.Template(d.index), Seed: s.Secret("node", d.index, d.starts),
-		BudgetBytes: s.Device(d.index).CopyBudgetBytes, NoRadio: d.noRadio, Links: s.expectedLinks(d.index), BitsPerSecond: s.Radio.BitsPerS, Policy: s.options.Policy, Plain: s.options.Plain,
+		BudgetBytes: s.Device(d.index).CopyBudgetBytes, NoRadio: d.noRadio, Links: d.expectLAN(s.expectedLinks(d.index)), BitsPerSecond: s.Radio.BitsPerS, Policy: s.options.Policy, Plain: s.options.Plain,
 		InMemory: slices.Contains(s.options.InMemory, d.index), TableRows: s.options.TableRows,
 	}, clock)
 	if err != nil {
@@ -77,6 +80,7 @@ func (d *device) start() error {
 	}
 	node.Fix(clock, s.air.Fix(d.index))
 	d.node, d.wake = node, 0
+	d.ends, d.port.finder, d.port.path = map[core.UplinkID]*connection{}, lan.Finder{Self: d.member()}, nil
 	return nil
 }
 

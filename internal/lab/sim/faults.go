@@ -39,6 +39,9 @@ func (s *Sim) Inject(f scenario.Fault) {
 	case scenario.Unlink, scenario.Relink:
 		d.unlinked = f.Kind == scenario.Unlink
 		s.played(d, string(f.Kind), 0)
+	case scenario.Plug, scenario.Unplug:
+		d.port.plugged = f.Kind == scenario.Plug
+		s.played(d, string(f.Kind), 0)
 	case scenario.Skew:
 		d.skew = f.Skew
 		s.played(d, record.Skew, f.Skew.Seconds())

@@ -30,11 +30,13 @@ type Path struct {
 	connections []*connection
 	dialAt      time.Duration
 	freeAt      [2]time.Duration
+	camp        *camp // nil unless it is on the LAN
 }
 
 // connection has an end at A, and one at B.
 type connection struct {
 	id   core.UplinkID
+	path *Path
 	ends [2]end
 }
 
@@ -59,30 +61,50 @@ type linkEvent struct {
 
 func (p *Path) device(side int) int { return [2]int{p.A, p.B}[side] }
 
+// dialled reports whether A takes a connection to be open.
+func (p *Path) dialled() bool {
+	return slices.ContainsFunc(p.connections, func(c *connection) bool { return c.ends[0].open })
+}
+
 // carry brings the devices what is due on their links, and dials again where it must.
 func (s *Sim) carry() {
 	for _, p := range s.Paths {
 		a, b := s.devices[p.A], s.devices[p.B]
 		works := !p.Cut && !a.unlinked && !b.unlinked
-		for _, c := range p.connections {
-			for side := range c.ends {
-				s.deliver(p, c, side, works)
-			}
-		}
-		p.connections = slices.DeleteFunc(p.connections, func(c *connection) bool { return !c.ends[0].open && !c.ends[1].open })
-		switch {
-		case slices.ContainsFunc(p.connections, func(c *connection) bool { return c.ends[0].open }):
+		switch s.deliverAll(p, works); {
+		case p.dialled():
 			p.dialAt = s.Now() + redialPause + handshakeTrips*p.RoundTrip
 		case !works || a.node == nil || b.node == nil || a.paused || b.paused:
 			p.dialAt = max(p.dialAt, s.Now()+redialPause/2+handshakeTrips*p.RoundTrip)
 		case s.Now() >= p.dialAt:
-			s.connections++
-			id := s.connections
-			p.connections = append(p.connections, &connection{id, [2]end{{open: true}, {open: true}}})
-			a.linkEvents = append(a.linkEvents, linkEvent{id: id, opened: &core.Connection{ID: id, Peer: b.identity.Peer(), Dialled: true, BitsPerSecond: p.Limit}})
-			b.linkEvents = append(b.linkEvents, linkEvent{id: id, opened: &core.Connection{ID: id, Peer: a.identity.Peer()}})
+			s.connect(p)
 		}
 	}
+}
+
+func (s *Sim) connect(p *Path) {
+	s.connections++
+	a, b, id, onLAN := s.devices[p.A], s.devices[p.B], s.connections, p.camp != nil
+	c := &connection{id, p, [2]end{{open: true}, {open: true}}}
+	p.connections, a.ends[id], b.ends[id] = append(p.connections, c), c, c
+	a.linkEvents = append(a.linkEvents, linkEvent{id: id, opened: &core.Connection{ID: id, Peer: b.identity.Peer(), Dialled: true, BitsPerSecond: p.Limit, LAN: onLAN}})
+	b.linkEvents = append(b.linkEvents, linkEvent{id: id, opened: &core.Connection{ID: id, Peer: a.identity.Peer(), LAN: onLAN}})
+}
+
+func (s *Sim) deliverAll(p *Path, works bool) {
+	for _, c := range p.connections {
+		for side := range c.ends {
+			s.deliver(p, c, side, works)
+		}
+	}
+	p.connections = slices.DeleteFunc(p.connections, func(c *connection) bool {
+		over := !c.ends[0].open && !c.ends[1].open
+		if over {
+			delete(s.devices[p.A].ends, c.id)
+			delete(s.devices[p.B].ends, c.id)
+		}
+		return over
+	})
 }
 
 func (s *Sim) deliver(p *Path, c *connection, side int, works bool) {
@@ -92,6 +114,7 @@ func (s *Sim) deliver(p *Path, c *connection, side int, works bool) {
 	}
 	for ; works && e.open && len(e.incoming) > 0 && e.incoming[0].at <= s.Now(); e.incoming = e.incoming[1:] {
 		d.linkEvents, e.open = append(d.linkEvents, linkEvent{id: c.id, packet: e.incoming[0].packet}), e.incoming[0].packet != nil
+		e.incoming[0].packet = nil // a camp's bodies would stay in memory
 	}
 }
 
@@ -106,35 +129,32 @@ func (s *Sim) Reset(paths ...*Path) {
 	}
 }
 
-// endsOf calls f for each open end of a connection on a device.
-func (s *Sim) endsOf(d *device, f func(p *Path, c *connection, side int)) {
-	for _, p := range s.Paths {
-		for _, c := range p.connections {
-			for side := range c.ends {
-				if p.device(side) == d.index && c.ends[side].open {
-					f(p, c, side)
-				}
-			}
-		}
+func (c *connection) sideOf(d *device) int {
+	if c.path.A == d.index {
+		return 0
 	}
+	return 1
 }
 
 // post puts a device's packets on their way.
 func (s *Sim) post(d *device) {
 	for _, packet := range d.output.Packets {
-		s.endsOf(d, func(p *Path, c *connection, side int) {
-			if c.id != packet.To {
-				return
-			}
-			if s.Rewrite != nil && packet.Bytes != nil {
-				packet.Bytes = s.Rewrite(d.index, packet.Bytes)
-			}
-			bytes := district.OnPath(len(packet.Bytes))
-			p.Carried[side] += bytes
-			p.freeAt[side] = max(p.freeAt[side], s.Now()) + time.Duration(bytes)*8*time.Second/time.Duration(p.BitsPerS)
-			other := &c.ends[1-side]
-			other.incoming, c.ends[side].open = append(other.incoming, arrival{p.freeAt[side] + p.RoundTrip/2 + p.Queued[side], packet.Bytes}), packet.End == nil
-		})
+		c := d.ends[packet.To]
+		if c == nil || !c.ends[c.sideOf(d)].open {
+			continue
+		}
+		if s.Rewrite != nil && packet.Bytes != nil {
+			packet.Bytes = s.Rewrite(d.index, packet.Bytes)
+		}
+		p, side, bytes := c.path, c.sideOf(d), district.OnPath(len(packet.Bytes))
+		freeAt := &p.freeAt[side]
+		if p.Carried[side] += bytes; p.camp != nil {
+			freeAt = &p.camp.freeAt
+			d.port.sentBytes += bytes
+		}
+		*freeAt = max(*freeAt, s.Now()) + time.Duration(bytes)*8*time.Second/time.Duration(p.BitsPerS)
+		other := &c.ends[1-side]
+		other.incoming, c.ends[side].open = append(other.incoming, arrival{*freeAt + p.RoundTrip/2 + p.Queued[side], packet.Bytes}), packet.End == nil
 	}
 	clear(d.output.Packets)
 	d.output.Packets = d.output.Packets[:0]
@@ -143,7 +163,11 @@ func (s *Sim) post(d *device) {
 // loseLinks follows the loss of a device's power.
 func (s *Sim) loseLinks(d *device) {
 	d.linkEvents = nil
-	s.endsOf(d, func(_ *Path, c *connection, side int) { c.ends[side] = end{lost: true} })
+	for _, c := range d.ends {
+		if e := &c.ends[c.sideOf(d)]; e.open {
+			*e = end{lost: true}
+		}
+	}
 }
 
 func (d *device) tellLinks(clock core.Clock) {

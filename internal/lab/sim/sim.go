@@ -76,6 +76,7 @@ type Sim struct {
 	devices     []*device
 	reported    []bool // by device: it has something for collect
 	workers     *workers
+	camp        camp
 	calls       uint64        // made so far
 	connections core.UplinkID // likewise
 	open        int           // calls without an outcome
@@ -202,6 +203,7 @@ func (s *Sim) Step() {
 		s.probe()
 	}
 	s.carry()
+	s.carryLAN()
 	s.stepDevices()
 	s.playForecasts()
 	if positions := s.move(); wholeSecond {

@@ -28,6 +28,11 @@ func (p Periods) Touch(from, to record.Ms) bool {
 	return i < len(p) && p[i].From <= to
 }
 
+// cover reports whether one period includes every moment from `from` to `to`.
+func (p Periods) cover(from, to record.Ms) bool {
+	return slices.ContainsFunc(p, func(p Period) bool { return p.From <= from && to < p.To })
+}
+
 func (p *Periods) open(at record.Ms) {
 	if n := len(*p); n > 0 && (*p)[n-1].To > at {
 		(*p)[n-1].To = Never
@@ -63,6 +68,7 @@ type Device struct {
 	Muted    Periods
 	Deaf     Periods
 	Unlinked Periods
+	Plugged  Periods
 	BadDisk  Periods
 	Faults   []record.Fault // in order
 	blocked  map[int32]*Periods
@@ -105,6 +111,10 @@ func (d *Device) play(f record.Fault) {
 		d.Unlinked.open(f.At)
 	case record.Relink:
 		d.Unlinked.close(f.At)
+	case record.Plug:
+		d.Plugged.open(f.At)
+	case record.Unplug:
+		d.Plugged.close(f.At)
 	case record.DiskBad:
 		d.BadDisk.open(f.At)
 	case record.DiskOK:

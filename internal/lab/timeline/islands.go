@@ -128,6 +128,9 @@ func (t *Timeline) components(second int, westToEast []int32) []int16 {
 		}
 	}
 	for i, a := range westToEast {
+		if u, linked := links.toBase(a); linked {
+			join(u.A, u.B)
+		}
 		for _, b := range westToEast[i+1:] {
 			if links.start[b].X-links.start[a].X > links.reach {
 				break

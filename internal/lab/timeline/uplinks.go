@@ -15,11 +15,26 @@ func (l *Links) works(u record.Uplink) bool {
 	return !down(u.A) && !down(u.B)
 }
 
+// toBase returns a device's link on the LAN, and reports whether it has one for the whole second.
+func (l *Links) toBase(device int32) (record.Uplink, bool) {
+	for _, base := range l.t.LANBases {
+		if u := (record.Uplink{A: device, B: base}); l.t.Device[base].Plugged.cover(l.from, l.to) && l.works(u) {
+			return u, device != base && l.t.Device[device].Plugged.cover(l.from, l.to)
+		}
+	}
+	return record.Uplink{}, false
+}
+
+func (l *Links) isBaseOf(base, device int32) bool {
+	u, linked := l.toBase(device)
+	return linked && u.B == base
+}
+
 // MayBackUp reports whether one device could make another its backup: a neighbour, or a far end if it can have no neighbour.
 func (l *Links) MayBackUp(a, b int32) bool {
-	return l.Good(a, b) || slices.ContainsFunc(l.t.Uplinks, func(u record.Uplink) bool {
+	return l.Good(a, b) || (l.isBaseOf(a, b) || l.isBaseOf(b, a) || slices.ContainsFunc(l.t.Uplinks, func(u record.Uplink) bool {
 		return (u == record.Uplink{A: a, B: b} || u == record.Uplink{A: b, B: a}) && l.works(u)
-	}) && l.lone(a)
+	})) && l.lone(a)
 }
 
 // farthestShare is the share of the radio's range beyond which no frame is heard, with a fade of up to a quarter.

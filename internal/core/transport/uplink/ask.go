@@ -232,11 +232,13 @@ func (u *Uplinks) place(w Want) (placed bool) {
 		return true
 	}
 	likely := u.sources(w, &c)
-	placed = true
-	for l := range u.working {
+	if placed = true; len(likely) == 0 {
+		likely = u.open
+	}
+	for _, l := range likely {
 		// A far end that wants it as much is seeking it already, and this may be only the echo of its want.
 		theirs := u.requestOf(l.id, c.Key)
-		if (len(likely) == 0 || slices.Contains(likely, l)) && (theirs == nil || !theirs.covers(u.now, &c) || theirs.reads < w.Reads) {
+		if l.works() && (theirs == nil || !theirs.covers(u.now, &c) || theirs.reads < w.Reads) {
 			placed = u.askOn(l, c) && placed
 		}
 	}
@@ -257,6 +259,9 @@ func (u *Uplinks) sources(w Want, c *claim) (likely []*link) {
 		return []*link{u.to(via[w.Index])}
 	}
 	owner := u.Store.Entry(w.Index).OwnerID
+	if l := u.to(owner); untried(l) && l.LAN { // all at a camp have heard of each other, so each would seem to lead there
+		return []*link{l}
+	}
 	for l := range u.working {
 		switch {
 		case l.id != owner && !l.told.LeadsTo(owner):

@@ -58,7 +58,7 @@ func (e *letter) mayLead() int {
 // Tell sends a letter to a far end, or to all if that is 0. It may be lost.
 func (u *Uplinks) Tell(now time.Duration, to item.DeviceID, message Letter) {
 	for l := range u.working {
-		if to != 0 && l != u.to(to) {
+		if to != 0 && (l.id != to || l != u.to(to)) {
 			continue
 		}
 		if old := first(l.mail.waiting, func(old *letter) bool { return old.Subject == message.Subject }); old != nil {

@@ -14,6 +14,8 @@ import (
 const (
 	// connectsWithin allows a far end to find its last connection dead, to pause, and to shake hands over the slowest path.
 	connectsWithin = 15 * time.Second
+	// findsBaseWithin is several announcements, and no longer than a start listens for neighbours.
+	findsBaseWithin = 2 * time.Second
 	// A device that has dialled this one is forgotten when it has not done so for forgetAfter of one run.
 	forgetAfter = 24 * time.Hour
 	callersNote = "link-callers"
@@ -23,6 +25,7 @@ const (
 type Expected struct {
 	Dials   int  // so many addresses
 	Listens bool // and any device may dial it
+	LAN     bool // it dials a base if it hears one
 }
 
 // caller is a device that has dialled this one, in this run or an earlier one.
@@ -45,7 +48,7 @@ func (u *Uplinks) reviewCallers(now time.Duration) {
 	for l := range u.working {
 		if c := first(u.callers, func(c *caller) bool { return c.Peer == l.Peer }); c != nil {
 			c.linkedAt = now
-		} else if !l.Dialled && len(u.callers) < MaxLinks {
+		} else if !l.Dialled && !l.LAN && len(u.callers) < MaxLinks {
 			u.callers = append(u.callers, &caller{l.Peer, now})
 		}
 	}
@@ -74,10 +77,11 @@ func (u *Uplinks) Connecting(now, since time.Duration) bool {
 	for _, l := range u.open {
 		if l.far == nil && now < min(l.openedAt, since+connectsWithin)+levelWithin {
 			return true
-		} else if l.Dialled {
+		} else if l.Dialled && !l.LAN {
 			undialled--
 		}
 	}
-	return now < since+RedialWithin && (u.Expected.Listens || undialled > 0) ||
+	return u.Expected.LAN && now < since+findsBaseWithin ||
+		now < since+RedialWithin && (u.Expected.Listens || undialled > 0) ||
 		now < since+connectsWithin && (u.handshakes > 0 || slices.ContainsFunc(u.callers, u.isMissing))
 }

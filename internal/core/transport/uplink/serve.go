@@ -67,8 +67,8 @@ func (rs *requests) remove(ref transfer.Ref) {
 
 // requestOf returns a far end's request, on whichever connection it came, or nil.
 func (u *Uplinks) requestOf(farEnd item.DeviceID, key item.Key) (latest *request) {
-	for l := range u.working {
-		if q := l.requests.of[key]; l.id == farEnd && q != nil && (latest == nil || q.until > latest.until) {
+	for _, l := range u.byFarEnd[farEnd] {
+		if q := l.requests.of[key]; l.works() && q != nil && (latest == nil || q.until > latest.until) {
 			latest = q
 		}
 	}

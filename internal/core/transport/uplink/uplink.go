@@ -26,7 +26,7 @@ import (
 
 const (
 	// MaxLinks bounds the open links, and also those that are remembered through an outage.
-	MaxLinks = 64
+	MaxLinks = 1024
 	// MinBitsPerSecond is the lowest rate at which a link's own talk leaves it room for news.
 	MinBitsPerSecond = 9600
 	// RedialWithin is how soon a driver must connect once a path works again. The promised minute runs from then.
@@ -44,6 +44,7 @@ type Connection struct {
 	Peer          identity.Peer // as it has proved
 	Dialled       bool          // by this device
 	BitsPerSecond int           // the most that either end may send; 0 for no limit
+	LAN           bool          // the dialler has found the other end, a base, on its own network
 }
 
 // Packet is for the driver to send whole. One with an End has no bytes, and closes its connection.
@@ -103,7 +104,9 @@ type Uplinks struct {
 	Config
 	now      time.Duration
 	open     []*link
-	resting  []*backlog // of links that are down, the oldest first
+	byID     map[ID]*link
+	byFarEnd map[item.DeviceID][]*link // the earliest first
+	resting  []*backlog                // of links that are down, the oldest first
 	asking   asking
 	partials []*partial
 	farLists []*farList // the latest heard of last
@@ -144,7 +147,7 @@ type errand struct {
 
 // New returns a device's links, of which none is open.
 func New(c Config) *Uplinks {
-	u := &Uplinks{Config: c}
+	u := &Uplinks{Config: c, byID: map[ID]*link{}, byFarEnd: map[item.DeviceID][]*link{}}
 	u.recallCallers()
 	return u
 }
@@ -154,6 +157,7 @@ func (u *Uplinks) Open(now time.Duration, c Connection) {
 	u.now = now
 	l := &link{Connection: c, pipe: newPipe(now, c.BitsPerSecond), id: item.IDOf(c.Peer.Device), openedAt: now, told: presence.Told{}}
 	l.mail.pauses = map[string]time.Duration{}
+	u.byID[l.ID], u.byFarEnd[l.id] = l, append(u.byFarEnd[l.id], l)
 	if u.open = append(u.open, l); len(u.open) > MaxLinks {
 		u.refuse(l, "this device has too many links")
 	} else if u.admits(l) {
@@ -171,9 +175,7 @@ func (u *Uplinks) Close(now time.Duration, id ID) {
 	}
 }
 
-func (u *Uplinks) find(id ID) *link {
-	return first(u.open, func(l *link) bool { return l.ID == id })
-}
+func (u *Uplinks) find(id ID) *link { return u.byID[id] }
 
 func first[T any](list []*T, suits func(*T) bool) *T {
 	if at := slices.IndexFunc(list, suits); at >= 0 {
@@ -201,11 +203,16 @@ func (u *Uplinks) refuse(l *link, reason string) {
 }
 
 // drop keeps what the far end has yet to be told, so that the next connection can go on from there.
+// On a LAN devices come and go all day, and comparing anew takes a moment.
 func (u *Uplinks) drop(l *link) {
+	delete(u.byID, l.ID)
+	if u.byFarEnd[l.id] = without(u.byFarEnd[l.id], l); len(u.byFarEnd[l.id]) == 0 {
+		delete(u.byFarEnd, l.id)
+	}
 	if u.open = without(u.open, l); l.far != nil {
 		u.News.Part(u.now, l.heardAt, l.far)
 	}
-	if b := l.backlog; b != nil && (b.compared || b.compare.rows != nil) {
+	if b := l.backlog; b != nil && !l.LAN && (b.compared || b.compare.rows != nil) {
 		for _, p := range slices.Backward(l.flying) {
 			b.putBack(p.told)
 			b.compare.putBack(p.said)
@@ -216,6 +223,8 @@ func (u *Uplinks) drop(l *link) {
 	}
 	u.Stir()
 }
+
+func (l *link) works() bool { return l.far != nil }
 
 // working yields the links that carry news and bodies.
 func (u *Uplinks) working(yield func(*link) bool) {
@@ -229,7 +238,7 @@ func (u *Uplinks) working(yield func(*link) bool) {
 // FarEnds lists the devices that a working link leads to.
 func (u *Uplinks) FarEnds() (ids []item.DeviceID) {
 	for l := range u.working {
-		if !slices.Contains(ids, l.id) {
+		if l == first(u.byFarEnd[l.id], (*link).works) {
 			ids = append(ids, l.id)
 		}
 	}
@@ -238,13 +247,13 @@ func (u *Uplinks) FarEnds() (ids []item.DeviceID) {
 
 // Working reports whether there is one.
 func (u *Uplinks) Working() bool {
-	return slices.ContainsFunc(u.open, func(l *link) bool { return l.far != nil })
+	return slices.ContainsFunc(u.open, (*link).works)
 }
 
 // to returns the latest working link to a device, or nil. An earlier one may be dead, and not yet known to be.
 func (u *Uplinks) to(id item.DeviceID) (latest *link) {
-	for l := range u.working {
-		if l.id == id {
+	for _, l := range u.byFarEnd[id] {
+		if l.works() {
 			latest = l
 		}
 	}
