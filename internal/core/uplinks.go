@@ -51,6 +51,7 @@ func (n *Node) assembleUplinks() {
 		BudgetBytes: n.view.BudgetBytes, Provident: n.provident, Count: n.count,
 	})
 	n.exchange.Afar, n.inventory.Linked, n.keeper.Placer.Far = n.comesFromAfar, n.uplinks.Working, n.isFar
+	n.exchange.Stocked, n.cache.AtCamp = n.uplinks.Stocks, n.uplinks.AtCamp
 }
 
 // Shaking takes the word that so many more connections, or fewer, have been answered and are being set up.
@@ -187,6 +188,14 @@ func (n uplinkHost) Wants(pressing bool, yield func(uplink.Want) bool) {
 		}
 		return yield(w)
 	})
+}
+
+func (n uplinkHost) Stock(yield func(store.Index) bool) {
+	for _, i := range n.cache.Wishes() {
+		if !n.holdsCurrent(i) && n.cache.Welcomes(i) && !yield(i) {
+			return
+		}
+	}
 }
 
 func (n uplinkHost) Fetch(i store.Index, deadline time.Duration) {

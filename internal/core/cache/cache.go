@@ -54,6 +54,8 @@ type Cache struct {
 	InUse func(store.Index) bool
 	// Importing reports whether the room is for a file, whose items are safe elsewhere. No last or urgent copy goes for those.
 	Importing func() bool
+	// AtCamp reports whether a base on the LAN stocks the device, which then has wishes with no neighbour.
+	AtCamp func() bool
 
 	// Loan is how far beyond the budget kept items may go, once no other copy is left to evict.
 	Loan int64
@@ -84,7 +86,7 @@ func New(view *policy.View, p policy.Policy) *Cache {
 	never := func(store.Index) bool { return false }
 	return &Cache{
 		view: view, store: view.Catalog, policy: p, sharer: sharer, rankedAt: wire.LongAgo,
-		Unhurried: never, Spared: never, InUse: never, Importing: func() bool { return false },
+		Unhurried: never, Spared: never, InUse: never, Importing: func() bool { return false }, AtCamp: func() bool { return false },
 	}
 }
 
@@ -119,7 +121,7 @@ func (c *Cache) FixedBytes() (bytes int64) {
 
 // fits reports whether the backups and kept copies leave room for an item. One that does not would be fetched and dropped for ever.
 func (c *Cache) fits(i store.Index) bool {
-	return c.need(i) <= min(c.view.BudgetBytes+c.loanFor(i)-c.fixedBytes, c.store.Room())
+	return c.need(i) <= min(c.view.BudgetBytes+c.loanFor(i)-c.fixedBytes, c.store.RoomSoon())
 }
 
 func (c *Cache) loanFor(i store.Index) int64 {
@@ -269,7 +271,7 @@ func byFallingRank(a, b ranked) int {
 
 // Tick ranks the catalog again, if that is due. It is called about once a second.
 func (c *Cache) Tick(now time.Duration) {
-	if now < c.rankedAt+max(rankEvery, time.Duration(c.store.Len()/rankedPerSecond)*time.Second) {
+	if now < c.rankedAt+max(rankEvery, time.Duration(c.store.Len()/rankedPerSecond)*time.Second) && !(c.AtCamp() && c.wishesRunOut()) {
 		return
 	}
 	if now > c.declinedSince+declinedFor {
@@ -287,7 +289,7 @@ func (c *Cache) Tick(now time.Duration) {
 		c.rankCopies()
 	}
 	c.view.Displaced = c.edge()
-	if len(c.view.Links.Neighbours()) > 0 {
+	if len(c.view.Links.Neighbours()) > 0 || c.AtCamp() {
 		c.rankWishes()
 	}
 }

@@ -30,7 +30,7 @@ func (c *Cache) Worth(i store.Index) (each, group, own float32) {
 	_, held := c.store.Held(i)
 	welcome := c.Welcomes(i)
 	switch {
-	case c.own(i) && c.store.Room() >= c.need(i):
+	case c.own(i) && c.store.RoomSoon() >= c.need(i):
 		return 0, 0, ownReads
 	case !c.fits(i), !welcome && c.declined.Has(int(i)), c.idleSwap(i, welcome):
 		return 0, 0, 0
@@ -83,6 +83,16 @@ func (c *Cache) Wishes() []store.Index { return c.wishes }
 
 // Wished reports whether an item is among the Wishes.
 func (c *Cache) Wished(i store.Index) bool { return c.wished.Has(int(i)) }
+
+// wishesRunOut reports whether half of a full list has come, as it does within a second over a LAN.
+func (c *Cache) wishesRunOut() bool {
+	if len(c.wishes) < maxWishes {
+		return false
+	}
+	middle := c.wishes[maxWishes/2]
+	held, _ := c.store.Held(middle)
+	return held.Version >= c.store.Entry(middle).Version
+}
 
 func (c *Cache) rankWishes() {
 	best := c.scratch[:0]

@@ -38,7 +38,15 @@ type health struct {
 // Room returns about how many more bytes of bodies the disk will take. It is 0
 // while the disk fails or is behind, and very large with no sign of a limit.
 func (s *Store) Room() int64 {
-	if s.refusing || s.stalled() || s.space.Files == 0 || !s.takesCopy(len(probeBytes)) {
+	if !s.takesCopy(len(probeBytes)) {
+		return 0
+	}
+	return s.RoomSoon()
+}
+
+// RoomSoon is Room once the copies that wait for a working disk have been written. It is for choosing what to fetch.
+func (s *Store) RoomSoon() int64 {
+	if s.refusing || s.stalled() || s.space.Files == 0 {
 		return 0
 	}
 	return max(s.space.Bytes-reserveBytes-int64(s.backlogBytes), 0)

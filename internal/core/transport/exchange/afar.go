@@ -36,7 +36,7 @@ func (x *Exchange) Lacks(now time.Duration, pressing bool, far func(store.Index)
 			continue
 		}
 		// A read does not wait on hearsay: members that want an item can keep telling each other that the group has it.
-		if x.InReach(e.index) || now >= lack.Deadline && x.source(now, e.index).usable() {
+		if !x.stocked(e.index) && (x.InReach(e.index) || now >= lack.Deadline && x.source(now, e.index).usable()) {
 			continue
 		}
 		if wanted {
@@ -68,6 +68,14 @@ func (x *Exchange) BesideLink() bool {
 	return slices.ContainsFunc(x.audience.listeners, func(l listener) bool {
 		return l.quality >= sureLink && l.inventory != nil && l.inventory.Linked
 	})
+}
+
+func (x *Exchange) stocked(i store.Index) bool { return x.Stocked != nil && x.Stocked(i) }
+
+// leftToBase reports whether an item gets no want on the air. What anybody waits for is sought both ways, in case the cable has just been pulled.
+func (x *Exchange) leftToBase(now time.Duration, e *entry) bool {
+	awaited := now < e.deadline || slices.ContainsFunc(e.wants, func(w want) bool { return w.waits(now) })
+	return !awaited && x.stocked(e.index) && !x.Host.Urgent(e.index)
 }
 
 func (x *Exchange) comesFromAfar(i store.Index) bool { return x.Afar != nil && x.Afar(i) }

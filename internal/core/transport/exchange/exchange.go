@@ -67,6 +67,8 @@ type Exchange struct {
 	Config
 	// Afar, if set, reports whether a link over IP should bring an item.
 	Afar func(store.Index) bool
+	// Stocked reports whether a base on the LAN is counted on for an item, in place of the radio. It may be nil.
+	Stocked func(store.Index) bool
 
 	table        table
 	audience     audience

@@ -122,7 +122,7 @@ func (x *Exchange) consider(now time.Duration, e *entry, least int) {
 	}
 	from := x.source(now, e.index)
 	w := x.ownWant(now, e, from)
-	if w.empty() && !x.leftToPull(now, e, from) {
+	if w.empty() && !x.leftToPull(now, e, from) && !x.leftToBase(now, e) {
 		e.pursued = false // it is among the wishes again once there is room
 	}
 	if w.inRush || !x.due(now, e, &w) {

@@ -51,7 +51,7 @@ func (x *Exchange) ownWant(now time.Duration, e *entry, from source) want {
 	if x.Transfers.Passing(ref) || x.upToDate(e.index) {
 		w.flags = sourced
 		return w
-	} else if x.Transfers.TooLarge(now, ref) || x.leftToPull(now, e, from) {
+	} else if x.Transfers.TooLarge(now, ref) || x.leftToPull(now, e, from) || x.leftToBase(now, e) {
 		return w
 	}
 	worth := x.Host.Worth(e.index)

@@ -89,12 +89,13 @@ func (c *claim) covers(now time.Duration, other *claim) bool {
 // ask is a claim of this device's.
 type ask struct {
 	claim
-	madeAt    time.Duration // since when it has stood
-	tries     int           // that have come to nothing
-	restUntil time.Duration
-	unsent    bool
-	met       bool // by another way, though the version may have been evicted since
-	open      bool // it is in that list of its link
+	madeAt     time.Duration // since when it has stood
+	tries      int           // that have come to nothing
+	restUntil  time.Duration
+	unsent     bool
+	passedOver bool // by a base on the LAN
+	met        bool // by another way, though the version may have been evicted since
+	open       bool // it is in that list of its link
 }
 
 // asks are those on one link.
@@ -113,6 +114,7 @@ type asking struct {
 	stirred  bool
 	allAt    time.Duration // when a look takes in all wants again
 	wants    []weighed
+	queued   []Want          // of the last look at all, those that had no place, in order
 	via      []item.DeviceID // by item: the far end that brought the news of its version as that spread, or 0
 	base     base
 }
@@ -155,24 +157,31 @@ func (u *Uplinks) stepAsking() time.Duration {
 		u.reviewAsks(l)
 		u.reviewRequests(l)
 	}
+	all := u.now >= a.allAt
 	a.wants = a.wants[:0]
 	var rest time.Duration
-	u.Host.Wants(u.now < a.allAt, func(w Want) bool {
+	u.Host.Wants(!all, func(w Want) bool {
 		if rest += restPerWant; w.Reads >= leastReads || u.now < w.Deadline {
 			a.wants = append(a.wants, weighed{w, u.perByte(w.Index, w.Reads)})
 		}
 		return true
 	})
-	if u.now >= a.allAt {
-		a.allAt = u.now + min(rest, lookEvery)
+	if all {
+		a.allAt, a.queued = u.now+min(rest, lookEvery), nil
 	}
 	slices.SortFunc(a.wants, func(p, q weighed) int {
 		return cmp.Or(cmp.Compare(q.Class, p.Class), cmp.Compare(q.perByte, p.perByte), cmp.Compare(p.Index, q.Index))
 	})
 	for _, w := range a.wants {
-		u.place(w.Want)
+		if !u.place(w.Want) && all && w.Class <= Wanted {
+			a.queued = append(a.queued, w.Want)
+		}
+	}
+	for len(a.queued) > 0 && u.place(a.queued[0]) { // a fast link has met all its asks long before the next such look
+		a.queued = a.queued[1:]
 	}
 	u.fillBase()
+	u.stock()
 	return a.dueAt()
 }
 
@@ -191,9 +200,11 @@ func (u *Uplinks) reviewAsks(l *link) {
 	as := &l.asks
 	clear(as.standing[:])
 	as.open = slices.DeleteFunc(as.open, func(a *ask) bool {
+		a.passedOver = a.passedOver || l == u.lastToBase && a.until > wire.LongAgo && u.passesOver(l, a)
 		if a.open = a.stands(u.now) && as.of[a.Key] == a; a.open && a.class != Written && (a.met || u.needless(a.Ref)) {
 			a.open = false
 			u.cancel(l, a.Ref)
+			delete(as.of, a.Key)
 		} else if a.open {
 			as.standing[a.rank(u.now)]++ // so reads that have missed keep no others out
 		}
@@ -219,7 +230,7 @@ func (u *Uplinks) cancel(l *link, ref transfer.Ref) {
 	l.post(kindCancel, w)
 }
 
-// place asks for an item where it is likely to be. It reports false if a link that should be asked has no place for it.
+// place asks for an item where it is likely to be. It reports false if a link that should be asked has no place for it, or the disk is behind.
 func (u *Uplinks) place(w Want) (placed bool) {
 	c := claim{Ref: u.refOf(w.Index), class: w.Class, reads: w.Reads, until: w.Deadline, deadline: w.Deadline}
 	if w.Class == Awaited {
@@ -230,6 +241,10 @@ func (u *Uplinks) place(w Want) (placed bool) {
 	}
 	if !c.stands(u.now) || u.Transfers.Has(c.Ref) || !u.fits(u.bytesOf(w.Index)) {
 		return true
+	}
+	if w.Class <= Wanted && u.Store.Backlogged() {
+		u.Stir()
+		return false
 	}
 	likely := u.sources(w, &c)
 	if placed = true; len(likely) == 0 {
@@ -255,6 +270,9 @@ func (u *Uplinks) sources(w Want, c *claim) (likely []*link) {
 		return l.asks.inVain(u.now, c.Ref) || c.class >= Awaited && l.idlesOn(u.now, c.Ref)
 	}
 	untried := func(l *link) bool { return l != nil && u.requestOf(l.id, c.Key) == nil && !failed(l) }
+	if u.Stocks(w.Index) {
+		return []*link{u.toBase()}
+	}
 	if via := u.asking.via; int(w.Index) < len(via) && untried(u.to(via[w.Index])) {
 		return []*link{u.to(via[w.Index])}
 	}

@@ -70,7 +70,7 @@ func (u *Uplinks) fillBase() {
 		if u.now < u.Store.Entry(w.Index).SavedAt+youngFor {
 			w.Reads = youngReads
 		}
-		if u.lacks(w.Index) && u.bytesOf(w.Index) <= min(u.BudgetBytes-u.Store.UsedBytes(), u.Store.Room()) && !u.place(w) {
+		if u.lacks(w.Index) && u.bytesOf(w.Index) <= min(u.BudgetBytes-u.Store.UsedBytes(), u.Store.RoomSoon()) && !u.place(w) {
 			return
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	maxPartials = MaxLinks
 )
 
-// partial is the beginning of one encoding of a version.
+// partial is the beginning of one encoding of a version, or all of it while it waits for the disk.
 type partial struct {
 	transfer.Ref
 	sum   uint32
@@ -106,12 +106,36 @@ func (u *Uplinks) hearPiece(l *link, r *wire.Reader) {
 	if p.data, p.from, p.at = append(p.data, piece...), l.ID, u.now; len(p.data) < total {
 		return
 	}
+	if a == nil || a.class > Wanted || !u.Store.Backlogged() {
+		u.handOver(p)
+	}
+}
+
+// handOverWaiting follows the disk. No more is asked for while that is behind, but what had been still comes.
+func (u *Uplinks) handOverWaiting() {
+	for !u.Store.Backlogged() {
+		p := first(u.partials, func(p *partial) bool { return len(p.data) == p.total })
+		if p == nil {
+			return
+		}
+		u.handOver(p)
+	}
+}
+
+func (u *Uplinks) handOver(p *partial) {
+	var a *ask
+	ref, l := p.Ref, u.find(p.from)
+	if l != nil {
+		a = l.asks.of[ref.Key]
+	}
 	// The ask must stand while the version is handed over, since it may be one that is being collected.
 	u.partials = slices.DeleteFunc(u.partials, func(other *partial) bool { return other == p })
 	u.Transfers.TakeEncoded(u.now, ref, p.data)
 	if u.Count("link_bodies", 1); a != nil && a.Ref == ref {
 		if a.until, a.tries, a.restUntil = wire.LongAgo, 0, u.now+servedRest; u.Transfers.NeedsWhole(ref) && !u.Transfers.Has(ref) {
 			a.restUntil = u.now
+		} else if i, known := u.Store.Find(ref.Key); known && !u.lacks(i) {
+			delete(l.asks.of, ref.Key) // or a fast link's would soon fill maxRemembered
 		}
 	}
 	u.Stir()

@@ -66,6 +66,8 @@ type Host interface {
 	Linked(item.DeviceID)
 	// Wants yields what this device and its neighbours lack, and have no holder of in reach: all, or only what is Awaited or Urgent.
 	Wants(pressing bool, yield func(Want) bool)
+	// Stock yields what else a base on the LAN is to fill this device with, the best first, until the link has no more place.
+	Stock(yield func(store.Index) bool)
 	// Fetch seeks an item by radio for a far end: for a read that waits until the deadline, or if that has passed, for its Worth.
 	Fetch(i store.Index, deadline time.Duration)
 	// Vouching is this device's word on its own items.
@@ -102,16 +104,17 @@ type Config struct {
 // Uplinks is one device's links. While it has had none, it only passes on word of twins.
 type Uplinks struct {
 	Config
-	now      time.Duration
-	open     []*link
-	byID     map[ID]*link
-	byFarEnd map[item.DeviceID][]*link // the earliest first
-	resting  []*backlog                // of links that are down, the oldest first
-	asking   asking
-	partials []*partial
-	farLists []*farList // the latest heard of last
-	twins    twins
-	packets  []Packet
+	now        time.Duration
+	open       []*link
+	byID       map[ID]*link
+	byFarEnd   map[item.DeviceID][]*link // the earliest first
+	lastToBase *link                     // see stock.go
+	resting    []*backlog                // of links that are down, the oldest first
+	asking     asking
+	partials   []*partial
+	farLists   []*farList // the latest heard of last
+	twins      twins
+	packets    []Packet
 
 	callers    []*caller
 	handshakes int // that the driver is in
@@ -157,6 +160,9 @@ func (u *Uplinks) Open(now time.Duration, c Connection) {
 	u.now = now
 	l := &link{Connection: c, pipe: newPipe(now, c.BitsPerSecond), id: item.IDOf(c.Peer.Device), openedAt: now, told: presence.Told{}}
 	l.mail.pauses = map[string]time.Duration{}
+	if c.LAN && c.Dialled {
+		u.lastToBase = l
+	}
 	u.byID[l.ID], u.byFarEnd[l.id] = l, append(u.byFarEnd[l.id], l)
 	if u.open = append(u.open, l); len(u.open) > MaxLinks {
 		u.refuse(l, "this device has too many links")
@@ -276,7 +282,7 @@ func (u *Uplinks) Step(now time.Duration) (packets []Packet, wake time.Duration)
 			u.admits(l)
 		}
 	}
-	if u.Working() {
+	if u.handOverWaiting(); u.Working() {
 		wake = u.stepAsking()
 	}
 	u.dropStalePartials()
