@@ -154,6 +154,9 @@ func (u *Uplinks) stepAsking() time.Duration {
 	}
 	a.lookedAt, a.stirred = u.now, false
 	for l := range u.working {
+		if l.LAN && l.Dialled {
+			u.lastToBase = l
+		}
 		u.reviewAsks(l)
 		u.reviewRequests(l)
 	}

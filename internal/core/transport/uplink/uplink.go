@@ -160,9 +160,6 @@ func (u *Uplinks) Open(now time.Duration, c Connection) {
 	u.now = now
 	l := &link{Connection: c, pipe: newPipe(now, c.BitsPerSecond), id: item.IDOf(c.Peer.Device), openedAt: now, told: presence.Told{}}
 	l.mail.pauses = map[string]time.Duration{}
-	if c.LAN && c.Dialled {
-		u.lastToBase = l
-	}
 	u.byID[l.ID], u.byFarEnd[l.id] = l, append(u.byFarEnd[l.id], l)
 	if u.open = append(u.open, l); len(u.open) > MaxLinks {
 		u.refuse(l, "this device has too many links")
