@@ -81,7 +81,7 @@ func (s *Scenario) readDevices(file *textfile.File) error {
 		} else if slices.ContainsFunc(s.Specials, func(other Special) bool { return other.Device == d.Device }) {
 			t.Failf("device %d has a row already", d.Device)
 		} else if d.NoRadio && s.LAN == (LAN{}) && !slices.ContainsFunc(s.Links, func(l Link) bool { return l.A == d.Device || l.B == d.Device }) {
-			t.Failf("device %d has no radio, no lan, and no link in %s", d.Device, linksFile)
+			t.Failf("device %d has no radio, and no link in %s or lan in %s", d.Device, linksFile, settingsFile)
 		}
 		s.Specials = append(s.Specials, d)
 	}
