@@ -39,13 +39,11 @@ func TestAQueuedWriteOfAnOwnerInMemoryIsFlaggedUntilTwoDisksHaveIt(t *testing.T)
 
 // Bug 1419. The chunks are put back, as a crash does with removals that were not yet synced.
 func TestChunksOfADeletedBodyThatACrashBringsBackGoWithinTheMinute(t *testing.T) {
-	t.Run("a reader", func(t *testing.T) { bringChunksBack(t, t, 5) })
-	t.Run("the owner", func(t *testing.T) {
-		bringChunksBack(t, knownbug.Expect(t, 1419, "^chunks are left after a minute$"), owner)
-	})
+	t.Run("a reader", func(t *testing.T) { bringChunksBack(t, 5) })
+	t.Run("the owner", func(t *testing.T) { bringChunksBack(t, owner) })
 }
 
-func bringChunksBack(t *testing.T, judge testing.TB, reader int) {
+func bringChunksBack(t *testing.T, reader int) {
 	s, body := largeCrew(t, 6), noise.Bytes(largeBytes)
 	s.saveLarge(body)
 	s.expectLarge(body, reader)
@@ -65,9 +63,8 @@ func bringChunksBack(t *testing.T, judge testing.TB, reader int) {
 		t.Fatal("no chunk is back")
 	}
 	if s.RunFor(time.Minute); s.chunkBytes(reader) > 0 {
-		judge.Error("chunks are left after a minute")
+		t.Error("chunks are left after a minute")
 	}
-	s.Within(10*time.Minute, "the erasing", func() bool { return s.chunkBytes(reader) == 0 })
 	s.End()
 }
 

@@ -267,7 +267,7 @@ func (l *Ledger) isSpent(now time.Duration, b store.Body, standing Standing) boo
 	goesAt, seen := l.goesAt[b.Index]
 	if standing != Unlisted && l.owns(b.Index) {
 		goesAt = now
-	} else if standing == Unlisted && !l.started && !l.owns(b.Index) && l.WasDeleted(l.Store.ItemOf(b.Index), 1) {
+	} else if standing == Unlisted && !l.started && l.WasDeleted(l.Store.ItemOf(b.Index), 1) {
 		goesAt = now + suspectLingersFor
 	} else if standing != Unlisted || !seen {
 		goesAt = now + lingersFor
