@@ -1,13 +1,17 @@
 package stories
 
 import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/model/history"
-	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/internal/storage/store"
 )
 
 func TestACrashJustAfterACopyCameBendsNoOthersLowerBound(t *testing.T) { // bug 1453
@@ -27,23 +31,31 @@ func TestALostLogBendsNoOthersLowerBound(t *testing.T) {
 	})
 }
 
-// What is left of bug 1453. The log is put back as a crash leaves it between the copy's file and its entry.
+// The log is put back as a crash leaves it between the body's file and its entry.
 func TestACrashBeforeTheLogHasACopyBendsNoOthersLowerBound(t *testing.T) {
 	t.Parallel()
-	s := begin(t, crew(5, 1000))
-	log, err := s.Disk(backup).ReadFile("log")
-	if err != nil {
-		t.Fatal(err)
+	for _, role := range []store.Role{store.Pinned, store.Pending} {
+		t.Run(role.String(), func(t *testing.T) {
+			s := begin(t, crew(5, 1000))
+			log, err := s.Disk(backup).ReadFile("log")
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.jumpAfterALowerBound(func() {
+				s.Play(backup, scenario.Kill)
+				files, _ := store.BodyFiles(s.Disk(backup))
+				edit := slices.MaxFunc(files, func(a, b store.BodyFile) int { return cmp.Compare(a.Version, b.Version) })
+				if role != edit.Role {
+					err = s.Disk(backup).Rename(edit.Name, strings.TrimSuffix(edit.Name, edit.Role.String())+role.String())
+				}
+				if err := errors.Join(err, s.Disk(backup).WriteFile("log", log)); err != nil {
+					t.Fatal(err)
+				}
+				s.setClock(backup, 100*time.Hour)
+				s.Play(backup, scenario.Start)
+			})
+		})
 	}
-	s.T = knownbug.Expect(t, 1453, `^its owner gives an age of 100h|^violations: \d+, whole/wrong-age \d+\n`)
-	s.jumpAfterALowerBound(func() {
-		s.Play(backup, scenario.Kill)
-		if err := s.Disk(backup).WriteFile("log", log); err != nil {
-			t.Fatal(err)
-		}
-		s.setClock(backup, 100*time.Hour)
-		s.Play(backup, scenario.Start)
-	})
 }
 
 func (s story) jumpAfterALowerBound(before func()) {

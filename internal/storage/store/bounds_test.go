@@ -21,3 +21,22 @@ func TestALowerBoundMarksOnlyItsOwnBodyOnceOutdated(t *testing.T) {
 		s = must(Open(d, self, noon.Add(time.Minute), 1))
 	}
 }
+
+func TestACopyThatIsAheadOfTheLogKnowsWhetherItsAgeIsALowerBound(t *testing.T) { // bug 1453
+	for _, age := range []time.Duration{time.Minute, time.Duration(noon.Unix()+60) * time.Second} { // one is from before 1970
+		for _, guess := range []Guess{Measured, BlindGuess(1)} {
+			d, sealed := newDisk(1), version(0, 1)
+			s := open(t, d)
+			log := must(d.ReadFile(logName))
+			i := must(s.Learn(ListingOf(sealed, -age)))
+			s.SetGuess(i, guess)
+			ok(t, s.Put(Body{Index: i, Version: sealed.Version}, sealed))
+			ok(t, s.Close())
+			ok(t, d.WriteFile(logName, log))
+			s = open(t, d)
+			if b, _ := s.Held(i); b.SavedAt != -age || b.AtLeast != guess.AtLeast() || age < longestAge && s.Guess(i).AtLeast() != guess.AtLeast() {
+				t.Errorf("with the guess %d it is %+v, and has the guess %d", guess, b, s.Guess(i))
+			}
+		}
+	}
+}

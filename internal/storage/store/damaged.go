@@ -50,9 +50,9 @@ func (s *Store) salvageBundle(b bundle.Damaged, logged map[versionID]Body) (save
 		if logged[versionID{sealed.Key(), sealed.Version}].Role != Pinned && (b.HasRemoved || !s.log.mustRewrite) {
 			continue
 		}
-		body := Body{Version: sealed.Version, Bytes: len(sealed.Bytes), Role: Pinned, SavedAt: s.epoch}
+		body := Body{Version: sealed.Version, Bytes: len(sealed.Bytes), Role: Pinned, AtLeast: true, SavedAt: s.epoch}
 		if i, known := s.Find(sealed.Key()); known && s.Entry(i).Version >= sealed.Version {
-			body.SavedAt = s.Entry(i).SavedAt
+			body.SavedAt, body.AtLeast = s.Entry(i).SavedAt, s.Guess(i).AtLeast()
 		}
 		if err := writeAtomically(s.fs, s.bodyName(sealed.Key(), &body), sealed.Bytes); err != nil {
 			return saved, err

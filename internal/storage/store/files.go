@@ -17,13 +17,15 @@ import (
 const damagedSuffix = ".damaged"
 
 // BodyFile is what a body's file name says: KEY_VERSION_BYTES_SAVEDMS.ROLE.
-// No user's text is part of it.
+// No user's text is part of it. SAVEDMS has a leading zero if the age is only a lower
+// bound, which builds that do not know the mark read as the same number.
 type BodyFile struct {
 	Name    string
 	Key     item.Key
 	Version item.Version
 	Bytes   int
 	SavedMs int64
+	AtLeast bool
 	Role    Role
 }
 
@@ -49,9 +51,18 @@ func (s *Store) bodyName(key item.Key, b *Body) string {
 	var keyBytes [8]byte
 	binary.BigEndian.PutUint64(keyBytes[:], uint64(key))
 	name := hex.AppendEncode(make([]byte, 0, 80), keyBytes[:])
-	for _, number := range [...]int64{int64(b.Version), int64(b.Bytes), s.header.created.UnixMilli() + b.SavedAt.Milliseconds()} {
+	for _, number := range [...]int64{int64(b.Version), int64(b.Bytes)} {
 		name = strconv.AppendInt(append(name, '_'), number, 10)
 	}
+	name = append(name, '_')
+	ms := s.header.created.UnixMilli() + b.SavedAt.Milliseconds()
+	if ms < 0 {
+		name, ms = append(name, '-'), -ms
+	}
+	if b.AtLeast {
+		name = append(name, '0')
+	}
+	name = strconv.AppendInt(name, ms, 10)
 	return string(append(append(name, '.'), b.Role.filed().String()...))
 }
 
@@ -65,7 +76,8 @@ func parseBodyName(name string) (BodyFile, bool) {
 	version, badVersion := strconv.ParseUint(fields[1], 10, 53)
 	size, badSize := strconv.ParseUint(fields[2], 10, 31)
 	ms, badTime := strconv.ParseInt(fields[3], 10, 64)
-	body := BodyFile{name, item.Key(key), item.Version(version), int(size), ms, Role(role)}
+	digits := strings.TrimPrefix(fields[3], "-")
+	body := BodyFile{name, item.Key(key), item.Version(version), int(size), ms, len(digits) > 1 && digits[0] == '0', Role(role)}
 	return body, errors.Join(badKey, badVersion, badSize, badTime) == nil && version > 0
 }
 

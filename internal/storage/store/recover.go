@@ -82,7 +82,7 @@ func (s *Store) takeBack(file disk.File) (BodyFile, bool) {
 		if e := s.Entry(i); s.slotOf[bodyID{i, body.Version}] != 0 || e.Version <= body.Version && e.held != 0 {
 			return body, false
 		} else if e.Version > body.Version {
-			s.recoverOutranked(slot{Body: Body{Index: i, Version: body.Version, Bytes: body.Bytes, SavedAt: s.savedAtOf(body)}, file: name})
+			s.recoverOutranked(slot{Body: Body{Index: i, Version: body.Version, Bytes: body.Bytes, AtLeast: body.AtLeast, SavedAt: s.savedAtOf(body)}, file: name})
 			return body, false
 		}
 	}
@@ -95,7 +95,7 @@ func (s *Store) savedAtOf(file BodyFile) time.Duration {
 }
 
 func (s *Store) slotFor(file BodyFile) slot {
-	return slot{Body: Body{Version: file.Version, Bytes: file.Bytes, Role: file.Role, SavedAt: s.savedAtOf(file)}, file: file.Name}
+	return slot{Body: Body{Version: file.Version, Bytes: file.Bytes, Role: file.Role, AtLeast: file.AtLeast, SavedAt: s.savedAtOf(file)}, file: file.Name}
 }
 
 func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
@@ -178,7 +178,7 @@ func (s *Store) listingOf(body *slot, sealed *item.Sealed) (Listing, Guess) {
 	}
 	// The log cannot say through which starts its age has come, so it may be wrong by another amount than any other.
 	guess := 1 + Guess(uint16(sealed.Key()))
-	if body.SavedAt > s.epoch+clockJump || s.logWasHarmed { // only the log knew whether it was a lower bound
+	if body.AtLeast || body.SavedAt > s.epoch+clockJump || s.logWasHarmed { // only the log knew of the starts that no clock could date
 		guess = blindGuess + Guess(uint32(sealed.Key()))
 	}
 	return ListingOf(sealed, min(body.SavedAt, s.epoch)), guess

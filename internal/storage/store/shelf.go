@@ -47,9 +47,11 @@ type Body struct {
 	PartnerDisk uint32
 	Since       time.Duration
 
-	// SavedAt gives the age of this body once the catalog has moved on. The
-	// store takes it from the catalog, and from the caller only for a version
-	// that is new to both.
+	// SavedAt gives the age of this body once the catalog has moved on, and
+	// AtLeast says that this was only a lower bound when the body was stored. The
+	// store takes them from the catalog, and from the caller only for a version
+	// that is new to both. Both are in the file's name, so no crash parts them.
+	AtLeast bool
 	SavedAt time.Duration
 }
 

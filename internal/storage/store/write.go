@@ -107,14 +107,14 @@ func (s *Store) checkOrder(b *Body) error {
 	return nil
 }
 
-func (s *Store) savedAt(b *Body) time.Duration {
-	at := b.SavedAt
+// date gives a body the age that the store already has for its version, if any.
+func (s *Store) date(b *Body) {
 	if e := s.Entry(b.Index); e.Version == b.Version {
-		at = e.SavedAt
+		b.SavedAt, b.AtLeast = e.SavedAt, s.Guess(b.Index).AtLeast() && !s.IsChunk(b.Index)
 	} else if old, ok := s.Body(b.Index, b.Version); ok {
-		at = old.SavedAt
+		b.SavedAt, b.AtLeast = old.SavedAt, old.AtLeast
 	}
-	return at.Truncate(time.Millisecond)
+	b.SavedAt = b.SavedAt.Truncate(time.Millisecond)
 }
 
 // install puts a body on the shelf instead of those that it replaces, and has the disk follow.
@@ -125,7 +125,7 @@ func (s *Store) install(next slot, data []byte) error {
 	if next.Role.servable() {
 		s.outrankUnread(i, item.MaxVersion+1)
 	}
-	next.SavedAt = s.savedAt(&next.Body)
+	s.date(&next.Body)
 	next.file, next.listed = s.bodyName(e.Key, &next.Body), e.logged() && e.Version >= next.Version
 	c := &change{index: i, data: data}
 	if n := s.slotOf[next.id()]; n != 0 {
@@ -153,9 +153,6 @@ func (s *Store) install(next slot, data []byte) error {
 	// A sync costs the card many times a small copy, so that waits for its first read, or for the next flush.
 	if next.Role.servable() && (next.Role != Copy || next.Bytes > smallCopyBytes) && !s.cannotGoBack(i) {
 		s.flushSoon()
-	}
-	if next.Version == e.Version && !next.listed && s.Guess(i).AtLeast() && !s.IsChunk(i) { // the file has its age, but only the log has that mark
-		s.flushes.due = s.clock.now
 	}
 	s.announceChange(i, held)
 	return s.catchUp()

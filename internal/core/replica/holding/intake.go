@@ -404,7 +404,7 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 		return
 	}
 	i, err := in.Enter(&s.Commit)
-	b := store.Body{Index: i, Version: s.Version, Partner: v.from, Since: in.Now, SavedAt: v.timing.At}
+	b := store.Body{Index: i, Version: s.Version, Partner: v.from, Since: in.Now, AtLeast: v.timing.Trust == history.SetBack, SavedAt: v.timing.At}
 	if _, here := in.Store.Body(i, s.Version); err != nil || !here && !in.Owns(i) && !in.makeRoom(v, len(s.Bytes)) {
 		in.refuse(v, refuseNoRoom)
 		return
@@ -422,7 +422,6 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 	if v.motive == forThird && b.Partner == v.from {
 		in.shelf.fellows.set(b, slices.Clone(v.fellows))
 	}
-	in.shelf.noteSetBack(b, v.timing.Trust == history.SetBack)
 	in.shelf.noteExtra(b, v.motive == forCopy)
 	isNew := v.motive == ForWrite && s.Version > in.Highest(v.key)
 	if isNew {

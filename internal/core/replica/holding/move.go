@@ -81,6 +81,5 @@ func (s *Shelf) setPartner(b store.Body) {
 
 func (s *Shelf) remove(b store.Body) error {
 	s.itemChanged(b.Index)
-	s.noteSetBack(b, false)
 	return s.counted(s.Store.Remove(b.Index, b.Version))
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/cairn/internal/storage/store"
 )
 
+// setBackNotes are how earlier releases marked a body whose age came as a lower bound.
 const setBackNotes = "set-back/"
 
 // Shelf is the bodies that are not mere copies.
@@ -254,17 +255,10 @@ func (s *Shelf) Date(b store.Body, t history.Timing) {
 	}
 }
 
-// noteSetBack records whether a body's time is from a clock that was set back, or a restart would make it pass for sound.
-func (s *Shelf) noteSetBack(b store.Body, setBack bool) {
-	var note []byte
-	if setBack {
-		note = []byte{1}
-	}
-	s.Store.SetNote(NoteName(setBackNotes, s.idOf(b)), note)
-}
-
+// cameSetBack reports whether a body's time was a lower bound when it was stored, which a restart must not make pass for sound.
 func (s *Shelf) cameSetBack(b store.Body) bool {
-	return s.Store.Note(NoteName(setBackNotes, s.idOf(b))) != nil
+	stored, _ := s.Store.Body(b.Index, b.Version)
+	return stored.AtLeast || s.Store.Note(NoteName(setBackNotes, s.idOf(b))) != nil
 }
 
 // dateOutranked fixes the times of an item's older bodies, which a correction of the highest version's age would move.

@@ -32,7 +32,7 @@ func (wr *Writer) sign(t turn) {
 	}
 	wr.dateAfterParent(w, &c)
 	e, s := *wr.Store.Entry(i), wr.Identity.Seal(c, w.Body)
-	b := store.Body{Index: i, Version: s.Version, Partner: wr.Self, SavedAt: w.timing.At}
+	b := store.Body{Index: i, Version: s.Version, Partner: wr.Self, AtLeast: w.timing.Trust == history.SetBack, SavedAt: w.timing.At}
 	wasEscaped, wasVersion := w.escaped, w.version
 	if w.again == nil {
 		w.over, w.missed, w.sawOver = e.Version, t.misses, t.tip.Ticket != nil && c.Parent == e.Version
