@@ -113,6 +113,7 @@ type Node struct {
 	memoryWrites []memoryWrite
 	radio        radio
 	uplinks      uplinks
+	sites        abroad
 	beacons      beacons
 	reads        reads
 	freedForLog  int64 // bytes, since a full disk first refused it
@@ -193,10 +194,12 @@ func (n *Node) assemble() error {
 	// A keep that outgrows its room borrows that of transfers, but leaves half of it, and enough for the largest item to arrive.
 	n.cache.Loan = max(min(scratch/2, scratch-int64(transfer.MaxWholeBytes)), 0)
 	n.startChunks()
+	n.assembleSites()
 	n.news = news.New(news.Config{
 		Dissents: func() []presence.Dissent { return n.presence.Dissents(n.now) },
 		Store:    n.store, Identity: c.Identity, Links: n.links, Air: n.air, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
 		BitsPerSecond: c.BitsPerSecond, NoRadio: c.NoRadio, FindsWithin: c.FindsWithin, Proven: n.presence.Proven, Telling: n.telling, Items: lookedUp{n},
+		Stating:    func(now time.Duration) { n.sites.TellWords(now, &n.radio.out) },
 		Connecting: func(now, since time.Duration) bool { return n.uplinks.Connecting(now, since) },
 	}, n.now)
 	n.assembleExchange(int(scratch))
@@ -259,6 +262,7 @@ func (n *Node) Step(clock Clock) *Output {
 	}
 	n.keepWithinBudget()
 	n.followChanges(n.holdings.touched)
+	n.watchAbroad(n.holdings.touched)
 	n.reportHoldings()
 	n.flagReads()
 
@@ -297,6 +301,7 @@ func (n *Node) tick() {
 	n.news.Tick(now)
 	n.hearOutHolders()
 	n.followDoubt()
+	n.tickSites()
 	n.tickUplinks()
 	if n.store.UsedBytes() > n.view.BudgetBytes { // which may be smaller than at the last start
 		n.settleChunks()

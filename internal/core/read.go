@@ -119,7 +119,7 @@ func (n *Node) serveWaiting(s *item.Sealed) {
 // mayAnswer reports whether the catalog can be trusted for this read.
 func (n *Node) mayAnswer(w *waiter, i store.Index, known bool) bool {
 	trusted := w.HasFloor && n.news.Unvouched(n.now) || n.news.LevelIn(n.now, w.key) && !n.awaitsEchoes(w, i, known)
-	return trusted && !n.keeper.AwaitsNotices(n.now) && (w.OlderOK || !known || !n.doubts(i))
+	return trusted && !n.keeper.AwaitsNotices(n.now) && (w.OlderOK || !known || !n.lacksNews(i))
 }
 
 // try answers a read, refuses it, or sets when to try again.
@@ -140,7 +140,8 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 		}
 		return
 	}
-	if w.fetch, w.servedBy = nil, nil; known && n.serve(w, i, passing, false) {
+	awaitsBase := n.askAbroad(w, i, known, passing)
+	if w.fetch, w.servedBy = nil, nil; known && (w.OlderOK || !n.unanswered(i)) && n.serve(w, i, passing, false) {
 		return
 	}
 	if w.fetch != nil {
@@ -150,6 +151,10 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 		return
 	}
 	hopeful := now < w.deadline && (now < n.radio.heardAt+aloneAfter || n.uplinks.Working())
+	if awaitsBase && !(known && w.OlderOK) {
+		n.awaitBase(w, hopeful)
+		return
+	}
 	if hopeful && known {
 		if e := n.store.Entry(i); w.awaited != e.Version && e.Version >= w.Min && !e.Deleted {
 			w.awaited, w.askedAt = e.Version, now
@@ -163,7 +168,7 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 	if until := n.hopeUntil(w, i, known); hopeful && now < until {
 		w.due = min(until, now+outlookPoll)
 	} else {
-		n.refuse(w, n.reason(w, i, known))
+		n.refuseWith(w, n.reason(w, i, known), n.detailAbroad(w, known))
 		if known && !n.uplinks.Awaits(i) && !slices.ContainsFunc(n.reads.waiting[w.key], func(other *waiter) bool { return !other.done }) {
 			n.exchange.GiveUp(now, i)
 		}
@@ -266,10 +271,12 @@ func (n *Node) caveats(i store.Index, v item.Version, savedAt time.Duration) Cav
 	}
 }
 
-func (n *Node) refuse(w *waiter, reason string) {
+func (n *Node) refuse(w *waiter, reason string) { n.refuseWith(w, reason, "") }
+
+func (n *Node) refuseWith(w *waiter, reason, detail string) {
 	retry := 10 * time.Second
 	if reason == CatchingUp || reason == ChannelBusy {
 		retry = 2 * time.Second
 	}
-	w.done, n.output.Reads = true, append(n.output.Reads, ReadResult{ID: w.id, Reason: reason, RetryAfter: retry})
+	w.done, n.output.Reads = true, append(n.output.Reads, ReadResult{ID: w.id, Reason: reason, Detail: detail, RetryAfter: retry})
 }

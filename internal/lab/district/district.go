@@ -36,7 +36,7 @@ type District struct {
 func New(s *scenario.Scenario) (*District, error) {
 	d := &District{Scenario: s, devices: map[string]int{}, items: make(map[item.Key]int, len(s.Items))}
 	for device := range s.Devices() {
-		d.names = append(d.names, scenario.DeviceName(device))
+		d.names = append(d.names, s.NameOf(device))
 		d.devices[d.names[device]] = device
 	}
 	err := d.Enrol("")

@@ -13,7 +13,6 @@ import (
 
 	"example.com/cairn/internal/device/nap"
 	"example.com/cairn/internal/lab/district"
-	"example.com/cairn/internal/lab/scenario"
 )
 
 const measureEvery = 5 * time.Second
@@ -63,7 +62,7 @@ func newPart(c *Config, d *district.District, f *folder, t terms) *part {
 		timed: make(stage), level: make(stage), planned: make(stage), begun: make(stage), over: make(stage), released: make(stage),
 	}
 	for number := first; number < end; number++ {
-		d := &device{part: p, number: number, name: scenario.DeviceName(number)}
+		d := &device{part: p, number: number, name: p.district.NameOf(number)}
 		p.devices, p.named[d.name] = append(p.devices, d), d
 	}
 	p.client = newClient(p)

@@ -27,7 +27,7 @@ const (
 )
 
 // optionalTable matches what a person may have meant for a table that a scenario can do without.
-var optionalTable = regexp.MustCompile(`(?i)^(fault|forecast|link|device)s?(\.(csv|tsv|txt|xlsx?|gz))*$`)
+var optionalTable = regexp.MustCompile(`(?i)^(fault|forecast|link|device|site)s?(\.(csv|tsv|txt|xlsx?|gz))*$`)
 
 func refuseMisnamed(dir string) error {
 	entries, err := os.ReadDir(dir)
@@ -68,6 +68,9 @@ func loadFolder(dir string, progress io.Writer) (*Scenario, error) {
 		return nil, err
 	}
 	if err := readTable(dir, forecastsFile, progress, s.readForecasts); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := readTable(dir, sitesFile, progress, s.readSites); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	if err := readTable(dir, linksFile, progress, s.readLinks); err != nil && !errors.Is(err, fs.ErrNotExist) {

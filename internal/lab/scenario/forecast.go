@@ -38,7 +38,7 @@ func (f Forecast) Place() item.Place { return Place(f.Near.X, f.Near.Y) }
 func (s *Scenario) CrewOf(device int) (names []string) {
 	first := device - device%CrewSize
 	for member := first; member < min(first+CrewSize, s.Devices()); member++ {
-		names = append(names, DeviceName(member))
+		names = append(names, s.NameOf(member))
 	}
 	return names
 }

@@ -12,7 +12,7 @@ import (
 func (s *Scenario) Hash() (string, error) {
 	sum := sha256.New()
 	buffered := bufio.NewWriterSize(sum, 1<<16)
-	for _, write := range []func(io.Writer) error{s.writeSettings, s.Movement.Write, s.writeItems, s.writeFaults, s.writeForecasts, s.writeLinks, s.writeDevices, s.writeOps} {
+	for _, write := range []func(io.Writer) error{s.writeSettings, s.Movement.Write, s.writeItems, s.writeFaults, s.writeForecasts, s.writeLinks, s.writeDevices, s.writeSites, s.writeOps} {
 		if err := write(buffered); err != nil {
 			return "", err
 		}

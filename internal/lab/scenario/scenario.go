@@ -21,6 +21,7 @@ type Scenario struct {
 	Forecasts []Forecast // in time order
 	Links     []Link
 	Specials  []Special // the devices that differ from the Settings
+	Sites     []string  // by device, or nil: the site in its name, if any
 	Source    OpSource  // nil for none; read it through Ops
 
 	idealMiss func(Settings) float64 // nil unless the true demand is known and steady

@@ -25,10 +25,11 @@ const (
 	forecastsFile = "forecasts.csv"
 	linksFile     = "links.csv"
 	devicesFile   = "devices.csv"
+	sitesFile     = "sites.csv"
 )
 
 var (
-	optionalFiles = []string{faultsFile, forecastsFile, linksFile, devicesFile}
+	optionalFiles = []string{faultsFile, forecastsFile, linksFile, sitesFile, devicesFile}
 
 	itemColumns  = []string{"item", "owner", "name", "bytes", "x", "y", "exists", "urgent", "edited_s", "made_s"}
 	opColumns    = []string{"ms", "op", "client", "device", "item", "changed"}
@@ -68,6 +69,9 @@ func (s *Scenario) Write(dir string) error {
 	}
 	if len(s.Specials) > 0 {
 		files = append(files, file{devicesFile, s.writeDevices})
+	}
+	if len(s.Sites) > 0 {
+		files = append(files, file{sitesFile, s.writeSites})
 	}
 	// The settings come last, so that a folder that was cut short does not load.
 	for _, f := range append(files, file{settingsFile, s.writeSettings}) {

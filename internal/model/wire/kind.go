@@ -1,5 +1,7 @@
 package wire
 
+import "example.com/cairn/internal/model/wire/field"
+
 // MaxMessageBytes is the largest message that fits a frame by itself.
 const MaxMessageBytes = MaxFrameBytes - frameOverhead - messageOverhead
 
@@ -47,12 +49,18 @@ const (
 	Pages
 )
 
+// The kinds of package sites. A device that skipped word of a feed would serve other sites' items unasked.
+const (
+	Abroad Kind = 60
+	Feeds  Kind = 61 | field.Must
+)
+
 // Purpose is what a frame's airtime is booked to.
 func (k Kind) Purpose() string {
 	switch k {
-	case Beacon, Plans, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds, Pinned, FarTwins:
+	case Beacon, Plans, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds, Pinned, Feeds, FarTwins:
 		return "beacon"
-	case Notices, Ask, Sketch, Want, Filter, Answered, Lookup, Found, Pages, Revocation:
+	case Notices, Ask, Sketch, Want, Filter, Answered, Lookup, Found, Abroad, Pages, Revocation:
 		return "news"
 	case Wants, Pull, Needs, Bid, Pool, Receipt:
 		return "request"

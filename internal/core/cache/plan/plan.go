@@ -58,14 +58,14 @@ func (p *Plan) write(w *wire.Writer, now time.Duration) {
 	w.Fixed(uint64(p.ID), 4)
 	w.Byte(byte(p.Kind))
 	w.String(p.Author)
-	if writeSelection(w, p.Selection); p.Kind == Forecast {
+	if WriteSelection(w, p.Selection); p.Kind == Forecast {
 		w.Uint(uint64(max(p.Until-now, 0) / time.Millisecond))
 	}
 }
 
 func readPlan(r *wire.Reader, now time.Duration) (p Plan) {
 	p.ID, p.Kind, p.Author = ID(r.Fixed(4)), Kind(r.Byte()), r.String(item.MaxOwnerBytes)
-	if p.Selection = readSelection(r); p.Kind == Forecast {
+	if p.Selection = ReadSelection(r); p.Kind == Forecast {
 		p.Until = now + time.Duration(r.Uint(uint64(MaxForecast/time.Millisecond)))*time.Millisecond
 	}
 	if p.Kind > Forecast || item.CheckOwner(p.Author) != nil {
@@ -74,7 +74,8 @@ func readPlan(r *wire.Reader, now time.Duration) (p Plan) {
 	return p
 }
 
-func writeSelection(w *wire.Writer, s Selection) {
+// WriteSelection appends a canonical selection.
+func WriteSelection(w *wire.Writer, s Selection) {
 	w.String(s.Prefix)
 	w.String(s.Owner)
 	if w.Fixed(math.Float64bits(s.WithinM), 8); s.Near.Known {
@@ -83,7 +84,8 @@ func writeSelection(w *wire.Writer, s Selection) {
 	}
 }
 
-func readSelection(r *wire.Reader) (s Selection) {
+// ReadSelection takes one.
+func ReadSelection(r *wire.Reader) (s Selection) {
 	s.Prefix, s.Owner = r.String(nfcGrowth*item.MaxNameBytes), r.String(nfcGrowth*item.MaxOwnerBytes)
 	if s.WithinM = math.Float64frombits(r.Fixed(8)); s.WithinM != 0 {
 		s.Near = item.Place{Lat: int32(r.Int()), Lon: int32(r.Int()), Known: true}

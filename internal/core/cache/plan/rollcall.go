@@ -75,7 +75,7 @@ func newRollCall() rollCall {
 
 func tagOf(s Selection) uint32 {
 	var w wire.Writer
-	writeSelection(&w, s)
+	WriteSelection(&w, s)
 	return crc32.ChecksumIEEE(w)
 }
 
@@ -134,7 +134,7 @@ func (b *Book) sayRollCall(s *speech) {
 		if c.of != 0 {
 			s.Byte(sayCall)
 			s.Uint(c.of)
-			writeSelection(&s.Writer, c.Selection)
+			WriteSelection(&s.Writer, c.Selection)
 			s.end()
 		}
 		c.of = 0
@@ -149,7 +149,7 @@ func (b *Book) hearCall(now time.Duration, what byte, r *wire.Reader) {
 	of := r.Uint(math.MaxUint64)
 	var s Selection
 	if what == sayCall {
-		s, b.calledAt = readSelection(r), now
+		s, b.calledAt = ReadSelection(r), now
 	}
 	if !r.OK() || of>>slices.Index(b.latest.names, b.Device)&1 == 0 {
 		return

@@ -58,6 +58,8 @@ type Config struct {
 	Learned func(now, since time.Duration, i store.Index)
 	// Telling is called for each notice that this device is about to send first, or in answer, unless it is part of a backlog.
 	Telling func(i store.Index)
+	// Stating, unless nil, adds what must cross wherever this device's state does. That follows it.
+	Stating func(now time.Duration)
 }
 
 // change is one rise of the catalog.

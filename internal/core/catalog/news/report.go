@@ -122,6 +122,9 @@ func (n *News) SendLevel(now time.Duration) {
 	if sum := n.Items.DisplacedSum(); rides(hasDisplaced, sum != 0) {
 		riders.Fixed(uint64(sum), 4)
 	}
+	if n.Stating != nil {
+		n.Stating(now)
+	}
 	w, digestBytes := n.writer(), n.digestBytes(now)
 	if called || n.mayLag(now) {
 		digestBytes = min(max(2*digestBytes, askDigestBytes), maxDigestBytes)

@@ -247,5 +247,7 @@ func (u *Uplinks) hearLacked(l *link, r *wire.Reader) {
 // owe notes that the far end lacks an item's version, and lists an older one or none.
 // A name that is new there has the deadline too, since a device beyond it may hold an older version.
 func (u *Uplinks) owe(l *link, i store.Index, listed bool) {
-	u.addDue(l.backlog, u.now, i, place{dueNews, !listed})
+	if u.Sites.Owes(l.Peer.Device, i) {
+		u.addDue(l.backlog, u.now, i, place{dueNews, !listed})
+	}
 }

@@ -35,6 +35,11 @@ const (
 	kinds     // this and any higher are a later release's
 )
 
+// The kinds of share.go have the radio's numbers.
+const kindAbroad, kindFeeds = kind(wire.Abroad), kind(wire.Feeds)
+
+func (k kind) known() bool { return k < kinds || k == kindAbroad || k == kindFeeds }
+
 const (
 	maxErrands = 4096
 	wordsEvery = 2 * time.Second
@@ -82,6 +87,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 		u.tellLetters(l, d, false)
 	}
 	if u.now >= l.standing.dueAt(l) {
+		u.tellFeeds(l, d)
 		if u.tellStanding(l, d); l.far != nil {
 			u.tellOverlaps(d)
 		}
@@ -97,6 +103,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 	u.tellNews(l, d, urgentNews)
 	before += u.serveNotes(l, d)
 	u.tellDue(l, d)
+	u.tellAbroad(l, d)
 	u.tellWants(l, d, Awaited)
 	u.serve(l, d, Awaited)
 	u.tellNews(l, d, ages)
@@ -131,7 +138,7 @@ func (u *Uplinks) Hear(now time.Duration, from ID, packet []byte) {
 	for r.More() && u.find(from) == l {
 		m := r.Message(MaxPacketBytes)
 		k, payload := kind(m.Kind), wire.NewReader(m.Payload)
-		if u.begin(l); r.OK() && !m.TooNew() && k < kinds {
+		if u.begin(l); r.OK() && !m.TooNew() && k.known() {
 			u.take(l, sentAt, k, &payload)
 		}
 		if m.TooNew() || payload.TooNew() {
@@ -173,6 +180,9 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
 	case k == kindListPart:
 		u.hearListPart(l, r)
 		return
+	case k == kindFeeds:
+		u.Sites.HearWords(u.now, l.peer(), r)
+		return
 	case l.far == nil && k == kindStanding:
 		return // it serves only to time the round trip
 	case l.far == nil: // the far end has timed a quick one, and this end only slow ones
@@ -196,7 +206,10 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
 		u.hearOverlaps(sentAt, r)
 	case kindCustody:
 		u.hearLetter(l, sentAt, r)
+	case kindAbroad:
+		u.Sites.Hear(u.now, l.peer(), r)
 	case kindWant:
+		u.answerWant(l, *r)
 		u.hearWant(l, sentAt, r)
 	case kindCancel:
 		l.requests.remove(readRef(r))

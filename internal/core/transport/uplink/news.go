@@ -206,6 +206,9 @@ func (u *Uplinks) Learned(now, since time.Duration, i store.Index, urgent bool) 
 		to = place{urgentNews, true}
 	}
 	for _, l := range u.open {
+		if !u.Sites.Tells(l.Peer.Device, i) {
+			continue
+		}
 		if e := u.Store.Entry(i); l.heardSpans[e.OwnerID].has(e.Version) {
 			l.backlog.add(since, i, place{max(to.lane, ownNews), to.named})
 		} else if l.backlog != nil {
@@ -213,8 +216,11 @@ func (u *Uplinks) Learned(now, since time.Duration, i store.Index, urgent bool) 
 		}
 	}
 	for _, b := range u.resting {
-		u.addDue(b, since, i, to)
+		if u.Sites.Tells(b.peer.Device, i) {
+			u.addDue(b, since, i, to)
+		}
 	}
+	u.Sites.Told(i)
 	u.asking.learned(i)
 	u.asking.base.learned(i, u.roomFor(i))
 	u.Stir()

@@ -16,6 +16,7 @@ import (
 
 	"example.com/cairn/internal/core/catalog/news"
 	"example.com/cairn/internal/core/catalog/revoke"
+	"example.com/cairn/internal/core/catalog/sites"
 	"example.com/cairn/internal/core/peers/presence"
 	"example.com/cairn/internal/core/transport/transfer"
 	"example.com/cairn/internal/model/identity"
@@ -87,6 +88,7 @@ type Config struct {
 	Identity  *identity.Identity
 	Store     *store.Store
 	News      *news.News
+	Sites     *sites.Sites
 	Presence  *presence.Table
 	Transfers *transfer.Transfers
 	Guard     *revoke.Guard

@@ -1,0 +1,148 @@
+package sites
+
+import (
+	"time"
+
+	"example.com/cairn/internal/core/cache/plan"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
+)
+
+// A listing is a question about a selection. The base sends the notices of the other sites' items in it, and answers with the sum of their versions.
+// The listing is whole once the catalog has that sum. It promises nothing: a read of such an item still needs its own answer.
+
+const (
+	// MaxListed bounds the other sites' items that one listing brings, since the whole site hears of them.
+	MaxListed = 4096
+	// listedAtOnce is how many notices one question brings.
+	listedAtOnce = 512
+	// A listing stays whole for wholeFor after its answer, and is asked about again after half of that.
+	wholeFor = 20 * time.Second
+
+	maxContainsBytes  = 128
+	maxSelectionBytes = item.MaxNameBytes + item.MaxOwnerBytes + maxContainsBytes + 64
+
+	// Answers that are no sums.
+	tooMany, moreToCome, leastSum item.Version = 1, 2, 4
+)
+
+// Selection is what a listing asks for, in its canonical form.
+type Selection struct {
+	plan.Selection
+	Contains string // words that must all occur in the name or the owner
+}
+
+func (sel *Selection) write(w *wire.Writer) {
+	plan.WriteSelection(w, sel.Selection)
+	w.String(sel.Contains)
+}
+
+func readSelection(r *wire.Reader) *Selection {
+	return &Selection{plan.ReadSelection(r), r.String(maxContainsBytes)}
+}
+
+// Reach says how far a listing covers the other sites.
+type Reach uint8
+
+// The reaches, from the best to the worst.
+const (
+	Whole     Reach = iota
+	Asking          // the base has only just been asked
+	Unreached       // no link leads there, or its answer or its news has not come
+	TooMany         // over MaxListed of their items are selected, so none is sent
+)
+
+// listing is what a device has asked one feed about a selection.
+type listing struct {
+	firstAt, lastAt time.Duration // that it was wanted, without a long pause
+	wholeAt         time.Duration // when the answer came that the catalog last matched
+}
+
+// List asks for the other sites' items of a selection, unless it has lately had them.
+func (s *Sites) List(now time.Duration, sel Selection) (worst Reach) {
+	within := func(site string) bool { return sel.Owner != "" && item.AtHome(sel.Owner, item.Look(site)) }
+	if home := item.HomeOf(s.Device); len(s.feeds) == 0 && home != "" && !within(home) {
+		return Unreached
+	}
+	if len(sel.Contains) > maxContainsBytes {
+		sel.Contains = ""
+	}
+	var w wire.Writer
+	sel.write(&w)
+	about := subject{item.KeyOf("", string(w)), &sel} // no owner has an empty name
+	for _, f := range s.feeds {
+		if !within(f.site) {
+			worst = max(worst, s.reach(now, f, about, len(w) <= maxSelectionBytes))
+		}
+	}
+	return worst
+}
+
+func (s *Sites) reach(now time.Duration, f *feed, about subject, fits bool) Reach {
+	l, known := f.listings[about.key]
+	if !fits || !known && len(f.listings) >= maxUnlisted {
+		return Unreached
+	} else if !known {
+		l = listing{firstAt: now, wholeAt: longAgo}
+	}
+	a, answered := f.answers[about.key]
+	answered = answered && now < a.at+wholeFor
+	if answered && a.at > l.wholeAt && a.version >= leastSum && a.version == s.sum(f.site, about, func(store.Index) {}) {
+		l.wholeAt = a.at
+	}
+	settled := answered && (a.at == l.wholeAt || a.version == tooMany) && now < a.at+wholeFor/2
+	if _, fresh := s.answerTo(now, f, about); !settled && !fresh {
+		f.put(now, about, now)
+	}
+	l.lastAt = now
+	switch f.listings[about.key] = l; {
+	case now < l.wholeAt+wholeFor:
+		return Whole
+	case answered && a.version == tooMany:
+		return TooMany
+	case now < l.firstAt+asksFor && !f.silent(now):
+		return Asking
+	}
+	return Unreached
+}
+
+// sum yields the selected items that are not at home at a site, and returns the sum of those that exist.
+func (s *Sites) sum(site string, about subject, each func(store.Index)) item.Version {
+	var sum uint64
+	count := 0
+	for i := range s.Host.Selected(*about.selection) {
+		e := s.Store.Entry(i)
+		if item.AtHome(s.Store.Owner(i), site) {
+			continue
+		}
+		if count++; count > MaxListed {
+			return tooMany
+		}
+		if each(i); !e.Deleted {
+			sum ^= item.VersionHash(e.Key, e.Version)
+		}
+	}
+	return max(item.Version(sum)&item.MaxVersion, leastSum)
+}
+
+// list answers a van that has some sum of a listing. Each of the site's vans gets the notices, so none is sent a second time.
+func (s *Sites) list(b *book, about subject, theirs item.Version) item.Version {
+	var all []store.Index
+	sum := s.sum(b.site, about, func(i store.Index) { all = append(all, i) })
+	if sum == tooMany {
+		return sum
+	}
+	sent := 0
+	for _, i := range all {
+		if b.promise(i); sum == theirs || b.listed.Has(int(i)) {
+			continue
+		}
+		b.listed.Put(int(i), true)
+		if s.Host.Owe(b.site, i, true); sent == listedAtOnce {
+			return moreToCome
+		}
+		sent++
+	}
+	return sum
+}

@@ -1,0 +1,102 @@
+// Package sites keeps news at its site. journal/news-at-its-site.md gives the reasons for its rules.
+//
+// A base tells a site's vans only that site's share of the news (book.go). Such a link is a feed, and word of it goes round (word.go).
+// Whoever has that word serves another site's item only once the base has answered a question about that very version (question.go).
+// The answer promises the version's first successor, which then comes as any news does, or causes doubt as any lacking news does.
+// So no timer ends an answer, and whoever has one may pass it on.
+package sites
+
+import (
+	"iter"
+	"math/rand/v2"
+	"time"
+
+	"example.com/cairn/internal/core/peers/link"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
+)
+
+// Host is what sites need from the rest of a device.
+type Host interface {
+	// Reaches reports whether a working link leads to a device.
+	Reaches(item.DeviceID) bool
+	// Owe has each van of a site told of an item's version, with its name if that may be new there.
+	Owe(site string, i store.Index, named bool)
+	// FeedsChanged says that any item may now need an answer, or need one no longer.
+	FeedsChanged()
+	// Answered says that an answer about an item has come.
+	Answered(item.Key)
+	// Selected yields the items of a Selection, deleted ones too.
+	Selected(Selection) iter.Seq[store.Index]
+}
+
+// Config joins the sites to the rest of a device.
+type Config struct {
+	Device string
+	Run    uint32 // drawn at each start
+	Store  *store.Store
+	Links  *link.Table
+	Host   Host
+	Rand   *rand.Rand
+	Count  func(name string, n int)
+}
+
+// Peer is who says or is told something: a far end, or with no Name the radio.
+type Peer struct {
+	ID   item.DeviceID
+	Name string
+}
+
+func (p Peer) isFar() bool { return p.Name != "" }
+
+// Sites is one device's part. Where no base is enrolled for all sites, it does nothing.
+type Sites struct {
+	Config
+	self      item.DeviceID
+	startedAt time.Duration
+	feeds     []*feed // that count
+	lapsed    []*feed // of which only the last beat is kept
+	books     map[string]*book
+	replies   map[Peer][]owed // all of the radio's under the zero Peer
+	wordDue   time.Duration
+	spokeAt   time.Duration // on the radio
+}
+
+// New returns a device's part, which knows of no feed.
+func New(c Config, now time.Duration) *Sites {
+	return &Sites{Config: c, self: item.IDOf(c.Device), startedAt: now, books: map[string]*book{}, replies: map[Peer][]owed{}, wordDue: never, spokeAt: longAgo}
+}
+
+// Fed reports whether the island gets only a share of some base's news.
+func (s *Sites) Fed() bool { return len(s.feeds) > 0 }
+
+// Abroad reports whether an owner's news does not come here unasked.
+func (s *Sites) Abroad(owner string) bool {
+	for _, f := range s.feeds {
+		if !item.AtHome(owner, f.site) {
+			return true
+		}
+	}
+	return false
+}
+
+// Unanswered reports whether a base may have a successor of an item's version, and not tell of it.
+func (s *Sites) Unanswered(i store.Index) bool {
+	if len(s.feeds) == 0 || s.Store.IsChunk(i) {
+		return false
+	}
+	e, owner := s.Store.Entry(i), s.Store.Owner(i)
+	for _, f := range s.feeds {
+		if !item.AtHome(owner, f.site) && f.answers[e.Key].version != e.Version {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Sites) version(key item.Key) item.Version {
+	if i, known := s.Store.Find(key); known {
+		return s.Store.Entry(i).Version
+	}
+	return 0
+}

@@ -1,0 +1,180 @@
+package core
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/cairn/internal/core/catalog/sites"
+	"example.com/cairn/internal/core/transport/exchange"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/sparse"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
+)
+
+// Reach says how far a listing covers the other sites.
+type Reach = sites.Reach
+
+// The reaches, from the best to the worst.
+const (
+	ReachWhole     = sites.Whole
+	ReachAsking    = sites.Asking
+	ReachUnreached = sites.Unreached
+	ReachTooMany   = sites.TooMany
+
+	// MaxListedAbroad is the most of other sites' items that a listing brings.
+	MaxListedAbroad = sites.MaxListed
+
+	// followEvery is how often the device asks what is new at other sites in its plans, and among its own items if it is away from home.
+	followEvery = 10 * time.Second
+)
+
+// abroad is the node's side of the items whose news does not come to its site unasked.
+type abroad struct {
+	*sites.Sites
+	unsettled []store.Index // held, or just deleted, and without an answer
+	among     sparse.Set    // the same
+	withheld  sparse.Set    // when they were last looked at. A better age must not have one served before that is reported
+	followAt  time.Duration
+}
+
+func (n *Node) assembleSites() {
+	n.sites.Sites = sites.New(sites.Config{
+		Device: n.config.Identity.Device, Run: n.radio.cipher.Session(), Store: n.store, Links: n.links, Host: sitesHost{n}, Rand: n.rand, Count: n.count,
+	}, n.now)
+}
+
+// unanswered reports whether a base may have had a successor of an item's version for a minute, and not have told of it.
+func (n *Node) unanswered(i store.Index) bool {
+	return n.sites.Unanswered(i) && (!n.isYoung(i, vouchedFor) || n.sites.withheld.Has(int(i)))
+}
+
+// isYoung reports whether running clocks show an item's version to be no older than that. A successor is younger still.
+func (n *Node) isYoung(i store.Index, age time.Duration) bool {
+	e := n.store.Entry(i)
+	return n.store.Guess(i) == store.Measured && n.now <= e.SavedAt-n.store.Blur(i, e.Version)+age
+}
+
+// staysUnsettled leaves a deletion to be asked about when it is read, once it has been reported as withheld.
+func (n *Node) staysUnsettled(i store.Index) bool {
+	return n.sites.Unanswered(i) && (n.store.Entry(i).Deleted && n.isYoung(i, vouchedFor) || !n.store.Entry(i).Deleted && n.holdsCurrent(i))
+}
+
+func (n *Node) watchAbroad(touched []store.Index) {
+	a := &n.sites
+	if !a.Fed() {
+		return
+	}
+	for _, i := range touched {
+		withheld := a.Unanswered(i) && !n.isYoung(i, vouchedFor)
+		a.withheld.Put(int(i), withheld)
+		if held, _ := n.store.Held(i); withheld && held.Role == store.Copy && held.Since <= n.startedAt && n.holdsCurrent(i) {
+			n.canServe(i) // which drops a copy that a power loss has torn, or it would later be offered anew
+		}
+		if !a.among.Has(int(i)) && n.staysUnsettled(i) {
+			a.among.Put(int(i), true)
+			a.unsettled = append(a.unsettled, i)
+		}
+	}
+}
+
+// tickSites asks about the copies that are here, so that they can be served and sent, and withdraws those that have become too old to go without.
+func (n *Node) tickSites() {
+	a := &n.sites
+	a.Tick(n.now)
+	a.unsettled = slices.DeleteFunc(a.unsettled, func(i store.Index) bool {
+		stays := n.staysUnsettled(i)
+		if !stays || n.isYoung(i, vouchedFor+pausedAfter) {
+			n.holdings.touch(i)
+		}
+		if a.among.Put(int(i), stays); stays {
+			a.Ask(n.now, n.store.Owner(i), n.store.Entry(i).Key, false)
+		}
+		return !stays
+	})
+	if a.Fed() && n.now >= a.followAt {
+		worst := a.List(n.now, sites.Selection{Selection: Selection{Owner: n.config.Identity.Device}.Canonical()})
+		for _, p := range n.plans.book.Plans() {
+			worst = max(worst, a.List(n.now, sites.Selection{Selection: p.Selection}))
+		}
+		if worst != ReachAsking {
+			a.followAt = n.now + followEvery
+		}
+	}
+}
+
+// askAbroad seeks the base's answer for a read, and reports whether that is all that it lacks. One that also lacks the body asks only once
+// that is in sight, since its want tells the base as much, and most such reads of a busy site miss anyway.
+func (n *Node) askAbroad(w *waiter, i store.Index, known bool, passing *item.Sealed) (awaits bool) {
+	switch {
+	case !n.sites.Abroad(w.Owner):
+		return false
+	case !known:
+		awaits = !n.sites.Absent(n.now, w.Owner, w.key)
+	case !n.sites.Unanswered(i):
+		return false
+	case passing != nil: // the cache may have no room for it
+		w.disk.passing, awaits = passing, true
+	case n.holdsCurrent(i) || w.disk.passing != nil && w.disk.passing.Version == n.store.Entry(i).Version || n.store.Entry(i).Deleted || n.store.Entry(i).Version < w.Min:
+		awaits = true
+	case !n.isInSight(i):
+		return false
+	}
+	n.sites.Ask(n.now, w.Owner, w.key, true)
+	return awaits
+}
+
+// isInSight reports whether an item's body may be here before a question could be answered.
+func (n *Node) isInSight(i store.Index) bool {
+	return n.exchange.InReach(i) || n.exchange.Outlook(n.now, i) >= exchange.Searching
+}
+
+func (n *Node) awaitBase(w *waiter, hopeful bool) {
+	if w.due = min(n.now+outlookPoll, w.deadline); !hopeful {
+		n.refuseWith(w, CatchingUp, "It is another site's item, and the base has not said in time which version is the latest.")
+	}
+}
+
+// detailAbroad says that an unknown item may exist at a site that nobody can ask.
+func (n *Node) detailAbroad(w *waiter, known bool) string {
+	if home := item.HomeOf(n.config.Identity.Device); known || n.sites.Fed() || home == "" || item.AtHome(w.Owner, home) {
+		return ""
+	}
+	return "Its owner is of another site, and no link to the base is in reach. So it may exist there."
+}
+
+// sitesHost lends the rest of the node to its sites.
+type sitesHost struct{ *Node }
+
+func (n sitesHost) Reaches(id item.DeviceID) bool { return n.uplinks.Reaches(id) }
+
+func (n sitesHost) Owe(site string, i store.Index, named bool) { n.uplinks.Owe(site, i, named) }
+
+func (n sitesHost) FeedsChanged() {
+	n.sites.followAt = wire.LongAgo
+	n.holdings.touchDeletions()
+	for b := range n.store.Bodies() {
+		n.holdings.touch(b.Index)
+	}
+}
+
+func (n sitesHost) Answered(key item.Key) {
+	if i, known := n.store.Find(key); known {
+		n.holdings.touch(i)
+	}
+	n.stir(key)
+}
+
+func (n sitesHost) Selected(s sites.Selection) iter.Seq[store.Index] {
+	words := search(strings.Fields(item.Fold(s.Contains)))
+	return func(yield func(store.Index) bool) {
+		n.followUpIndex(nil)
+		for _, i := range n.withPrefix(s.Prefix, nil) {
+			if n.store.Entry(i).Version > 0 && n.selects(s.Selection, i) && (len(words) == 0 || words.finds(n.store.Owner(i), n.store.Name(i))) && !yield(i) {
+				return
+			}
+		}
+	}
+}
