@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/replica/holding"
+	"example.com/cairn/internal/model/history"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
 )
@@ -73,12 +75,34 @@ func (n *Node) Status(clock Clock) Status {
 		}
 	}
 	for _, b := range custody.Displaced {
-		l := n.listed(b.Index)
-		l.Version, l.Held, l.Age = b.Version, b.Version, max(now-b.At, 0)
-		l.Caveats = n.caveats(b.Index, b.Version, b.At)
-		l.Bytes, l.Deleted, l.Type, l.Place = b.Size, b.Deleted, b.Type, b.Place
-		l.Conflict = b.Conflict
-		s.Displaced = append(s.Displaced, l)
+		s.Displaced = append(s.Displaced, n.listedDisplaced(now, b))
 	}
 	return s
+}
+
+// DisplacedHere lists the displaced bodies that the device holds, and that readers are told of. Unlike Status, it goes through no other items.
+func (n *Node) DisplacedHere(clock Clock, wanted func(Listed) bool) (all []Listed) {
+	now := n.at(clock)
+	for _, b := range n.keeper.ToldDisplaced() {
+		if l := n.listedDisplaced(now, b); wanted(l) {
+			l.Revoked = n.revocations.List().Flags(b.Commit)
+			// The store doubts every earlier version that is as old as a guessed one. The holder knows how it came by this age.
+			if body, isHere := n.store.Body(b.Index, b.Version); isHere {
+				if t := n.keeper.Shelf.Timing(body); t.Trust == history.Measured {
+					l.AgeAtLeast, l.AgeGuessed = false, store.TooBlurred(t.Blur, l.Age)
+				}
+			}
+			all = append(all, l)
+		}
+	}
+	return all
+}
+
+func (n *Node) listedDisplaced(now time.Duration, b holding.Displaced) Listed {
+	l := n.listed(b.Index)
+	l.Version, l.Held, l.Age = b.Version, b.Version, max(now-b.At, 0)
+	l.Caveats = n.caveats(b.Index, b.Version, b.At)
+	l.Bytes, l.Deleted, l.Type, l.Place = b.Size, b.Deleted, b.Type, b.Place
+	l.Conflict = b.Conflict
+	return l
 }

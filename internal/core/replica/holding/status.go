@@ -14,7 +14,7 @@ func (h *Holder) Status() Status {
 	var pending, single, missing, displaced int
 	for _, b := range slices.Concat(h.Shelf.Bodies(), h.Shelf.replaced) {
 		if h.Shelf.listed(b) && h.Shelf.Commit(b) != nil {
-			status.Displaced = append(status.Displaced, Displaced{b.Index, h.Shelf.Commit(b), h.Shelf.Timing(b).At, h.Shelf.isDisplaced(b) && h.Notices.States[h.idOf(b)] <= Kept})
+			status.Displaced = append(status.Displaced, h.describeDisplaced(b))
 		}
 		if h.Shelf.isDisplaced(b) && h.Shelf.listed(b) {
 			displaced++
@@ -50,4 +50,20 @@ func (h *Holder) Status() Status {
 		status.Risks = append(status.Risks, "A write was lately refused to leave the room for repairing a lost device. Delete items, or give the crew larger copy budgets.")
 	}
 	return status
+}
+
+// ToldDisplaced returns the displaced bodies here of which readers are told, and so none for which a proof of descent is still awaited.
+func (h *Holder) ToldDisplaced() (told []Displaced) {
+	for _, key := range slices.Sorted(maps.Keys(h.Notices.KeptOf)) {
+		for _, version := range h.Notices.KeptOf[key] {
+			if b := h.Shelf.Find(VersionID{key, version}); h.Shelf.isDisplaced(b) && h.Shelf.listed(b) && h.Shelf.Commit(b) != nil {
+				told = append(told, h.describeDisplaced(b))
+			}
+		}
+	}
+	return told
+}
+
+func (h *Holder) describeDisplaced(b store.Body) Displaced {
+	return Displaced{b.Index, h.Shelf.Commit(b), h.Shelf.Timing(b).At, h.Shelf.isDisplaced(b) && h.Notices.States[h.idOf(b)] <= Kept}
 }
