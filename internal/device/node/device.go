@@ -64,6 +64,7 @@ type Device struct {
 	staging  sync.Mutex // see Stage
 	inMemory bool
 	noRadio  bool
+	stopped  chan struct{} // closed when Run has returned
 
 	mu        sync.Mutex
 	core      *core.Node
@@ -105,7 +106,7 @@ func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, erro
 		return nil, err
 	}
 	d := &Device{
-		identity: config.Identity, dir: dir, folder: view(dir), skew: config.Skew, noRadio: config.NoRadio,
+		identity: config.Identity, dir: dir, folder: view(dir), skew: config.Skew, noRadio: config.NoRadio, stopped: make(chan struct{}),
 		reads: map[uint64]chan core.ReadResult{}, writes: map[uint64]chan core.WriteResult{}, settling: make(chan struct{}, 1),
 	}
 	d.hasty.FS, d.inMemory = d.folder, config.HeedsMemory && disk.InMemory(config.DataDir)
@@ -154,8 +155,9 @@ func (d *Device) Close() error {
 	return errors.Join(err, d.dir.Close())
 }
 
-// Run keeps the device on the air until ctx ends or the radio fails, and closes the radio.
+// Run keeps the device on the air until ctx ends or the radio fails, and closes the radio. A device runs only once.
 func (d *Device) Run(ctx context.Context, r radio.Radio) error {
+	defer close(d.stopped)
 	closeRadio := sync.OnceFunc(func() { r.Close() })
 	defer closeRadio()
 	defer context.AfterFunc(ctx, closeRadio)()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"example.com/cairn/internal/model/item"
 )
 
-// Read waits for the core's answer. It fails only if ctx ends first.
+// Read waits for the core's answer. It fails only if ctx ends or the device stops first.
 func (d *Device) Read(ctx context.Context, request core.ReadRequest) (core.ReadResult, error) {
 	result, err := await(ctx, d, d.reads, func(clock core.Clock, id uint64) { d.core.Read(clock, id, request) }, d.core.CancelRead)
 	if taken := result.Taken; taken != nil {
@@ -19,7 +20,7 @@ func (d *Device) Read(ctx context.Context, request core.ReadRequest) (core.ReadR
 	return result, err
 }
 
-// Write waits for the core's answer. It fails only if ctx ends first. A write that is not yet signed then never will be.
+// Write waits for the core's answer. It fails only if ctx ends or the device stops first. A write that is not yet signed then never will be.
 func (d *Device) Write(ctx context.Context, request core.WriteRequest) (core.WriteResult, error) {
 	request = d.withPlaceOver(request)
 	return await(ctx, d, d.writes, func(clock core.Clock, id uint64) { d.core.Write(clock, id, request) }, func(id uint64) { d.core.CancelWrite(id) })
@@ -38,12 +39,13 @@ func await[R any](ctx context.Context, d *Device, waiting map[uint64]chan R, sta
 	case result := <-done:
 		return result, nil
 	case <-ctx.Done():
-		d.do(func(core.Clock) {
-			delete(waiting, id)
-			cancel(id)
-		})
-		return none, ctx.Err()
+	case <-d.stopped: // the core never steps again
 	}
+	d.do(func(core.Clock) {
+		delete(waiting, id)
+		cancel(id)
+	})
+	return none, cmp.Or(ctx.Err(), context.Canceled)
 }
 
 func answer[R any](waiting map[uint64]chan R, id uint64, result R) {
@@ -104,6 +106,11 @@ func (d *Device) Copies() (usedBytes int64, copies []core.Listed) {
 func (d *Device) Displaced(owner, name string, version item.Version) (s *item.Sealed, ok bool) {
 	d.do(func(core.Clock) { s, ok = d.core.Displaced(owner, name, version) })
 	return s, ok
+}
+
+// DisplacedHere lists those of such bodies that readers are told of.
+func (d *Device) DisplacedHere(wanted func(core.Listed) bool) []core.Listed {
+	return look(d, func(clock core.Clock) []core.Listed { return d.core.DisplacedHere(clock, wanted) })
 }
 
 // DiscardDisplaced removes such a body.
