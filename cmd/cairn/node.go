@@ -167,7 +167,9 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 		fmt.Fprintln(log, node.InMemoryRisk)
 	}
 	workers.Go(func() error { return device.Run(ctx, air) })
-	workers.Go(func() error { return api.New(device, queued, o.access).Serve(ctx, listener) })
+	server := api.New(device, queued, o.access)
+	workers.Go(func() error { return server.Serve(ctx, listener) })
+	workers.Go(func() error { server.RescueWords(ctx); return nil })
 	leaving, leave := context.WithCancel(ctx)
 	defer leave()
 	workers.Go(func() error { defer stop(); return serveTAK(leaving) })

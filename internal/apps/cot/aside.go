@@ -91,16 +91,25 @@ func (w Word) Aside(all []Word) (name, contentType string, isThere bool) {
 			return old.Name, "", true
 		}
 	}
+	moved := w.InFreeItem(all, func(Word) bool { return false }, nil)
+	w.home = moved.home
+	return moved.Name, w.typeElsewhere(all), false
+}
+
+// typeElsewhere is the type with which a word keeps its id in another item, and replaces what it did.
+func (w Word) typeElsewhere(all []Word) (contentType string) {
 	if !w.aware {
 		w.seen = w.idsOf(all, w.replaces, maxTypeBytes)
 	}
-	w = w.InFreeItem(all, func(Word) bool { return false }, nil)
 	for w.keepsID = true; ; w.seen = w.seen[:len(w.seen)-1] {
 		if contentType = w.stamped(schema.EventTypeAt(w.At)); w.whole {
 			contentType = w.Type()
 		}
+		if w.Revoked {
+			contentType += revokedMark
+		}
 		if len(contentType) <= maxTypeBytes || len(w.seen) == 0 {
-			return w.Name, contentType, false
+			return contentType
 		}
 	}
 }

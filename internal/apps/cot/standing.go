@@ -44,13 +44,20 @@ func OnMap(words []Word) []Word {
 
 // IsReplaced reports whether any of the words has replaced w.
 func IsReplaced(w Word, words []Word) bool {
-	return slices.ContainsFunc(words, func(other Word) bool { return other.replaces(w) })
+	return slices.ContainsFunc(words, func(other Word) bool { return other.replacesAnyCopy(w, words) })
 }
 
 // IsSettled reports whether w has been replaced for every client that it was for.
 func IsSettled(w Word, words []Word) bool {
 	return slices.ContainsFunc(words, func(other Word) bool {
-		return other.replaces(w) && (len(other.audience()) == 0 || other.reachesAllOf(w))
+		return other.replacesAnyCopy(w, words) && (len(other.audience()) == 0 || other.reachesAllOf(w))
+	})
+}
+
+// replacesAnyCopy takes the copies that several holders have rescued for one word. Only some of those may know its age.
+func (w Word) replacesAnyCopy(old Word, words []Word) bool {
+	return w.replaces(old) || old.keepsID && old.fate == stored && slices.ContainsFunc(words, func(twin Word) bool {
+		return twin.id == old.id && twin.home == old.home && twin.fate == stored && w.replaces(twin)
 	})
 }
 

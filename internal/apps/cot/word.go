@@ -32,9 +32,10 @@ const (
 )
 
 const (
-	codeBytes  = 5
-	latestMark = "+"
-	holderMark = "~"
+	codeBytes   = 5
+	latestMark  = "+"
+	holderMark  = "~"
+	revokedMark = ";r=1"
 
 	// maxTypeBytes is what the API allows an urgent item.
 	maxTypeBytes = 124
@@ -49,6 +50,7 @@ const (
 // Numbers are milliseconds in base 36. SAYS, HOME and CLIENT are codes, and SEEN is a run of them. A "+" after CLIENT marks that client's latest,
 // and a "~" before it one that is known only by its certificate. DATED, MADE and CAME count from TIME, and only a client that has reported itself has them.
 // Only a word that has been set aside, or a program's in a further item or a deletion, has ID.
+// One that has been rescued from a revoked key's item ends in ";r=1".
 // An item of an earlier release has only its time there. One that another program has written has what Stamp adds.
 type Word struct {
 	Owner, Name string
@@ -57,6 +59,7 @@ type Word struct {
 	Holds       time.Duration // a track's life
 	Waited      time.Duration // before it became an item
 	Says        string        // the code of its content
+	Revoked     bool          // it was first signed by a key that is revoked, which its present item does not show
 
 	id      string
 	version uint64
@@ -260,7 +263,7 @@ func number(text string) int64 {
 // Listed returns what the catalog or the outbox says of an item. A queued write has the version 0.
 func Listed(owner, name, contentType string, bytes int, version uint64) Word {
 	// A version that is signed again or restored, even as another device's, keeps its id.
-	w := Word{Owner: owner, Name: name, Kind: Marker, id: code(name, contentType, bytes), version: version}
+	w := Word{Owner: owner, Name: name, Kind: Marker, id: code(name, contentType, bytes), version: version, Revoked: strings.HasSuffix(contentType, revokedMark)}
 	media, params, _ := mime.ParseMediaType(contentType)
 	if media != schema.EventType || params["t"] == "" {
 		w.id = code(w.id, owner, version)

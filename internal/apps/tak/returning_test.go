@@ -10,7 +10,6 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/device/api/schema"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 // correctApart has a phone call markers SAFE at one device, and FALLEN at the other beyond a split.
@@ -252,7 +251,7 @@ func TestAnEmergencyThatALostDiskHasWrittenOverStands(t *testing.T) {
 	merge(0, s...)
 	crew := s[1].connect()
 	crew.hear("wrote over a word on", "sos")
-	eventually(knownbug.Always(t, 1701, "the emergency stands"), "the emergency stands", func() bool {
+	eventually(t, "the emergency stands", func() bool {
 		all := crew.about("sos")
 		return len(all) > 0 && remarksOf(all[len(all)-1]) == "TRAPPED"
 	})

@@ -119,11 +119,16 @@ func (s *Server) ageOfLast(name string) (time.Duration, history.Trust) {
 			return queued.Waited(s.device)
 		}
 	}
-	l, trust := s.device.Entry(s.device.Identity().Device, name), history.Measured
-	if l.AgeAtLeast {
-		trust = history.SetBack
-	} else if l.AgeGuessed {
-		trust = history.WallClock
+	l := s.device.Entry(s.device.Identity().Device, name)
+	return l.Age, trustOfAge(l)
+}
+
+func trustOfAge(l core.Listed) history.Trust {
+	switch {
+	case l.AgeAtLeast:
+		return history.SetBack
+	case l.AgeGuessed:
+		return history.WallClock
 	}
-	return l.Age, trust
+	return history.Measured
 }

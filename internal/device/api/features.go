@@ -74,7 +74,7 @@ func (s *Server) features(w http.ResponseWriter, r request) error {
 	if g.olderOK, err = r.option("older", "ok"); err != nil {
 		return err
 	}
-	g.Page = s.listAll(g.selected, "", func(l core.Listed) bool { return g.isNamed(l) && !s.isOverruled(l) })
+	g.Page = s.listStanding(g.selected, g.isNamed)
 	g.fetch(seemsLayer)
 	w.Header().Set("Content-Type", "application/geo+json")
 	out, separator := bufio.NewWriterSize(w, 64<<10), ""

@@ -20,13 +20,36 @@ type eventStanding struct {
 	ended     bool // it is no alarm: it ends its subject, or is overruled, and not by an emergency that lacks the urgent mark
 }
 
-func (s *Server) isOverruled(l core.Listed) bool { return s.standingOf(l).overruled }
+// listStanding is listAll without the overruled events. It takes a subject's items from the very listing that it judges them by.
+// Otherwise a word that came between the two would overrule the listed one, and the answer would have neither.
+func (s *Server) listStanding(selection core.Selection, wanted func(core.Listed) bool) core.Page {
+	page, isJudged := s.listAll(selection, "", wanted), map[string]bool{}
+	var standing []core.Listed
+	for _, first := range page.Items {
+		if subject := schema.EventForAll(first.Name); !isEvent(first) {
+			standing = append(standing, first)
+		} else if !isJudged[subject] {
+			isJudged[subject] = true
+			all := s.eventsBeside(subject)
+			for i, judged := range s.standingsOf(all) {
+				if l := all[i]; !judged.overruled && !l.Deleted && selection.Canonical().Covers(l.Owner, l.Name, l.Place) && wanted(l) {
+					standing = append(standing, l)
+				}
+			}
+		}
+	}
+	page.Items = standing
+	return page
+}
 
-// describeEvent marks a TAK event that another disagrees with, and returns how much older it is than its item.
+// describeEvent marks a TAK event that another disagrees with or that is a lost device's, and returns how much older it is than its item.
 func (s *Server) describeEvent(own map[string]any, l core.Listed) time.Duration {
 	standing := s.standingOf(l)
 	if standing.disputed {
 		own["cairn_disputed"] = true
+	}
+	if standing.Revoked {
+		own["cairn_revoked"] = true
 	}
 	return standing.Waited
 }
@@ -37,18 +60,28 @@ func (s *Server) standingOf(l core.Listed) (standing eventStanding) {
 		return standing
 	}
 	others := slices.DeleteFunc(s.eventsBeside(l.Name), func(other core.Listed) bool { return other.Owner == l.Owner && other.Name == l.Name })
-	words := each(append(others, l), func(l core.Listed) cot.Word { return s.wordOf(l, len(others) > 0) })
-	shown, own := cot.OnMap(words), words[len(others)]
-	isPlacedEnding := own.Kind == cot.Ending && l.Place.Known // as a program's is
-	standing = eventStanding{Word: own, disputed: len(shown) > 1 || l.Displaced != 0}
-	standing.overruled = isPlacedEnding || !slices.ContainsFunc(shown, own.Is) || own.HasLapsed(l.Age, l.AgeAtLeast)
-	standing.ended = (own.Kind == cot.Ending || standing.overruled) && l.Displaced == 0
-	for i, other := range others {
-		if words[i].Kind == cot.Emergency && !item.IsUrgent(other.Type) && slices.ContainsFunc(shown, words[i].Is) {
-			standing.ended = false
+	return s.standingsOf(append(others, l))[len(others)]
+}
+
+// standingsOf judges all the items of one subject.
+func (s *Server) standingsOf(all []core.Listed) (standings []eventStanding) {
+	words := each(all, func(l core.Listed) cot.Word { return s.wordOf(l, len(all) > 1) })
+	shown, quietAlarm := cot.OnMap(words), map[int]bool{}
+	for i, l := range all {
+		if words[i].Kind == cot.Emergency && !item.IsUrgent(l.Type) && slices.ContainsFunc(shown, words[i].Is) {
+			quietAlarm[i] = true
 		}
 	}
-	return standing
+	for i, own := range words {
+		l := all[i]
+		isPlacedEnding := own.Kind == cot.Ending && l.Place.Known // as a program's is
+		standing := eventStanding{Word: own, disputed: len(shown) > 1 || l.Displaced != 0}
+		standing.overruled = isPlacedEnding || !slices.ContainsFunc(shown, own.Is) || own.HasLapsed(l.Age, l.AgeAtLeast)
+		hasNoOtherAlarm := len(quietAlarm) == 0 || len(quietAlarm) == 1 && quietAlarm[i]
+		standing.ended = (own.Kind == cot.Ending || standing.overruled) && l.Displaced == 0 && hasNoOtherAlarm
+		standings = append(standings, standing)
+	}
+	return standings
 }
 
 // eventsBeside lists the items that are named for the same subject, and the deletions that have kept their types.

@@ -53,6 +53,7 @@ type Device interface {
 	Changes(since core.Cursor, prefix, owner string, limit int) node.Changes
 	Copies() (usedBytes int64, copies []core.Listed)
 	Displaced(owner, name string, version item.Version) (*item.Sealed, bool)
+	DisplacedHere(wanted func(core.Listed) bool) []core.Listed
 	DiscardDisplaced(owner, name string, version item.Version) (found bool, err error)
 	Give(kind plan.Kind, s core.Selection, lasts time.Duration) (core.Plan, error)
 	Withdraw(plan.ID) error

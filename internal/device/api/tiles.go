@@ -31,7 +31,7 @@ func (s *Server) layers(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
-	all := s.listAll(selection, "", func(l core.Listed) bool { return seemsLayer(l) && !s.isOverruled(l) })
+	all := s.listStanding(selection, seemsLayer)
 	return writeJSON(w, http.StatusOK, schema.Listing{Items: each(all.Items, s.threads().itemJSON), Unplaced: all.Unplaced, Behind: all.Behind, Cursor: formatCursor(all.Cursor)})
 }
 

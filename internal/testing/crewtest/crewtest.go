@@ -104,6 +104,7 @@ func (d *Device) Start() {
 	var workers errgroup.Group
 	workers.Go(func() error { return device.Run(ctx, air) })
 	workers.Go(func() error { return server.Serve(ctx, listener) })
+	workers.Go(func() error { server.RescueWords(ctx); return nil })
 	workers.Go(func() error { queued.Drain(ctx, device); return nil })
 	d.stop = sync.OnceValue(func() error {
 		cancel()
