@@ -27,7 +27,7 @@ The memory of earlier connections only served words that had waited, and those a
 | --- | --- |
 | A plain dispute | An item for each update, a chat message to every phone for each, and no way to delete a marker |
 | Keep the last 8 | A warning from another script is gone 8 updates later |
-| Keep 8, and drop the one whose text is most like the new, numbers aside | Chosen. A feed pushes out its own words. It is a guess, but only about which to drop once one has to go. A ninth differing word does erase one |
+| Keep 8, and drop the one whose text is most like the new, numbers aside | Chosen. A feed pushes out its own words. It is a guess, but only about which to drop once one has to go. A ninth differing word did erase one, until [1640](bugs/1640-needless-tak-disputes.md#a-feeds-ninth-word) |
 | Let its cancellation end an emergency | It may be another script's. A sensor has to report itself for that |
 
 Its deletion does take a marker off the phones, while the chat message and the page's map keep the marker.

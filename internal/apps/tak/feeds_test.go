@@ -83,3 +83,35 @@ func TestAnUnnamedScriptTakesAMarkerOffThePhonesButEndsNoEmergency(t *testing.T)
 	s[1].draws("road")
 	s[1].draws("sos")
 }
+
+// Bug 1640.
+func TestNoTextOfAnUnnamedScriptGivesWayAndOneTooManyIsRefusedAloud(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	crew := s[1].connectAs("Crew")
+	var texts []string
+	for n := range maxFeedTexts {
+		texts = append(texts, fmt.Sprintf("WORD%c%c", 'A'+n/26, 'A'+n%26))
+		if s[0].sayOnce(marker("house", texts[n], time.Now())); n == 1 {
+			crew.hear(texts...) // so the next such notice is not due for long
+		}
+	}
+	merge(0, s...)
+	if s[1].draws("house", texts...); t.Failed() {
+		return
+	}
+	crew.hear(`"house" may be outdated`, `"ada" refuses`)
+
+	script := s[0].connect()
+	script.send(marker("house", "GAS", time.Now().Add(-time.Second))) // so it has been sent nothing by then
+	script.hear(`"house" was not shared`, "Report yourself")
+	s[0].sayOnce(emergency("house", "FIRE", time.Now()))
+	merge(0, s...)
+	s[1].draws("house", append([]string{"FIRE"}, texts...)...)
+
+	crew.hear("FIRE", texts[0])
+	crew.settle()
+	crew.say(s, marker("house", "OUT", time.Now()))
+	s[0].sayOnce(marker("house", "GAS", time.Now()))
+	merge(0, s...)
+	s[1].draws("house", "GAS", "OUT")
+}

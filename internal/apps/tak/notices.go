@@ -95,13 +95,16 @@ func noticeOf(v view, clients clock) (_ event, needed bool) {
 			when = ", once all words have come"
 		}
 		text = fmt.Sprintf("Crews disagree about %.80q, and neither had seen the other's word. Shown: %s. Also said: %s. Edit or delete it to settle this%s.", name, words[0], strings.Join(words[1:], "; "), when)
+		if device := v.fullFeed(); device != "" {
+			text = fmt.Sprintf("%.80q may be outdated: the device %q refuses new texts on it from programs that do not report themselves, until this is settled. %s", name, device, text)
+		}
 		if clients.known && clients.ahead.Abs() > clockSlack {
 			text += fmt.Sprintf(" Your clock and this device's differ by %v. Until they agree, your words replace nobody else's.", clients.ahead.Abs().Round(time.Second))
 		}
 	case !first.isHere() && first.word.Kind == cot.Emergency:
 		text = fmt.Sprintf("There is an emergency, %.80q, at the device %q. Its latest details have not come yet.", name, first.word.Owner)
 	}
-	// Only its holders have such a word, so it cannot be shown.
+	// Such a word is among the others only once a holder has rescued it, and that may be out of reach.
 	for _, r := range slices.SortedFunc(slices.Values(v.all), func(a, b record) int { return cmp.Compare(a.displaced, b.displaced) }) {
 		if r.displaced != 0 {
 			id = fmt.Sprint(id, r.displaced)

@@ -2,6 +2,7 @@ package tak
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -56,6 +57,9 @@ func (s *Server) shareDraft(ctx context.Context, c *session, d draft) error {
 	// Its writer gets a new date back, since it would take an event that has crossed it for the later.
 	note := func() { c.has(next, d.isRedated && d.repeated == nil) }
 	switch {
+	case d.refusal != nil: // a script has hung up before it can be told
+		s.report(ctx, fmt.Errorf("%.2000q is refused: %w", next.Bytes(), d.refusal))
+		return d.refusal
 	case word.Kind == cot.Track && !next.isCard && (!d.isFirst || word.Holds < cot.StandsFor):
 		s.tracks.join(next, maxWaitingTracks)
 		s.repeats.leave(word.Name)
@@ -83,6 +87,7 @@ type draft struct {
 	further   []*entry // the same in further items, which name the words that its own type has no room for
 	isRedated bool
 	isFirst   bool // of its subject
+	refusal   error
 }
 
 // draftOf makes a word that replaces only what its writer knew of, by naming it or by taking its item.
@@ -104,7 +109,10 @@ func (s *Server) draftOf(c *session, e event, came time.Time, taken []string) (d
 		return old.AddsNothingTo(word) || slices.ContainsFunc(had, old.Is) || cot.IsReplaced(old, had) || cot.IsSettled(old, words)
 	}
 	isFresh := isTimely(word.At, came)
-	had = append(had, all.beyondRoom(e, word, knew)...)
+	givesWay, err := all.makeRoom(e, word, knew)
+	if had = append(had, givesWay...); err != nil {
+		return draft{entry: entryOf(e, word, 0), refusal: err}
+	}
 
 	// Clients go by the time, whatever the clocks say, and so does a word that names none. A feed's new word goes ahead of those that stay.
 	at, below := e.Moment("time"), slices.DeleteFunc(slices.Clone(all), func(r record) bool {

@@ -34,6 +34,7 @@ type shown struct {
 	troubled time.Time // since when it has been outdated or disputed
 	told     string    // the uid of the notice of that
 	toldAt   time.Time
+	toldFull string // the device that it named as refusing a feed
 }
 
 // follow sends all that is for this client, and then what changes.
@@ -128,8 +129,9 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 	if isSent && !isOffer {
 		events = out.Bytes()
 	}
-	if isTroubled && lasts && was.told != trouble.Get("uid") && (!v.isOfOneFeed() || time.Since(was.toldAt) >= feedNoticeEvery) {
+	if isTroubled && lasts && was.told != trouble.Get("uid") && (!v.isOfOneFeed() || was.toldFull != v.fullFeed() || time.Since(was.toldAt) >= feedNoticeEvery) {
 		was.told, was.toldAt, events = trouble.Get("uid"), time.Now(), append(events, clock.told(trouble).Bytes()...)
+		was.toldFull = v.fullFeed()
 	}
 	isTold := isTroubled && was.told == trouble.Get("uid")
 	if key.picture == c.server.shared { // ahead of the sending, which the client may answer at once
