@@ -6,4 +6,6 @@
 
 **Cause.** A browser keeps each address's floors apart. [155](155-documents-disagree.md) shows that no page can tell this reader from a new one, and lists the options. One host name for all devices would share the floors, but needs a name service on each phone's network, which Cairn does not run. It was not tried.
 
+**Why no rule ends it.** The cut-off device has never heard of the newer version, and the browser sends it and shows its page nothing of another address. So the only rule that never goes back is to show no item to any new reader on a device that may be cut off, which every device may be. The reader has to carry the floor, as the item's link does.
+
 **Test.** The end of `TestThePageNeverGoesBackAtAnotherDevicesAddress` in `internal/page` is marked.
