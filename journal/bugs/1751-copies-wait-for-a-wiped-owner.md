@@ -8,7 +8,7 @@
 An owner that is back on an empty disk is heard, so the others wait for it, and only guard their copies against eviction (`OwnerMayLack`).
 In the jam that owner got about 20 pins in 140 s, and its reads ended as `catching-up` throughout. The copies were in doubt, too, and such a copy is sent to nobody, not even to its owner.
 
-**Fix** (`holdForWiped`). A member pins each copy that its owner still lacks a minute after the loss of its disk, within a quarter of the budget. It asks nobody, and the pin is an extra, which seeks no second holder. A pin goes to its owner even in doubt, and the owner's audit releases it.
+**Fix** (`holdForWiped`). A member of the owner's group pins each copy that its owner still lacks a minute after the loss of its disk, within a quarter of the budget. It asks nobody, and the pin is an extra, which seeks no second holder. A pin goes to its owner even in doubt, and the owner's audit releases it.
 
 | Option | Against |
 | --- | --- |
@@ -16,4 +16,4 @@ In the jam that owner got about 20 pins in 140 s, and its reads ended as `catchi
 | Adopt only outside a jam | It would pass the test, but by then the owner can fetch the version itself |
 | Pin at once | Most owners have their items back within the minute, so nearly all of those syncs would be needless |
 
-**Test.** `TestCopiesArePinnedOnceAllHoldersHaveLostTheirDisks` failed before. Its owner hears nothing for two minutes, in place of a jam.
+**Tests.** `TestCopiesArePinnedOnceAllHoldersHaveLostTheirDisks` failed before. Its owner hears nothing for two minutes, in place of a jam. `TestAWipedOwnerReleasesTheCopiesThatWerePinnedForIt` bounds the cost.

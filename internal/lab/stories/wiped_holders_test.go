@@ -35,6 +35,24 @@ func TestCopiesArePinnedOnceAllHoldersHaveLostTheirDisks(t *testing.T) {
 	s.EndTogether()
 }
 
+func TestAWipedOwnerReleasesTheCopiesThatWerePinnedForIt(t *testing.T) {
+	t.Parallel()
+	const devices = 8
+	sc := unwritten(crew(devices, 30_000))
+	s := begin(t, sc)
+	s.writeAll(sc, note)
+	for device := range devices {
+		s.Get(device, note)
+	}
+	s.RunFor(time.Minute)
+	s.Drop = func(frame medium.Delivery, to int) bool { return to == owner && frame.Purpose == "data" } // as if repairs had the air
+	s.loseDisks(owner)
+	s.Within(2*time.Minute, "every copy is pinned", func() bool { return len(s.pinnedOn(note)) == devices-1 })
+	s.Drop = nil
+	s.Within(6*time.Minute, "it has five holders at most", func() bool { return len(s.pinnedOn(note)) <= 5 })
+	s.EndTogether()
+}
+
 // Bug 1731. Full budgets have the room for a repair, and little for thirds.
 func TestAFullCrewOfThreeRepairsWhatASilentDeviceKept(t *testing.T) {
 	t.Parallel()
