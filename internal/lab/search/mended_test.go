@@ -35,6 +35,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{First: 65012572, Order: true},               // or put back
 		{First: 91001824, Wide: true},                // or crashes: bug 1675
 		{First: 92001051, Wide: true},                // bugs 1676 and 1677
+		{First: 93009242, Wide: true},                // bug 1800
 		{First: 74200841, Wide: true, Holders: true}, // bug 1506
 	} {
 		s.Seeds = 1

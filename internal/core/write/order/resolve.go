@@ -132,6 +132,8 @@ func followsExport(lower, higher Saved) bool {
 // clocks too, so they give way where the ages and a second sign both speak against them. It stays a conflict.
 func outranks(run Run, lower, higher Saved) bool {
 	written := higher.At + higher.Restore.Age
+	// The ages put the lower one later, and differ from the numbers by more than an age may be out.
+	misnumbered := lower.At-written > max(lag-clockBetween(lower.Version, higher.Version), 0)
 	saidFirst := lower.Ticket != nil && lower.Ticket.Kind == Unchecked // a right clock would have put it on top
 	switch {
 	case lower.Revoked && !higher.Revoked:
@@ -143,7 +145,7 @@ func outranks(run Run, lower, higher Saved) bool {
 		seemsFirst := h.Kind == Guessed && h.Run == l.Run && l.Kind == First && higher.Trust >= history.WallClock && written+lag < l.Earliest
 		return (metFirst || sentFirst || seemsFirst) && lower.At > written && !higher.Again && !lower.IsRestored() && !higher.IsRestored()
 	case isMeasured(lower) && isMeasured(higher):
-		return lower.At > written && !higher.Again
+		return misnumbered && !higher.Again
 	case lower.Ticket != nil && lower.Ticket.IsNewIn(run) && higher.Trust != history.Measured: // a bent age is likelier than a twin
 		return true
 	case onlyRestores(lower):
@@ -159,9 +161,7 @@ func outranks(run Run, lower, higher Saved) bool {
 	if lower.Ticket != nil {
 		return !higher.Again && (lower.At+lower.Restore.Age > written || higher.Trust == history.SetBack && !higher.IsRestored()) // an export's age may be a lower bound by itself
 	}
-	// The owner's clock has had no part in these ages. They show it wrong if they differ from its numbers by more than an age may be out.
-	byAges, byNumbers := lower.At-written, -clockBetween(lower.Version, higher.Version)
-	return higher.Ticket == nil && !higher.Again && min(lower.Trust, higher.Trust) >= history.WallClock && byAges > max(byNumbers+lag, 0)
+	return higher.Ticket == nil && !higher.Again && min(lower.Trust, higher.Trust) >= history.WallClock && misnumbered // the owner's clock has had no part in these
 }
 
 // sawContent reports whether a version descends from the one that another restores.

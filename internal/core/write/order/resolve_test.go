@@ -107,7 +107,7 @@ func TestAgesRankTwoWritesWhoseTicketsProveNothing(t *testing.T) {
 	}
 }
 
-// Bug 1677. Both backups have restarted, and the owner has lost its disk once more.
+// Bugs 1677 and 1800. The owner has lost the disks that signed both.
 func TestAgesUnderTwoSecondsApartOutrankOnlyNumbersThatTheyShowWrong(t *testing.T) {
 	const second, clock = 1 << item.VersionRandomBits, 1_800_000_000 << item.VersionRandomBits
 	for _, c := range []struct {
@@ -121,9 +121,11 @@ func TestAgesUnderTwoSecondsApartOutrankOnlyNumbersThatTheyShowWrong(t *testing.
 		{second, time.Second, false}, // the clock may be right, and the ages 2 s out
 		{2, 2100 * time.Millisecond, true},
 	} {
-		lower, higher := written(clock-c.numberedEarlier, time.Minute+c.agedLater, history.WallClock), written(clock, time.Minute, history.WallClock)
-		if r := resolve(lower, higher); r.Again != c.again || len(r.Earlier) > 0 {
-			t.Errorf("%+v: the ruling is %+v", c, r)
+		for _, trust := range []history.Trust{history.WallClock, history.Measured} {
+			lower, higher := written(clock-c.numberedEarlier, time.Minute+c.agedLater, trust), written(clock, time.Minute, trust)
+			if r := resolve(lower, higher); r.Again != c.again || len(r.Earlier) > 0 {
+				t.Errorf("%+v, trust %d: the ruling is %+v", c, trust, r)
+			}
 		}
 	}
 }
