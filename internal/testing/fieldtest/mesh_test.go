@@ -167,3 +167,31 @@ func TestTheRateOfASlowMeshIsFoundAndBlamed(t *testing.T) {
 	}
 	bob.reads("ada/map", body)
 }
+
+func TestCrewsThatHadTheSameIPv4AddressesConverge(t *testing.T) {
+	t.Parallel()
+	f := newField(t)
+	west, east := []string{"ada", "bob", "cyd"}, []string{"dee", "eli", "fay"}
+	f.route(west, east)
+	var devices []*device
+	for i, name := range slices.Concat(west, east) {
+		d := f.enroll(name, "flood")
+		d.radio = []string{"--mesh", "radio0"}
+		d.run("ip", "-n", d.namespace, "address", "add", fmt.Sprintf("10.9.0.%d/24", 1+i%len(west)), "dev", "radio0")
+		d.startNode()
+		devices = append(devices, d)
+	}
+	ada, dee := devices[0], devices[len(west)]
+	ada.saves("hazard", "gas")
+	dee.saves("hazard", "water")
+
+	f.route(slices.Concat(west, east))
+	met := time.Now()
+	for _, d := range devices {
+		d.reads("ada/hazard", "gas")
+		d.reads("dee/hazard", "water")
+	}
+	if took := time.Since(met); took > time.Minute {
+		t.Errorf("the crews converged after %v", took)
+	}
+}

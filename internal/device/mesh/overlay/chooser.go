@@ -77,14 +77,14 @@ func (o *Overlay) hearReport(m *message) {
 	if m.from.Address == o.self.Address {
 		return // it would take this device's place
 	} else if !o.chooses() {
-		o.tell(m.from, m.stamp, message{kind: welcome}) // which names the one that this device has found
+		o.reply(talk, m, message{kind: welcome}) // which names the one that this device has found
 	} else if f := o.enter(m.from, m.stamp, m.card); f != nil {
 		o.remember(m.from)
 		answer, all := f.seating, o.choosing.seated
 		for range min(maxOthers, len(all)) {
 			answer.others, f.told = append(answer.others, all[f.told%len(all)]), f.told+1
 		}
-		o.tell(f.contact, f.stamp, answer)
+		o.reply(talk, m, answer)
 	}
 }
 
@@ -120,7 +120,9 @@ func (o *Overlay) choose() {
 		if s := &f.seating; f.id == o.self.id {
 			o.sit(s.cell, s.mates, s.ties)
 		} else if s.cell != was.cell || !slices.Equal(s.mates, was.mates) || !slices.Equal(s.ties, was.ties) {
-			o.tell(f.contact, f.stamp, *s)
+			unasked := *s
+			unasked.echo = f.stamp
+			o.send(talk, o.toward(f.Address, o.ways[f.Address].ipv6), unasked)
 		}
 	}
 }

@@ -31,6 +31,9 @@ const (
 
 func (k kind) isHint() bool { return k == announce || k == knock }
 
+// sentToIPv6 is a flag in the byte after a message, which is left out if it has none.
+const sentToIPv6 = 1
+
 const (
 	maxCrew   = 64 // as in the core
 	maxOthers = 8
@@ -46,6 +49,7 @@ type message struct {
 	kind          kind
 	from, chooser contact
 	stamp, echo   uint64 // the sender's clock, and the last that it has had of the receiver's
+	ipv6          bool   // it was sent to that family
 
 	check       uint32      // of a hint: which key the sender has
 	heard       uint32      // of an answer: frames from the receiver
@@ -101,6 +105,9 @@ func (m *message) encode() []byte {
 		appendList(&w, m.ties, contact.append)
 		appendList(&w, m.others, contact.append)
 	}
+	if m.ipv6 {
+		w.Byte(sentToIPv6)
+	}
 	return w
 }
 
@@ -120,6 +127,7 @@ func decode(bytes []byte) (m message, ok bool) {
 		m.cell, m.mates, m.ties = uint32(r.Fixed(4)), readList(&r, choice.MaxMates, readContact), readList(&r, choice.MaxTies, readContact)
 		m.others = readList(&r, maxOthers, readContact)
 	}
+	m.ipv6 = r.More() && r.Byte()&sentToIPv6 != 0
 	return m, r.OK()
 }
 

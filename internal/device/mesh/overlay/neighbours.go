@@ -100,14 +100,14 @@ func (o *Overlay) reviewNeighbours() {
 
 func (o *Overlay) probe(n *neighbour) {
 	if o.pace.Probe(o.now, n.path) {
-		o.send(Lane(n.id), o.self.Toward(n.Address), message{kind: probe})
+		o.ask(Lane(n.id), n.Address, message{kind: probe})
 	}
 }
 
 // hearProbe answers only a neighbour, so an answer also says that both ends agree.
 func (o *Overlay) hearProbe(m *message) {
 	if n := o.neighbour(m.from.id); n != nil {
-		o.send(Lane(n.id), o.self.Toward(n.Address), message{kind: answer, echo: m.stamp, heard: n.heard})
+		o.reply(Lane(n.id), m, message{kind: answer, heard: n.heard})
 	}
 }
 
@@ -131,9 +131,7 @@ func (o *Overlay) Broadcast(now time.Duration, frame []byte) (bitsPerSecond int)
 	// A short queue drops the last copies, and those must not always be for the same neighbours.
 	o.config.Rand.Shuffle(len(o.neighbours), func(i, j int) { o.neighbours[i], o.neighbours[j] = o.neighbours[j], o.neighbours[i] })
 	for _, n := range o.neighbours {
-		if to := o.self.Toward(n.Address); to.IsValid() && o.pace.Admit(n.path, len(frame)) {
-			o.config.Send(Lane(n.id), to, frame)
-		}
+		o.sendFrame(n, frame)
 	}
 	return o.pace.Pace(o.now)
 }

@@ -24,6 +24,7 @@ type network struct {
 	delay       time.Duration
 	noMulticast bool
 	reaches     func(a, b *device) bool
+	answersAt   func(from *device, to netip.Addr) []*device // who gets a packet for an IPv4 address, if not its numbered device
 
 	multicasts int
 	tap        func(from *device, to netip.Addr, packet []byte)
@@ -78,6 +79,8 @@ func (n *network) carry(from *device, to netip.Addr, packet []byte) {
 		if n.multicasts++; n.noMulticast {
 			return
 		}
+	} else if to.Is4() && n.answersAt != nil {
+		hearers, loss = n.answersAt(from, to), loss/5
 	} else if b := to.As16(); int(b[14])<<8|int(b[15]) < len(n.devices) {
 		hearers, loss = n.devices[int(b[14])<<8|int(b[15]):][:1], loss/5
 	} else {

@@ -90,6 +90,7 @@ type Overlay struct {
 	announceAt    time.Duration
 	announcements int
 	knocked       map[netip.Addr]time.Duration
+	ways          map[discovery.Address]way
 	rivals        map[choice.ID]rival
 	remembered    []memory
 	droppedAt     time.Duration
@@ -114,7 +115,7 @@ func New(c Config, now time.Duration) *Overlay {
 		config: c, now: now, offset: c.Rand.Uint64(), pace: pace.New(c.Ceiling), droppedAt: now - freshFor,
 		self: contact{id: choice.IDOf(c.Device, c.Rand.Uint32()|2)}, standing: Standing{Key: c.FirstKey},
 		first: discovery.NewSeal(c.FirstKey, purpose+" hints"), present: discovery.NewSeal(c.FirstKey, purpose),
-		knocked: map[netip.Addr]time.Duration{}, rivals: map[choice.ID]rival{},
+		knocked: map[netip.Addr]time.Duration{}, ways: map[discovery.Address]way{}, rivals: map[choice.ID]rival{},
 	}
 	o.seat.Cell = uint32(c.Device) | 1
 	o.standAlone()
@@ -152,7 +153,7 @@ func (o *Overlay) Step(now time.Duration, s Standing) {
 		o.choose()
 	} else if now >= f.reportAt {
 		f.reportAt = now + repeatEvery
-		o.tell(f.chooser, f.stamp, message{kind: report, card: o.card()})
+		o.ask(talk, f.chooser.Address, message{kind: report, echo: f.stamp, card: o.card()})
 	}
 	if now >= o.announceAt {
 		o.announceAt = now + announceEvery
@@ -161,6 +162,7 @@ func (o *Overlay) Step(now time.Duration, s Standing) {
 }
 
 func (o *Overlay) forget() {
+	o.forgetWays()
 	maps.DeleteFunc(o.knocked, func(_ netip.Addr, at time.Duration) bool { return o.now >= at+knockEvery })
 	maps.DeleteFunc(o.rivals, func(_ choice.ID, r rival) bool { return o.now > r.heardAt+freshFor })
 }
@@ -177,7 +179,7 @@ func (o *Overlay) send(lane Lane, to netip.Addr, m message) {
 	if !to.IsValid() {
 		return
 	}
-	m.from, m.chooser, m.stamp, m.check = o.self, o.following.chooser, uint64(o.now)+o.offset, o.present.Check
+	m.from, m.chooser, m.stamp, m.check, m.ipv6 = o.self, o.following.chooser, uint64(o.now)+o.offset, o.present.Check, to.Is6()
 	if !o.chooses() && o.now > o.following.answeredAt+2*reportEvery {
 		m.chooser = o.self // word of a chooser that has gone would have everybody knock there
 	}
@@ -186,11 +188,6 @@ func (o *Overlay) send(lane Lane, to netip.Addr, m message) {
 		seal = o.first
 	}
 	o.config.Send(lane, to, seal.Close(m.encode()))
-}
-
-func (o *Overlay) tell(to contact, echo uint64, m message) {
-	m.echo = echo
-	o.send(talk, o.self.Toward(to.Address), m)
 }
 
 // Hear takes an envelope.
@@ -215,10 +212,11 @@ func (o *Overlay) Hear(now time.Duration, packet []byte) {
 	case m.kind == announce:
 		o.hearAnnouncer(&m)
 	case m.kind == knock:
-		o.tell(m.from, m.stamp, message{kind: welcome})
+		o.reply(talk, &m, message{kind: welcome})
 	case m.kind == probe:
 		o.hearProbe(&m)
 	case age >= 0 && age <= freshFor:
+		o.noteWay(&m)
 		o.hearFresh(&m, age)
 	}
 	if o.prefers(m.chooser) {
@@ -257,7 +255,7 @@ func (o *Overlay) hearFresh(m *message, age time.Duration) {
 		o.hearAnswer(m, o.now-age)
 	case visit:
 		if o.entertain(m.from) {
-			o.tell(m.from, m.stamp, message{kind: host})
+			o.reply(talk, m, message{kind: host})
 		}
 	case host:
 		o.entertain(m.from)

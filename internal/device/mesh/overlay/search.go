@@ -56,7 +56,7 @@ func (o *Overlay) announce() {
 	}
 	for _, m := range o.remembered {
 		if o.now > m.at+goneAfter && (o.chooses() || o.config.Rand.IntN(len(o.remembered)) < followerKnocks) {
-			o.send(search, o.self.Toward(m.address), message{kind: knock})
+			o.ask(search, m.address, message{kind: knock})
 		}
 	}
 }
@@ -65,7 +65,7 @@ func (o *Overlay) knock(at contact) {
 	to := o.self.Toward(at.Address)
 	if _, lately := o.knocked[to]; !lately && len(o.knocked) < maxKnocks {
 		o.knocked[to] = o.now
-		o.send(talk, to, message{kind: knock})
+		o.ask(talk, at.Address, message{kind: knock})
 	}
 }
 
@@ -75,7 +75,7 @@ func (o *Overlay) hearAnnouncer(m *message) {
 	if m.chooser.id == o.following.chooser.id {
 		return
 	} else if m.chooser != m.from {
-		o.tell(m.from, m.stamp, message{kind: visit}) // it may be long before it is heard again
+		o.ask(talk, m.from.Address, message{kind: visit, echo: m.stamp}) // it may be long before it is heard again
 		return
 	}
 	if o.chooses() {
@@ -88,13 +88,13 @@ func (o *Overlay) hearAnnouncer(m *message) {
 		r.since = o.now
 	}
 	if o.rivals[m.from.id] = (rival{r.since, o.now}); o.now > r.since+rivalAfter {
-		o.tell(m.from, m.stamp, message{kind: visit})
+		o.ask(talk, m.from.Address, message{kind: visit, echo: m.stamp})
 	}
 }
 
 // hearOtherKey lets frames pass between two devices of which one lacks a revocation, so that their cores can hand it over.
 func (o *Overlay) hearOtherKey(m *message) {
 	if (m.kind == knock || o.chooses() || len(o.standing.Seeds) > 0) && o.entertain(m.from) && m.kind == knock {
-		o.tell(m.from, 0, message{kind: announce})
+		o.reply(talk, m, message{kind: announce})
 	}
 }
