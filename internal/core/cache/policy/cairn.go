@@ -3,7 +3,6 @@ package policy
 import (
 	"time"
 
-	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -58,7 +57,7 @@ func (c cairn) Hold(i store.Index) float32 {
 	bytes := c.Bytes(i)
 	rank := c.rate(i) / bytes
 	byAir := max(1-8*bytes/(dearSeconds*float32(c.BitsPerSecond)), 0)
-	if !c.steward(c.Catalog.Entry(i).Key) {
+	if !c.InShare(i) {
 		return rank * (1 - byAir*stewardTrust)
 	}
 	// When the group's interest turns to an item of any size, one copy at hand saves fetching it from others.
@@ -95,17 +94,6 @@ func (v *View) ReadsElsewhere(i store.Index, member bool) float32 {
 		rate = strangerLikeness*rate + (1-strangerLikeness)*v.Demand.CommonRate(int(i))
 	}
 	return rate * nearHorizon
-}
-
-// steward reports whether this device wins the item by rendezvous hashing.
-func (c cairn) steward(key item.Key) bool {
-	mine := item.Rendezvous(key, c.Self)
-	for _, member := range c.Members {
-		if item.Rendezvous(key, member) > mine {
-			return false
-		}
-	}
-	return true
 }
 
 // ungrouped is cairn without its groups, to show what they are worth.
