@@ -11,6 +11,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	longtest.Slow(t)
 	for _, s := range []Search{
 		{First: 52202551, Order: true},               // bug 1331
+		{First: 93009487, Wide: true},                // bug 1802
 		{First: 53008800, Wide: true},                // bug 1332
 		{First: 711, Wide: true},                     // a base stood for a write that a crash took before its receipt was synced
 		{First: 91700171, Order: true},               // a plain deletion passes a queued write whose base is outdated

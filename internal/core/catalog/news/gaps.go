@@ -91,7 +91,8 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 		return true
 	}
 	// One that is filling an empty catalog has only what its neighbours have, and quotes their states if that takes long.
-	if theirs.copied && theirs.mass < n.order.mass {
+	// A start cannot wait for that, and the neighbours may be others than its own.
+	if theirs.copied && theirs.mass < n.order.mass && n.start.level {
 		if line := n.lifelines[from]; line != nil {
 			line.copyingAt = min(line.copyingAt, now)
 		}
