@@ -24,5 +24,6 @@ The first fix took more than three who left together for alive. That was a guess
 We built that, by giving such copies the whole budget. But a device that had left a living party, and read 32 notes elsewhere ten times, kept 2 of them where it keeps 18. It is not in.
 
 **Cost.** A note for each absent owner of something held. Members that are only away for over half an hour can have up to half of each mate's budget pinned until they are back. A copy that only one mate has is then sent once, as a repair.
+With this and the fixes of bugs 1731, 1750 and 1751, `waypoint --crews 4 --seconds 2700 --measure-from 900 --seed 17801` missed 2.96% where it had missed 2.91%. It saved 363 of 365 writes within 5 s, where it had saved all. That is one run each.
 
 **Tests.** All five cases of `TestLastCopiesOutlastThoseThatAreRead` failed before, as did `TestLastCopiesOfHoldersThatDieOutOfSightAreKept`. `TestAMemberThatComesBackFreesItsPins` and `TestACrewThatDrivesOffAtOnceHasNoCopyPinned` bound the cost. `TestLastCopiesOfAWholePartyThatDiesOutOfSightAreKept` failed until the guess went.
