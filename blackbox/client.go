@@ -154,7 +154,7 @@ func (c *client) write(x *Exchange, body []byte) {
 	}
 	answer, _ := c.send(x, "/v1/items/"+c.itemPath(x.Item)+query, header, body)
 	if x.saved() {
-		x.Version = headerNumber(x, answer, "Cairn-Version")
+		x.Version, x.Joining = headerNumber(x, answer, "Cairn-Version"), headerFlag(x, answer, "Cairn-Joining")
 	}
 	if x.saved() || x.unconfirmed() {
 		key := answer.Get("Idempotency-Key")

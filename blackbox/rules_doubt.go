@@ -20,7 +20,7 @@ func (c *checker) checkDoubt(x *Exchange) {
 
 // showsLevel reports whether only a process that has got level can have given an answer.
 func (c *checker) showsLevel(x *Exchange) bool {
-	return x.servedVersion() && x.NoFloor && !x.Joining || x.saved() && c.stories[x.Item].isFirstTry(x)
+	return !x.Joining && (x.servedVersion() && x.NoFloor || x.saved() && c.stories[x.Item].isFirstTry(x))
 }
 
 // checkDoubtedItems: a process that has got level doubts only what it must. That is never a read with older=ok,

@@ -31,7 +31,7 @@ func (n *Node) awaitsEchoes(w *waiter, i store.Index, known bool) bool {
 // fetchMeanwhile has the radio and the disk do their part for a read that is held, since none of its wait may be left afterwards.
 func (n *Node) fetchMeanwhile(w *waiter, i store.Index) {
 	switch {
-	case !n.news.Level() || n.doubts(i):
+	case !n.news.Backed(w.key) && (!n.news.Level() || n.doubts(i)):
 	case n.holdsCurrent(i) || n.store.Entry(i).Deleted:
 		if !w.flushedEarly {
 			w.flushedEarly = true

@@ -28,4 +28,15 @@ func (n lookedUp) FollowUps(i store.Index) []store.Index {
 
 func (n lookedUp) Holds(i store.Index) bool { return n.inventory.Holds(i) && !n.withholds(i) }
 
+// Checked has doubt judged anew, without waiting for the next tick.
+func (n lookedUp) Checked(i store.Index) {
+	if n.doubted[i] {
+		delete(n.doubted, i)
+		n.holdings.touch(i)
+	}
+	n.stir(n.store.Entry(i).Key)
+}
+
+func (n custodyHost) LevelIn(key item.Key) bool { return n.news.LevelToWrite(n.now, key) }
+
 func (n lookedUp) HeldBy(id item.DeviceID, i store.Index) { n.inventory.NoteHolder(id, i) }

@@ -16,7 +16,7 @@ func (n *Node) hearTwin(h wire.Header, messages []byte) {
 		case kind == wire.Notices:
 			n.news.HearNotices(n.now, n.now, n.self, &r)
 		default:
-			n.news.Hear(n.now, n.self, kind, &r)
+			n.news.Hear(n.now, n.self, m, &r)
 		}
 		if live && (m.TooNew() || r.TooNew()) {
 			n.hearTooNew(h)

@@ -220,7 +220,9 @@ func (s *Server) answerWrite(w http.ResponseWriter, r request, write core.WriteR
 	if result.Created && !write.Delete {
 		status = http.StatusCreated
 	}
-	describeVersion(w.Header(), owner, result.Version)
+	if describeVersion(w.Header(), owner, result.Version); result.Joining {
+		w.Header().Set(schema.HeaderJoining, "true")
+	}
 	return writeJSON(w, status, schema.Saved{Owner: owner, Name: write.Name, Version: uint64(result.Version), Conflict: result.Conflict})
 }
 

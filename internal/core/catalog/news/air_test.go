@@ -167,16 +167,20 @@ func (a *air) carry(from int, packed []byte) {
 			continue
 		}
 		d.Links.Heard(a.now, sender.self, sender.counter)
-		for kind, payload := range wire.Messages(packed) {
-			if !a.blocked(from, to, kind) {
-				d.hear(a.now, sender.self, kind, payload)
+		for m := range wire.AllMessages(packed) {
+			if !a.blocked(from, to, m.Kind) {
+				d.hearMessage(a.now, sender.self, m)
 			}
 		}
 	}
 }
 
 func (d *device) hear(now time.Duration, from item.DeviceID, kind wire.Kind, payload []byte) {
-	switch r := wire.NewReader(payload); kind {
+	d.hearMessage(now, from, wire.Message{Kind: kind, Payload: payload})
+}
+
+func (d *device) hearMessage(now time.Duration, from item.DeviceID, m wire.Message) {
+	switch r := wire.NewReader(m.Payload); m.Kind {
 	case wire.Beacon:
 		d.Links.ReadBeacon(now, from, &r)
 	case wire.Level:
@@ -186,7 +190,7 @@ func (d *device) hear(now time.Duration, from item.DeviceID, kind wire.Kind, pay
 	case wire.Pages:
 		d.HearPages(now, now, from, &r)
 	default:
-		d.Hear(now, from, kind, &r)
+		d.Hear(now, from, m, &r)
 	}
 }
 

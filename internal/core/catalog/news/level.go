@@ -39,6 +39,7 @@ type start struct {
 	vouched         bool            // the same
 	target          uint64          // the most mass heard while gathering
 	targetAt        time.Duration   // when a neighbour last had that much
+	echoerMass      uint64          // the most that an echoer has had
 	lostTarget      bool            // from then on only echoers set one
 	matched         uint64          // the most mass of a neighbour that this catalog includes, plus 1
 	matchedAt       time.Duration   // when that reached the target
@@ -58,7 +59,7 @@ func newStart(now time.Duration, random *rand.Rand) start {
 
 // Resume starts the levelling again, after the device has stood still for a while.
 func (n *News) Resume(now time.Duration) {
-	n.start, n.lookups.own = newStart(now, n.Rand), nil
+	n.start, n.lookups = newStart(now, n.Rand), lookups{}
 	clear(n.lifelines)
 	n.resumeOneWay(now)
 	for _, g := range n.gaps.list {
@@ -87,10 +88,12 @@ func (n *News) HearsNobody(now time.Duration) bool {
 	return now > s.heardAt+ListenFor || now > max(s.echoAt, s.at)+deafAfter
 }
 
-// hasGathered reports whether the greetings have found the neighbours, and the fullest catalog has yet to be matched.
+// hasGathered reports whether the greetings have found the neighbours, and the device has not got level with that.
+// One that has more than any echoer may be drowned, and is waited for as the whole levelling waits for it.
 // A new crew's devices would each wait for the others to catch up, though an empty disk has no old copy to be wary of.
 func (s *start) hasGathered(now time.Duration, empty bool) bool {
-	return s.gatherUntil != wire.Never && s.matched <= s.target && (now >= s.gatherUntil || empty && now-gatherFor >= s.joinedAt)
+	return now-deafAfter >= s.joinedAt ||
+		s.gatherUntil != wire.Never && s.matched <= s.target && s.echoerMass >= s.target && (now >= s.gatherUntil || empty && now-gatherFor >= s.joinedAt)
 }
 
 // lateBy returns how long the device has been among live neighbours without getting level.
@@ -112,7 +115,7 @@ func (n *News) stepStart(now time.Duration) {
 		n.Items.ForgoDisplaced(func(id item.DeviceID) bool { return n.mayBeOutOfReach(now, id) })
 	}
 	told := !n.Items.AwaitsDisplaced()
-	if s.matched > s.target && now >= s.gatherUntil && !n.awaitsOthers(now) && told {
+	if s.matched > s.target && now >= s.gatherUntil && !n.awaitsOthers(now) && told && !n.startsBehindStarts(now) {
 		n.becomeLevel(now)
 		return
 	}
@@ -132,7 +135,7 @@ func (n *News) stepStart(now time.Duration) {
 	w := n.writer()
 	w.Fixed(uint64(s.token), 4)
 	n.order.write(w, n.digestBytes(now))
-	n.Out.Add(wire.Hello, *w)
+	n.Out.AddWith(wire.Hello, *w, n.wayField(now))
 }
 
 func (n *News) becomeLevel(now time.Duration) {
@@ -269,6 +272,9 @@ func (n *News) heardState(now time.Duration, from item.DeviceID, theirs *state) 
 		// One that does not hear this device would hold it to a target that it can never ask for.
 		echoer := slices.Contains(s.echoers, from)
 		gathered := now < s.gatherUntil && (echoer || !s.lostTarget)
+		if echoer {
+			s.echoerMass = max(s.echoerMass, theirs.mass)
+		}
 		if theirs.mass >= s.target && (gathered || echoer) {
 			s.targetAt = now
 		}

@@ -7,30 +7,27 @@ import (
 
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
 	"example.com/cairn/internal/storage/store"
 )
 
-// A large catalog takes half a minute to bring level. Meanwhile a device gets level in each item that is read, by the
-// rules of the whole levelling: the neighbours that have echoed its greeting say which version they have. A question's token is
-// the greeting's plus the time since the start, so an answer shows how old it is.
+// A large catalog takes half a minute or more to bring level. Meanwhile a device gets level in each item that is read or written.
+// One neighbour, the checker, gives the version of a level device. The others that have echoed the greeting give theirs: see
+// awaited.go. A question's token is the greeting's plus the time since the start, so an answer shows how old it is.
 const (
 	// maxLookups is how many items are asked about at a time, or answered for. They fit one message.
-	maxLookups = 48
-	// Reads of more items than keptLookups wait their turn.
+	maxLookups = 32
+	// Lookups of more items than keptLookups wait their turn.
 	keptLookups = 512
-	// lookupLife is how long after its last read an item stays looked up.
+	// lookupLife is how long after its last use an item stays looked up.
 	lookupLife = 5 * time.Second
 	// confirmedFor is how long after the question a neighbour's word outweighs this device's doubt. It is about what an alarm takes over a hop.
 	confirmedFor = 2 * time.Second
 	tokenStep    = 100 * time.Millisecond
-)
-
-// What an answer says besides the version.
-const (
-	isSure      = 1 << iota // its sender is level, and would itself serve that version
-	isDisplaced             // readers must be told of a displaced version
-	isHeld
-	foundBits = iota
+	// After each patientAfter questions in vain, the next ones come more slowly.
+	patientAfter = 6
+	// crowdTellings is how often a crowd is told the checker's version. Each is another chance for an objection to cross.
+	crowdTellings = 3
 )
 
 // Items is what the rest of a device knows of its items, and a starting device must learn too.
@@ -49,51 +46,67 @@ type Items interface {
 	// Inventories cannot say so, since only an equal catalog can read them.
 	Holds(store.Index) bool
 	HeldBy(item.DeviceID, store.Index)
+	// Checked follows a change in what LevelIn or Confirmed say of an item.
+	Checked(store.Index)
 }
 
 // lookup is the levelling of one item.
 type lookup struct {
-	key         item.Key
-	usedAt, due time.Duration
-	sureAt      time.Duration // of the first sure answer, or wire.Never
-	answered    []item.DeviceID
-	highest     item.Version
-	displaced   bool
-	holders     []item.DeviceID // of the highest version
-	level       bool
-	confirmer   item.DeviceID
-	confirmedAt time.Duration
+	key               item.Key
+	usedAt, due       time.Duration
+	readAt, writtenAt time.Duration
+	tries             int // questions since a level device last answered as was needed
+	passedOn          []passedOn
+	tellings          int // of the checker's version to a crowd
+	toldAt            time.Duration
+
+	answered  []item.DeviceID
+	highest   item.Version
+	displaced bool
+	holders   []item.DeviceID // of the highest version
+	// When the first answer came that rests on a level device's word, and the first by one that would serve the item; or wire.Never.
+	firstBacked, firstSure time.Duration
+	// When the latest such answers were asked for. The second counts only those of a neighbour that may confirm.
+	backedAt, confirmedAt time.Duration
+
+	writable, readable bool // no doubt stops a write
 }
 
 // lookups are this device's, and those of its neighbours that it has yet to answer.
 type lookups struct {
-	own       []*lookup
-	sentAt    time.Duration
-	owed      []owedLookup
-	answerDue time.Duration
+	own        []*lookup
+	sentAt     time.Duration
+	checker    item.DeviceID // that last answered as was needed
+	neighbours map[item.DeviceID]*neighbour
+	awaited    awaited
+	owed       owedLookups
 }
 
-type owedLookup struct {
-	token uint32
-	key   item.Key
-	asked bool
-}
-
-// LevelIn reports whether this catalog has, since the start, been brought level with the neighbours' in one item. If not, it sees to that.
+// LevelIn reports whether this catalog has, since the start, been brought level with the neighbours' in an item that is read. If not, it sees to that.
 // An item that nobody has never is: only the whole catalog can tell whether another spelling is meant.
 func (n *News) LevelIn(now time.Duration, key item.Key) bool {
 	if n.start.level || n.awaitsFarEnds(now, nil) { // a link has no lookups
 		return n.Level()
 	}
-	l := n.lookups.find(key)
-	if l == nil {
-		l = &lookup{key: key, due: now, sureAt: wire.Never, confirmedAt: wire.LongAgo}
-		if len(n.lookups.own) < keptLookups {
-			n.lookups.own = append(n.lookups.own, l)
-		}
+	l := n.lookUp(now, key)
+	l.readAt = now
+	return l.readable
+}
+
+// LevelToWrite is LevelIn for an own item that is to be written, which may be new.
+func (n *News) LevelToWrite(now time.Duration, key item.Key) bool {
+	if n.start.level || n.awaitsFarEnds(now, nil) {
+		return n.Level()
 	}
-	l.usedAt = now
-	return l.level
+	l := n.lookUp(now, key)
+	l.writtenAt = now
+	return l.writable && n.hasFound(l) && !n.Items.AwaitsDisplaced()
+}
+
+// Backed reports whether this catalog has the version of an item that a level device has told. Others may yet tell a higher one.
+func (n *News) Backed(key item.Key) bool {
+	l := n.lookups.find(key)
+	return l != nil && l.firstSure != wire.Never && n.hasFound(l)
 }
 
 // Confirmed reports whether a device that is still levelling may serve an item in spite of its doubt: a neighbour
@@ -101,7 +114,19 @@ func (n *News) LevelIn(now time.Duration, key item.Key) bool {
 func (n *News) Confirmed(now time.Duration, i store.Index) bool {
 	e := n.Store.Entry(i)
 	l := n.lookups.find(e.Key)
-	return l != nil && l.level && now < l.confirmedAt+confirmedFor && e.Version >= l.highest && !n.mayBeBeyondAsking(e.OwnerID, 0)
+	return l != nil && l.readable && now < l.confirmedAt+confirmedFor && e.Version >= l.highest && !n.mayBeBeyondAsking(e.OwnerID, 0)
+}
+
+func (n *News) lookUp(now time.Duration, key item.Key) *lookup {
+	l := n.lookups.find(key)
+	if l == nil {
+		l = &lookup{key: key, due: now, readAt: wire.LongAgo, writtenAt: wire.LongAgo, firstBacked: wire.Never, firstSure: wire.Never, backedAt: wire.LongAgo, confirmedAt: wire.LongAgo}
+		if len(n.lookups.own) < keptLookups {
+			n.lookups.own = append(n.lookups.own, l)
+		}
+	}
+	l.usedAt = now
+	return l
 }
 
 func (ls *lookups) find(key item.Key) *lookup {
@@ -111,35 +136,103 @@ func (ls *lookups) find(key item.Key) *lookup {
 	return nil
 }
 
+// hearOfStart takes a Hello, Lookup or Found, and leaves any other message.
+func (n *News) hearOfStart(now time.Duration, from item.DeviceID, m wire.Message, r *wire.Reader) {
+	switch m.Kind {
+	case wire.Hello:
+		n.hearWay(now, from, m.Fields)
+		n.hearHello(now, from, r)
+	case wire.Lookup:
+		n.hearWay(now, from, m.Fields)
+		n.hearLookup(now, from, m.Fields, r)
+	case wire.Found:
+		n.hearWay(now, from, m.Fields)
+		n.hearFound(now, from, m.Fields, r)
+	}
+}
+
 // stepLookups asks and answers what is due, and returns when more will be.
 func (n *News) stepLookups(now time.Duration) time.Duration {
-	ls, due := &n.lookups, n.answerLookups(now)
-	ls.own = slices.DeleteFunc(ls.own, func(l *lookup) bool { return n.start.level || now > l.usedAt+lookupLife })
-	if len(ls.own) == 0 || !n.start.hasGathered(now, n.order.copied) {
-		return due
+	ls, due := &n.lookups, wire.Never
+	if n.start.level {
+		ls.own, ls.neighbours = nil, nil
 	}
-	var open []*lookup
+	ls.own = slices.DeleteFunc(ls.own, func(l *lookup) bool { return now > l.usedAt+lookupLife })
+	if len(ls.own) > 0 && n.start.hasGathered(now, n.order.copied) {
+		due = n.stepOwnLookups(now)
+	}
+	return min(due, n.answerLookups(now))
+}
+
+func (n *News) stepOwnLookups(now time.Duration) time.Duration {
+	var asks, tells []*lookup
+	ls, due := &n.lookups, wire.Never
 	for _, l := range ls.own {
-		l.level = l.level || n.isSettled(now, l)
 		n.passOnHolders(l)
-		lapsing := n.InDoubt() && now < l.usedAt+confirmedFor/2 && now > l.confirmedAt+confirmedFor/2
-		if (!l.level || lapsing) && len(open) < maxLookups {
-			if due = min(due, now+n.hop()); now >= l.due {
-				open = append(open, l)
-			}
+		if !n.isOpen(now, l) {
+			continue
+		}
+		n.settle(now, l)
+		n.answerPassedOn(now, l)
+		if due = now + n.hop()/2; len(asks)+len(tells) >= maxLookups-1 { // which leaves room for a second head
+			continue
+		}
+		if now >= l.due && n.lacksAnswer(now, l) {
+			asks = append(asks, l)
+		}
+		if n.awaitedNow(now).crowd && l.tellings < crowdTellings && max(l.readAt, l.writtenAt) > wire.LongAgo && n.hasFound(l) {
+			tells = append(tells, l)
 		}
 	}
-	if len(open) > 0 && now >= ls.sentAt+helloInterval && n.Air.MaySayAt(now, wire.OfStates) == now {
-		n.sendLookups(now, open)
+	if now >= ls.sentAt+max(helloInterval, n.round()/16) {
+		n.askAbout(now, asks)
+		n.tellCrowd(now, tells)
 	}
 	return due
 }
 
-// isSettled also leaves time for a notice from a neighbour that was not asked, but has a higher version.
-func (n *News) isSettled(now time.Duration, l *lookup) bool {
+// hasFound reports whether this catalog has all that a level device's answer has named.
+func (n *News) hasFound(l *lookup) bool {
 	i, mine := n.find(l.key)
-	return now-n.round()/4 >= l.sureAt && mine >= max(l.highest, 1) && (!l.displaced || n.Items.Displaced(i)) &&
-		!slices.ContainsFunc(n.start.echoers, func(id item.DeviceID) bool { return n.awaitsAnswer(now, l, id) })
+	return l.firstBacked != wire.Never && mine >= l.highest && (!l.displaced || mine > 0 && n.Items.Displaced(i))
+}
+
+// settle also leaves time for a notice from a neighbour that was not asked, but has a higher version.
+func (n *News) settle(now time.Duration, l *lookup) {
+	if l.readable || !n.hasFound(l) {
+		return
+	}
+	objected := now >= l.firstBacked+n.round()/4
+	if n.awaitedNow(now).crowd {
+		objected = l.tellings >= crowdTellings && now >= l.toldAt+4*n.hop()
+	}
+	l.writable = l.writable || objected && !n.awaitsAnswers(now, l.firstBacked, l)
+	if i, mine := n.find(l.key); l.writable && mine > 0 && l.firstSure != wire.Never {
+		l.readable = true
+		n.Items.Checked(i)
+	}
+}
+
+// isOpen reports whether anything still waits for a lookup.
+func (n *News) isOpen(now time.Duration, l *lookup) bool {
+	if len(l.passedOn) > 0 {
+		return true
+	}
+	if now < l.readAt+confirmedFor/2 {
+		return !l.readable || n.lapses(now, l) || n.Overlooked(now, l.key)
+	}
+	return now < l.writtenAt+lookupLife && (!l.writable || !n.hasFound(l))
+}
+
+func (n *News) lapses(now time.Duration, l *lookup) bool {
+	i, mine := n.find(l.key)
+	return now < l.readAt+confirmedFor/2 && mine > 0 && n.Doubts(n.Store.Entry(i).OwnerID) && now > l.confirmedAt+confirmedFor/2
+}
+
+// lacksAnswer is false while a lookup only waits for time to pass.
+func (n *News) lacksAnswer(now time.Duration, l *lookup) bool {
+	return !n.hasFound(l) || l.firstSure == wire.Never && l.readAt > wire.LongAgo || n.lapses(now, l) || len(n.unanswered(now, l)) > 0 ||
+		slices.ContainsFunc(l.passedOn, func(p passedOn) bool { return l.backedAt < p.heardAt })
 }
 
 func (n *News) followUps(key item.Key) []store.Index {
@@ -171,40 +264,62 @@ func (n *News) passOnHolders(l *lookup) {
 	}
 }
 
-func (n *News) awaitsAnswer(now time.Duration, l *lookup, echoer item.DeviceID) bool {
-	g := n.gaps.byPeer[echoer]
-	return g != nil && (l.sureAt == wire.Never || !slices.Contains(l.answered, echoer) && now < l.sureAt+n.awaitedFor(now, g))
-}
-
-func (n *News) asks(now time.Duration, l *lookup, echoer item.DeviceID) bool {
-	switch {
-	case !l.level:
-		return n.awaitsAnswer(now, l, echoer)
-	case now < l.confirmedAt+confirmedFor:
-		return echoer == l.confirmer
-	}
-	return n.gaps.byPeer[echoer] != nil && n.mayConfirm(now, echoer)
-}
-
 // mayConfirm reports whether a neighbour has been in this device's island since the greetings, or for the promised minute.
 func (n *News) mayConfirm(now time.Duration, id item.DeviceID) bool {
 	l := n.Links.Link(id)
 	return l != nil && !l.OneWay() && n.sound(l) && n.start.joinedAt != wire.Never && n.metAt(now, id) <= max(n.start.joinedAt+gatherFor, now-time.Minute)
 }
 
-func (n *News) sendLookups(now time.Duration, open []*lookup) {
-	asked := slices.DeleteFunc(slices.Clone(n.start.echoers), func(id item.DeviceID) bool {
-		return !slices.ContainsFunc(open, func(l *lookup) bool { return n.asks(now, l, id) })
-	})
+// askAbout asks a checker, and one of each group that it does not answer for.
+func (n *News) askAbout(now time.Duration, open []*lookup) {
+	// The token is rounded down, so a question that is passed on may have to wait for the next.
+	askedAt := now - (now-n.start.at)%tokenStep
+	open = slices.DeleteFunc(open, func(l *lookup) bool { return len(l.passedOn) > 0 && l.passedOn[0].heardAt > askedAt })
+	if len(open) == 0 {
+		return
+	}
+	asked := []item.DeviceID{n.chooseChecker(now, slices.ContainsFunc(open, func(l *lookup) bool { return l.tries > 1 }))}
+	if asked[0] == 0 {
+		return
+	}
+	for _, l := range open {
+		for _, group := range n.unanswered(now, l) {
+			if len(asked) < maxEchoes && !slices.ContainsFunc(asked, func(id item.DeviceID) bool { return n.answersFor(id, group) }) {
+				asked = append(asked, group[n.Rand.IntN(len(group))])
+			}
+		}
+		l.due, l.tries = now+4*n.hop()*time.Duration(1+min(l.tries/patientAfter, 3)), l.tries+1
+	}
+	fields := n.wayField(now)
+	if n.lookups.awaited.crowd {
+		fields = fields.With(tagOnlyAsked, "")
+	}
+	if now-deafAfter >= n.start.joinedAt {
+		fields = fields.With(tagHasWaited, "")
+	}
+	n.sendLookup(now, n.writeLookups(now, open, asked), fields)
+}
+
+// tellCrowd asks nobody, so only those with a higher version speak, and a holder.
+func (n *News) tellCrowd(now time.Duration, open []*lookup) {
+	if len(open) == 0 {
+		return
+	}
+	for _, l := range open {
+		l.tellings, l.toldAt = l.tellings+1, now
+	}
+	n.sendLookup(now, n.writeLookups(now, open, nil), n.wayField(now))
+}
+
+func (n *News) writeLookups(now time.Duration, open []*lookup, asked []item.DeviceID) *wire.Writer {
 	w := n.beginLookup(n.start.token+uint32((now-n.start.at)/tokenStep), asked...)
 	for _, l := range open {
 		_, mine := n.find(l.key)
 		w.Fixed(uint64(l.key), 8)
 		w.Uint(uint64(mine))
 		w.Uint(n.followUpsSum(l.key))
-		l.due = now + n.round()/4
 	}
-	n.sendLookup(now, w)
+	return w
 }
 
 func (n *News) beginLookup(token uint32, asked ...item.DeviceID) *wire.Writer {
@@ -217,99 +332,80 @@ func (n *News) beginLookup(token uint32, asked ...item.DeviceID) *wire.Writer {
 	return w
 }
 
-func (n *News) sendLookup(now time.Duration, w *wire.Writer) {
+func (n *News) sendLookup(now time.Duration, w *wire.Writer, fields field.List) {
 	n.lookups.sentAt = now
-	n.Out.Add(wire.Lookup, *w)
-	n.Air.Said(now, wire.OfStates, 1, len(*w))
+	n.Out.AddWith(wire.Lookup, *w, fields)
 }
 
-// hearLookup has every neighbour tell its higher versions, unless another does so first. Those that are asked answer besides, and so does one holder.
-func (n *News) hearLookup(now time.Duration, from item.DeviceID, r *wire.Reader) {
-	ls, token, asked, due := &n.lookups, uint32(r.Fixed(4)), false, now+n.turn(0, 0.125)
-	for range r.Uint(maxEchoes) {
-		asked = item.DeviceID(r.Fixed(4)) == n.self || asked
-	}
-	if asked && r.OK() && !r.More() {
-		n.oweEcho(token, due) // see AskForEcho
-	}
-	for r.More() {
-		owed := owedLookup{token, item.Key(r.Fixed(8)), asked}
-		theirs, theirFollowUps := item.Version(r.Uint(uint64(item.MaxVersion))), r.Uint(math.MaxUint64)
+func (n *News) hearFound(now time.Duration, from item.DeviceID, fields field.List, r *wire.Reader) {
+	mask, _ := fields.Value(tagBacked)
+	answersOwn := false
+	for at := 0; r.More(); at++ {
+		token, key, found := uint32(r.Fixed(4)), item.Key(r.Fixed(8)), r.Uint(uint64(item.MaxVersion+1)<<foundBits-1)
+		a := finding{from: from, version: item.Version(found >> foundBits), flags: found, followUps: r.Uint(math.MaxUint64)}
 		if !r.OK() {
 			return
 		}
-		i, mine := n.find(owed.key)
-		if mine > theirs {
-			n.flood.addAsked(i, due, from, false, true)
+		a.backed = found&isSure != 0 || at/8 < len(mask) && mask[at/8]>>(at%8)&1 != 0
+		if o := &n.lookups.owed; found&isHeld != 0 {
+			o.list = slices.DeleteFunc(o.list, func(owed owedLookup) bool { return owed == owedLookup{token: token, key: key} })
 		}
-		if n.followUpsSum(owed.key) != theirFollowUps {
-			for _, followUp := range n.followUps(owed.key) {
-				n.flood.addAsked(followUp, due, from, false, true)
-			}
+		if i, mine := n.find(key); a.backed && mine > a.version {
+			n.flood.addAsked(i, n.objectionDue(now), from, false, true)
 		}
-		if (asked || mine >= max(theirs, 1) && n.Items.Holds(i)) && len(ls.owed) < maxLookups && !slices.Contains(ls.owed, owed) {
-			if ls.owed = append(ls.owed, owed); len(ls.owed) == 1 {
-				ls.answerDue = due
+		a.askedAt = n.start.at + time.Duration(token-n.start.token)*tokenStep
+		if l := n.lookups.find(key); a.askedAt <= now && l != nil {
+			if a.backed && !answersOwn {
+				answersOwn = true
+				n.hearBacking(a.askedAt, from, fields)
 			}
+			n.takeFinding(now, l, a)
 		}
 	}
 }
 
-func (n *News) answerLookups(now time.Duration) time.Duration {
-	ls := &n.lookups
-	if len(ls.owed) == 0 {
-		return wire.Never
-	}
-	if due := max(ls.answerDue, n.Air.MaySayAt(now, wire.OfStates)); now < due {
-		return due
-	}
-	w, level := n.writer(), n.start.level && !n.catchingUp(now)
-	for _, owed := range ls.owed {
-		i, mine := n.find(owed.key)
-		flags := 0
-		if mine > 0 {
-			sure := level && !n.Doubts(n.Store.Entry(i).OwnerID)
-			flags = isSure*b2i(sure) | isDisplaced*b2i(n.Items.Displaced(i)) | isHeld*b2i(n.Items.Holds(i))
-		}
-		w.Fixed(uint64(owed.token), 4)
-		w.Fixed(uint64(owed.key), 8)
-		w.Uint(uint64(mine)<<foundBits | uint64(flags))
-		w.Uint(n.followUpsSum(owed.key))
-	}
-	ls.owed = nil
-	n.Out.Add(wire.Found, *w)
-	n.Air.Said(now, wire.OfStates, 1, len(*w))
-	return wire.Never
+// finding is one entry of an answer.
+type finding struct {
+	from             item.DeviceID
+	askedAt          time.Duration
+	version          item.Version
+	flags, followUps uint64
+	backed           bool
 }
 
-func (n *News) hearFound(now time.Duration, from item.DeviceID, r *wire.Reader) {
-	for r.More() {
-		token, key, found := uint32(r.Fixed(4)), item.Key(r.Fixed(8)), r.Uint(uint64(item.MaxVersion+1)<<foundBits-1)
-		version, followUps := item.Version(found>>foundBits), r.Uint(math.MaxUint64)
-		if found&isHeld != 0 {
-			n.lookups.owed = slices.DeleteFunc(n.lookups.owed, func(owed owedLookup) bool { return owed == owedLookup{token, key, false} })
-		}
-		l, askedAt := n.lookups.find(key), n.start.at+time.Duration(token-n.start.token)*tokenStep
-		if !r.OK() || askedAt > now || l == nil {
-			continue
-		}
-		if version > l.highest {
-			l.highest, l.holders = version, nil
-		}
-		if found&isHeld != 0 && version == l.highest && !slices.Contains(l.holders, from) {
-			l.holders = append(l.holders, from)
-		}
-		l.displaced = l.displaced || found&isDisplaced != 0
-		if followUps != 0 && followUps != n.followUpsSum(key) {
-			continue // they are on their way, and it is asked again
-		}
-		if found&isSure != 0 {
-			if l.sureAt = min(l.sureAt, now); askedAt > l.confirmedAt && n.mayConfirm(now, from) {
-				l.confirmer, l.confirmedAt = from, askedAt
-			}
-		}
-		if !slices.Contains(l.answered, from) {
-			l.answered = append(l.answered, from)
+// hearBacking takes what comes with a level device's word.
+func (n *News) hearBacking(askedAt time.Duration, from item.DeviceID, fields field.List) {
+	n.start.echoAt = max(n.start.echoAt, askedAt) // it need not greet again to know that it is heard
+	value, _ := fields.Value(tagDisplaced)
+	if r := wire.NewReader([]byte(value)); r.Len() == 4 {
+		n.Items.HearDisplacedSum(from, uint32(r.Fixed(4)), true)
+	}
+}
+
+func (n *News) takeFinding(now time.Duration, l *lookup, a finding) {
+	if a.version > l.highest {
+		l.highest, l.holders = a.version, nil
+	}
+	if a.flags&isHeld != 0 && a.version == l.highest && !slices.Contains(l.holders, a.from) {
+		l.holders = append(l.holders, a.from)
+	}
+	l.displaced = l.displaced || a.flags&isDisplaced != 0
+	if a.followUps != 0 && a.followUps != n.followUpsSum(l.key) {
+		return // they are on their way, and it is asked again
+	}
+	if !slices.Contains(l.answered, a.from) {
+		l.answered = append(l.answered, a.from)
+	}
+	if a.backed {
+		l.firstBacked, l.backedAt = min(l.firstBacked, now), max(l.backedAt, a.askedAt)
+	}
+	if a.flags&isSure == 0 {
+		return
+	}
+	if l.firstSure = min(l.firstSure, now); a.askedAt > l.confirmedAt && n.mayConfirm(now, a.from) {
+		l.confirmedAt, l.tries, n.lookups.checker = a.askedAt, 0, a.from
+		if i, mine := n.find(l.key); mine > 0 {
+			n.Items.Checked(i)
 		}
 	}
 }

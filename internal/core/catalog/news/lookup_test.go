@@ -7,6 +7,7 @@ import (
 
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -26,6 +27,7 @@ func (s *items) HearDisplacedSum(item.DeviceID, uint32, bool) {}
 func (s *items) ForgoDisplaced(func(item.DeviceID) bool)      {}
 func (s *items) AwaitsDisplaced() bool                        { return s.awaits }
 func (s *items) FollowUps(store.Index) []store.Index          { return s.followUps }
+func (s *items) Checked(store.Index)                          {}
 func (s *items) Holds(store.Index) bool                       { return s.held }
 func (s *items) HeldBy(id item.DeviceID, _ store.Index)       { s.holders = append(s.holders, id) }
 
@@ -135,6 +137,124 @@ func TestARecordedAnswerLevelsNothing(t *testing.T) {
 		d.hear(a.now, a.devices[0].self, wire.Found, recorded)
 		if a.step(); d.LevelIn(a.now, thirdNote) {
 			t.Fatal("it has")
+		}
+	}
+}
+
+// The first starts beside a level device, and the second hears only the first. Each new answer must come all the way.
+func TestAWordThatIsPassedOnIsNoOlderThanItsQuestion(t *testing.T) {
+	for seed := range uint64(10) {
+		a := newAir(t, seed, catalogOf(1300), catalogOf(1300))
+		a.runFor(5 * time.Second)
+		cut := false
+		a.blocked = func(from, to int, kind wire.Kind) bool {
+			return inChain(from, to, kind) || kind == wire.Ask || kind == wire.Filter || kind == wire.Pages || cut && from == 1 && kind == wire.Found
+		}
+		first, second := a.start(nil), a.start(nil)
+		confirmed := func() bool {
+			first.LevelIn(a.now, thirdNote)
+			i, _ := second.find(thirdNote)
+			return second.LevelIn(a.now, thirdNote) && second.Confirmed(a.now, i)
+		}
+		a.runFor(45 * time.Second)
+		a.within(5*time.Second, "the second may serve it in spite of its doubt", confirmed)
+		cut = true
+		for cutAt := a.now; a.now < cutAt+10*time.Second; a.step() {
+			if confirmed() && a.now > cutAt+confirmedFor || !second.InDoubt() {
+				t.Fatalf("seed %d: it is out of doubt %v after the level device last answered", seed, a.now-cutAt)
+			}
+		}
+	}
+}
+
+// Nobody is asked but a checker, and one of each island of level devices.
+func TestInACrowdOfStartsAnItemIsLevelOnlyAtTheHighestVersion(t *testing.T) {
+	edit := listing(3, 2000)
+	for name, ofAStart := range map[string]bool{"of another level island": false, "of another start": true} {
+		for seed := range uint64(15) {
+			other := catalogOf(1200)
+			if !ofAStart {
+				other = append(other, edit)
+			}
+			a := newAir(t, seed, catalogOf(1300), catalogOf(1300), other, other)
+			split := func(from, to int, kind wire.Kind) bool {
+				// Only a lookup brings the edit.
+				return max(from, to) < 4 && from/2 != to/2 || kind == wire.Pages || kind == wire.Want || kind == wire.Sketch
+			}
+			a.blocked = split
+			a.runFor(5 * time.Second)
+			d := a.neverLevel(split)
+			for range fewStarts {
+				a.neverLevel(split)
+			}
+			last := catalogOf(5)
+			if ofAStart {
+				last = append(last, edit)
+			}
+			a.start(last)
+			a.loss = 0.1
+			a.runFor(12 * time.Second)
+			a.within(5*time.Second, "the item is level", func() bool { return d.LevelIn(a.now, thirdNote) })
+			if _, got := d.find(thirdNote); got != edit.Version || d.Level() || !d.lookups.awaited.crowd {
+				t.Fatalf("seed %d: it lacks the edit %s, or is level in all: %v, or sees no crowd", seed, name, d.Level())
+			}
+		}
+	}
+}
+
+func TestAWriteNeedsALevelNeighbourButNoneThatIsFreeOfDoubt(t *testing.T) {
+	a := newAir(t, 1, catalogOf(1300), catalogOf(1300))
+	a.runFor(5 * time.Second)
+	a.devices[0].HearTooNew(a.now, true)
+	a.runFor(3 * time.Second)
+	d := a.neverLevel(func(_, _ int, kind wire.Kind) bool { return kind == wire.Pages })
+	for until := a.now + 10*time.Second; a.now < until; a.step() {
+		if d.LevelToWrite(a.now, thirdNote); d.LevelIn(a.now, thirdNote) {
+			t.Fatal("it may serve what its neighbours doubt")
+		}
+	}
+	if !d.LevelToWrite(a.now, thirdNote) {
+		t.Error("it may not write")
+	}
+	if d.items.awaits = true; d.LevelToWrite(a.now, thirdNote) {
+		t.Error("it may write without word of displaced versions")
+	}
+}
+
+func FuzzTheFieldsOfAStart(f *testing.F) {
+	f.Add(byte(wire.Found), []byte{1, 2, 10, 3, 2, 1, 255, 4, 4, 1, 2, 3, 4}, make([]byte, 28))
+	f.Add(byte(wire.Lookup), []byte{1, 0, 3, 0, 5, 0}, make([]byte, 15))
+	f.Fuzz(func(t *testing.T, kind byte, fields, payload []byte) {
+		a := newAir(t, 1, catalogOf(20), catalogOf(10))
+		for range 100 {
+			for from, d := range a.devices {
+				d.LevelIn(a.now, thirdNote)
+				r := wire.NewReader(payload)
+				d.hearOfStart(a.now, a.devices[1-from].self, wire.Message{Kind: wire.Kind(kind), Fields: field.List(fields)}, &r)
+			}
+			a.step()
+		}
+		a.converge(time.Minute, catalogOf(20))
+	})
+}
+
+// Bug 1830. Only the beacons of those that have an edit cross at first, and a level neighbour that lacks it answers.
+func TestALookupWaitsForARicherNeighbourThatHasNotEchoed(t *testing.T) {
+	old, edit := catalogOf(20), listing(3, 300)
+	for seed := range uint64(10) {
+		a := newAir(t, seed, old, old, append(old, edit), append(old, edit))
+		split := func(from, to int, _ wire.Kind) bool { return max(from, to) < 4 && from/2 != to/2 }
+		a.blocked = split
+		a.runFor(5 * time.Second)
+		began, d := a.now, a.start(old)
+		a.blocked = func(from, to int, kind wire.Kind) bool {
+			return split(from, to, kind) || from == 4 && to > 1 && a.now < began+4*time.Second
+		}
+		a.runFor(time.Second)
+		a.devices[2].SendLevel(a.now)
+		a.within(15*time.Second, "the item is level", func() bool { return d.LevelIn(a.now, thirdNote) })
+		if _, got := d.find(thirdNote); got != edit.Version {
+			t.Fatalf("seed %d: it is level after %v without the edit", seed, a.now-began)
 		}
 	}
 }

@@ -231,10 +231,11 @@ func (n *News) changeBack(back int) change {
 }
 
 // Hear takes one of the messages that this package sends, other than notices and levels.
-func (n *News) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r *wire.Reader) {
-	n.noteQuestion(from, kind, *r)
-	n.noteEncore(now, from, kind, *r)
-	n.take(now, from, kind, r)
+func (n *News) Hear(now time.Duration, from item.DeviceID, m wire.Message, r *wire.Reader) {
+	n.noteQuestion(from, m.Kind, *r)
+	n.noteEncore(now, from, m.Kind, *r)
+	n.hearOfStart(now, from, m, r)
+	n.take(now, from, m.Kind, r)
 }
 
 func (n *News) take(now time.Duration, from item.DeviceID, kind wire.Kind, r *wire.Reader) {
@@ -249,12 +250,6 @@ func (n *News) take(now time.Duration, from item.DeviceID, kind wire.Kind, r *wi
 		n.hearFilter(now, from, r)
 	case wire.Answered:
 		n.hearAnswered(now, from, r)
-	case wire.Lookup:
-		n.hearLookup(now, from, r)
-	case wire.Found:
-		n.hearFound(now, from, r)
-	case wire.Hello:
-		n.hearHello(now, from, r)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 )
 
@@ -34,7 +35,8 @@ func TestARowThatStartsWaitsForTheNewsThatItsFirstLacks(t *testing.T) {
 	}
 }
 
-func TestAStartBehindOneThatIsStuckGoesOnInDoubt(t *testing.T) {
+func TestAStartBehindOneThatIsStuckGoesOnItemByItem(t *testing.T) {
+	stuck, fresh := item.KeyOf(owner.Device, listing(20, 0).Name), item.KeyOf(owner.Device, "new")
 	for seed := range uint64(30) {
 		a := newAir(t, seed, catalogOf(21), catalogOf(21))
 		a.runFor(30 * time.Second)
@@ -43,8 +45,16 @@ func TestAStartBehindOneThatIsStuckGoesOnInDoubt(t *testing.T) {
 		}
 		a.start(catalogOf(20))
 		d := a.start(catalogOf(20))
-		if a.within(50*time.Second, "it may write", d.Level); !d.InDoubt() {
-			t.Fatalf("seed %d: it is level, and in no doubt", seed)
+		a.within(15*time.Second, "it may read and write", func() bool {
+			return b2i(d.LevelIn(a.now, thirdNote))+b2i(d.LevelToWrite(a.now, fresh)) == 2
+		})
+		for until := a.now + 50*time.Second; a.now < until; a.step() {
+			if d.LevelIn(a.now, stuck) || d.LevelToWrite(a.now, stuck) {
+				t.Fatalf("seed %d: it is level in an item whose news has not come", seed)
+			}
+		}
+		if !d.InDoubt() {
+			t.Fatalf("seed %d: it is in no doubt", seed)
 		}
 	}
 }

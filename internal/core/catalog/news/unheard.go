@@ -116,13 +116,17 @@ func (n *News) AskForEcho(now time.Duration, id item.DeviceID) {
 	if l := n.Links.Link(id); !n.start.level || l == nil || l.OneWay() || now < n.lookups.sentAt+helloInterval || n.Air.MaySayAt(now, wire.OfStates) > now {
 		return
 	}
-	n.sendLookup(now, n.beginLookup(n.start.token, id))
+	n.sendLookup(now, n.beginLookup(n.start.token, id), "")
 }
 
 // Overlooked reports whether a neighbour's first echo showed news that has yet to come, and may be of this item.
 func (n *News) Overlooked(now time.Duration, key item.Key) bool {
+	if now >= n.start.at+OverlookedFor {
+		return false
+	}
 	l := n.lookups.find(key)
-	return now < n.start.at+OverlookedFor && slices.ContainsFunc(n.start.unmatched, func(id item.DeviceID) bool {
-		return n.gaps.byPeer[id] != nil && (l == nil || !slices.Contains(l.answered, id))
-	})
+	if l == nil {
+		return slices.ContainsFunc(n.start.unmatched, func(id item.DeviceID) bool { return n.gaps.byPeer[id] != nil })
+	}
+	return slices.ContainsFunc(slices.Concat(n.unanswered(now, l)...), func(id item.DeviceID) bool { return slices.Contains(n.start.unmatched, id) })
 }

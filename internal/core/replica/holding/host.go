@@ -40,6 +40,8 @@ type Host interface {
 	Flags(c *item.Commit) bool
 	// Level reports whether the catalog has been levelled since the start.
 	Level() bool
+	// LevelIn reports whether it has in one own item, which may then be written. If not, it sees to that.
+	LevelIn(key item.Key) bool
 	// Doubts reports whether a newer version of an item may long have been in the island.
 	Doubts(i store.Index) bool
 	// Alone reports whether nobody was heard soon after the start, or lately.

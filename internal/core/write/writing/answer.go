@@ -103,7 +103,7 @@ func (wr *Writer) obstacle(w *write, waited time.Duration) string {
 		return Twin
 	case wr.Host.Alone(), wr.callsInVain():
 		return Alone
-	case !wr.Host.Level():
+	case !wr.Host.LevelIn(w.key):
 		return CatchingUp
 	case p == nil && wr.placing() >= maxPlacedAtOnce:
 		return ChannelBusy

@@ -110,6 +110,7 @@ type Result struct {
 	Version  item.Version
 	Created  bool
 	Conflict bool   // it was saved beside a version that it had not named, which is kept
+	Joining  bool   // the catalog has not been level since the start, but for this item perhaps
 	Labels   Labels // of the saved write, if a repeat is answered from its receipt
 }
 

@@ -53,7 +53,7 @@ func (wr *Writer) tried(w *write, result Result) {
 	}
 	isSlow := w.LargeBytes > 0 && (wr.stuck.Reason == NoTime || wr.stuck.Reason == ChannelBusy) // it may take minutes, in which the others go
 	byCard := result.Outcome == DiskFull || wr.lacksReplaced(w)                                 // which may still take or give another item
-	if result.Reason == NoRoom || isSlow || byCard || wr.queues[w.key][0] == w && wr.Host.Level() && !wr.Host.Alone() && wr.mayLearn(wr.turnOf(w.key)) {
+	if result.Reason == NoRoom || isSlow || byCard || wr.queues[w.key][0] == w && wr.Host.LevelIn(w.key) && !wr.Host.Alone() && wr.mayLearn(wr.turnOf(w.key)) {
 		w.heldUpAt, wr.stuck = max(wr.Now, 1), Result{}
 	}
 	wr.retryAt, wr.changed = wr.Now+retryAfter, true

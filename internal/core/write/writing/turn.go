@@ -186,10 +186,10 @@ func (wr *Writer) prepare(t turn) bool {
 	case w.sealed != nil && t.verdict == order.Superseded:
 		wr.overtake(w)
 	case w.sealed != nil:
-		return wr.Host.Level() && !wr.Host.Twin()
+		return wr.Host.LevelIn(w.key) && !wr.Host.Twin()
 	case wr.Host.Twin():
 		wr.putOff(w, Result{Outcome: NotSaved, Reason: Twin})
-	case !wr.Host.Level():
+	case !wr.Host.LevelIn(w.key):
 		w.awaitTipFrom(wr.Now)
 		return wr.Host.Alone() // then it calls out, in case somebody has just arrived
 	case w.again == nil && wr.awaitsTip(t):

@@ -1,0 +1,155 @@
+package news
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/core/peers/link"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
+)
+
+// When a whole shift starts, only some hear a level device. The others have their lookups passed on by those who do.
+// So a starting device tells its way to a level one with each greeting and lookup.
+
+// The further fields of Hello, Lookup and Found.
+const (
+	tagWay       field.Tag = 1 // empty if the sender has none
+	tagBacked    field.Tag = 2 // a bit for each entry of Found that rests on a level device's word
+	tagOnlyAsked field.Tag = 3 // the others will be told the answer, and need not speak before
+	tagDisplaced field.Tag = 4 // the sender's Items.DisplacedSum
+	tagHasWaited field.Tag = 5 // the asker has waited as long as any start does for a neighbour that is catching up
+)
+
+const (
+	// A way costs this for each frame that it takes to cross it once.
+	frameCost = 10
+	maxCost   = 100 * frameCost
+	// wayLasts outlasts a lost beacon and a lost greeting at each of a few hops.
+	wayLasts = 12 * time.Second
+)
+
+// way leads to a level device. Only who hears that one renews it, so it cannot go round for ever.
+type way struct {
+	cost    int
+	heardAt time.Duration
+}
+
+var noWay = way{heardAt: wire.LongAgo}
+
+// neighbour is what a starting device knows of another's part in its lookups.
+type neighbour struct {
+	level bool
+	way   way // if it is not
+}
+
+func (n *News) neighbour(id item.DeviceID) *neighbour {
+	ls := &n.lookups
+	if known := ls.neighbours[id]; known != nil {
+		return known
+	}
+	if len(ls.neighbours) >= link.MaxLinks {
+		maps.DeleteFunc(ls.neighbours, func(id item.DeviceID, _ *neighbour) bool { return n.Links.Link(id) == nil })
+	}
+	added := &neighbour{way: noWay}
+	if !n.start.level && len(ls.neighbours) < link.MaxLinks {
+		if ls.neighbours == nil {
+			ls.neighbours = map[item.DeviceID]*neighbour{}
+		}
+		ls.neighbours[id] = added
+	}
+	return added
+}
+
+// noteStarting follows each state.
+func (n *News) noteStarting(from item.DeviceID, starting bool) {
+	if n.start.level {
+		return
+	}
+	if known := n.neighbour(from); starting && known.level {
+		*known = neighbour{way: noWay}
+	} else {
+		known.level = !starting
+	}
+}
+
+func (n *News) hearWay(now time.Duration, from item.DeviceID, fields field.List) {
+	value, told := fields.Value(tagWay)
+	if !told || n.start.level {
+		return
+	}
+	r := wire.NewReader([]byte(value))
+	w := way{int(r.Uint(maxCost)), now - r.Age(tokenStep) - tokenStep} // or it could grow younger as it goes round
+	if !r.OK() {
+		w = noWay
+	}
+	n.noteStarting(from, w.cost > 0 || w == noWay)
+	n.neighbour(from).way = w
+}
+
+// wayField tells this device's best way, which costs nothing if it is level.
+func (n *News) wayField(now time.Duration) field.List {
+	best := way{heardAt: now}
+	if !n.start.level {
+		_, best = n.bestWay(now, func(item.DeviceID) int { return 0 })
+	}
+	var w wire.Writer
+	if best != noWay {
+		w.Uint(uint64(best.cost))
+		w.Age(now-best.heardAt, tokenStep)
+	}
+	return field.List("").With(tagWay, string(w))
+}
+
+// wayThrough returns the way that begins with a neighbour, or noWay.
+func (n *News) wayThrough(now time.Duration, l *link.Link) way {
+	known := n.lookups.neighbours[l.ID]
+	if known == nil || l.OneWay() || now > l.HeardAt()+silentAfter {
+		return noWay
+	}
+	w := known.way
+	if known.level {
+		w = way{heardAt: l.HeardAt()}
+	}
+	// A question must cross, and then its answer.
+	quality := max(l.Quality(), usableLink)
+	if w.cost += int(frameCost / (quality * quality)); w.cost > maxCost || now > w.heardAt+wayLasts {
+		return noWay
+	}
+	return w
+}
+
+// bestWay returns the cheapest once each neighbour's handicap is added, and whom it begins with.
+func (n *News) bestWay(now time.Duration, handicap func(item.DeviceID) int) (through item.DeviceID, best way) {
+	best, least := noWay, 0
+	for _, l := range n.Links.Neighbours() {
+		if w := n.wayThrough(now, l); w != noWay {
+			if cost := w.cost + handicap(l.ID); best == noWay || cost < least {
+				through, best, least = l.ID, w, cost
+			}
+		}
+	}
+	return through, best
+}
+
+// chooseChecker returns the neighbour that is to answer for a level device, or 0. After a question in vain, chance has a say.
+func (n *News) chooseChecker(now time.Duration, again bool) item.DeviceID {
+	through, _ := n.bestWay(now, func(id item.DeviceID) (handicap int) {
+		if n.InDoubt() && !n.mayConfirm(now, id) {
+			return maxCost
+		} else if again {
+			return n.Rand.IntN(2 * frameCost)
+		}
+		return frameCost / 2 * b2i(id != n.lookups.checker)
+	})
+	return through
+}
+
+// startsBehindStarts reports whether the only word of a level device comes through others that have yet to get its news.
+func (n *News) startsBehindStarts(now time.Duration) bool {
+	return !n.start.vouched && slices.ContainsFunc(n.Links.Neighbours(), func(l *link.Link) bool {
+		return n.wayThrough(now, l) != noWay && !n.lookups.neighbours[l.ID].level
+	})
+}

@@ -1,0 +1,54 @@
+# Reading and saving before the catalog has come
+
+**M** marks what was measured, in one run each in virtual time.
+
+## The problem
+
+When 32 devices came back together, they refused every read and saved no write until their catalogs were level, which takes minutes ([news-by-owner.md](news-by-owner.md)). Lookups of single items existed, but did nothing there. We logged the state of the lookup behind each refusal:
+
+| Cause | Why |
+| --- | --- |
+| No write could use a lookup | The gate was the whole catalog, and an item that nobody has was never level |
+| Half of them hear no level device | Only a level one could give the answer that a read needs |
+| Each asked all that had echoed its greeting | That is about 25 answers for each of 32 reads a second. With the losses of a jam, one was always missing |
+| Questions and answers were held to the share of states in a jam | That is 3% of the air for 48 devices, of which a level one may use its 48th |
+| All 47 neighbours had a higher version than an empty disk | Half missed the first one's notice, and sent their own |
+| A level device that lags a few seconds behind a busy flood called no answer sure | The whole levelling waits only 10 s for such a one |
+
+## The rules
+
+1. **One checker** gives a level device's version. Greetings, questions and answers tell their sender's cheapest way to a level device. A checker that is starting itself asks its own, and answers only on word that was asked for after the question came. So the asker's token still dates that word, and no age travels.
+2. **A write needs that word and the displaced versions**, whether or not the level device is in doubt. Its answer has `Cairn-Joining`.
+3. **Beside more than six other starts**, only the checker answers, and one of each set of level neighbours that has no link to it. The asker then tells the version three times, and whoever has a higher one objects. With fewer, every neighbour that may have news must answer, as before.
+4. **A start behind other starts stays a start** while they lead to a level device. It used to call itself level after 40 s, in doubt of everything, and write without its news.
+
+All four are further fields of `Hello`, `Lookup` and `Found`. The release before ignores them, and its sure answers still count.
+
+## The options
+
+| Option | Why not |
+| --- | --- |
+| A write waits for its owner's whole page, as planned | The order of writes reads only the item's own entry, and a name's spelling is settled before the write waits. A base's page can have thousands of items |
+| A lookup asks about all held items of a page | Most reads are of items that are not held, so each still needs its own question |
+| Greetings make claims, and being level follows from them | Claims had not landed. So nothing was deleted, and `news` is about 450 lines longer |
+| Every start answers every lookup, but in batches | With 20 neighbours and a fifth of the frames lost, four rounds are complete only seven times in ten (arithmetic) |
+| The checker names the neighbours whose states it includes | Built: the first row below. In a busy flood it seldom includes all within 8 s, and it does not hear those on the asker's other side |
+
+## What each step gained
+
+The rig is `shift` with empty disks and 60,000 or 70,000 items, in which 32 start at 25 s and each writes every 10 s. The figures are from 15 to 40 s after the start (M), with backlogs still asked for by filters.
+
+| | Reads refused as `catching-up` | Writes saved |
+| --- | --- | --- |
+| Before, on `mid` with old disks | 100% | 0% |
+| Rules 1, 2 and 4, with all level neighbours asked | 49% | 63% |
+| Rule 3, and questions repeated after four hops' time instead of a quarter of a round | 21% | 89% |
+| The same, if those who start ask for no backlog at all | 1.4% | 99% |
+
+**Wrong guesses.** We took the other starts for the only crowd, but waiting for level neighbours at the edge of range caused four refusals in ten. And one objection was not enough: at 10% loss, one seed in 15 served the older version. Each telling now gets its own.
+
+## What is left
+
+- In a crowd, a version that only one starting device has can be missed. For one read the chance is about (1 - q²)³, if a frame crosses with the chance q and nobody else overhears the objection. The answer is then what the level neighbours serve. A write over such a version displaces it, and readers are told.
+- A read of a name that nobody has still waits for the whole catalog.
+- A device with a link has no lookups until its far ends are level.
