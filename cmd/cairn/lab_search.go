@@ -42,6 +42,7 @@ func init() {
 	flags.IntVar(&c.Workers, "jobs", runtime.GOMAXPROCS(0), "how many to play at once")
 	flags.BoolVar(&c.Wide, "wide", false, "also draw linked sites, large bodies, low batteries and devices that fail together")
 	flags.BoolVar(&c.Order, "order", false, "also draw pipelined writes, writes in a pause and tiny tables")
+	flags.BoolVar(&c.Shift, "shift", false, "also draw devices that have been off for hours, and whose news is slow to come")
 	flags.BoolVar(&c.Holders, "holders", false, "also draw handovers, rotten chunks and full cards, and check each pin on its disk")
 	flags.BoolVar(&c.Chain, "chain", false, "add a chain of linked sites, with resets, one-way queues and devices that dial each other")
 	flags.StringVar(&c.Dir, "out", "", "folder for the records and report of a single seed")

@@ -41,6 +41,8 @@ type Plan struct {
 	Holders bool // it has the draws of withHolders, and pins are held against the disks as it goes
 	deeds   []deed
 
+	BacklogAt time.Duration // before then no backlog of news reaches a starting device
+
 	Wide   bool // it may have links, a large body, low batteries and devices that fail together, and has an aftermath
 	East   int  // the first device of the second site, or 0
 	Ranges []Range

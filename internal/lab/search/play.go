@@ -32,7 +32,9 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 		g.watch = watchHolders(g)
 	}
 	g.levels = watchLevels(g)
-	g.watchImages()
+	if g.watchImages(); p.BacklogAt > 0 {
+		g.holdBacklogs()
+	}
 	g.playRequests()
 	g.runTo(p.Storm + lastQueued)
 	s.QueuesHeld = true // a write that waits for room may be saved at any time, and would end the calm
@@ -238,6 +240,7 @@ type Search struct {
 	Order   bool   // as in Plan
 	Holders bool   // as in Plan
 	Chain   bool   // each plan gets a chain of linked sites
+	Shift   bool   // some devices of each plan have been off for hours
 	Dir     string // for the records of a single seed, or empty
 	// Progress, if set, is called after each seed, one call at a time. The failure may be nil.
 	Progress func(played int, failure *Failure)
@@ -257,6 +260,9 @@ func (s Search) Replay(seed uint64) string {
 	}
 	if s.Holders {
 		command += " --holders"
+	}
+	if s.Shift {
+		command += " --shift"
 	}
 	return command
 }
@@ -279,6 +285,9 @@ func (s Search) Run(ctx context.Context) Totals {
 			}
 			if s.Holders {
 				plan = plan.withHolders()
+			}
+			if s.Shift {
+				plan = plan.withShift()
 			}
 			r, err := plan.Play(s.Dir)
 			mutex.Lock()

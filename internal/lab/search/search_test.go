@@ -106,6 +106,15 @@ func TestSeedsOfFixedBugs(t *testing.T) {
 	}
 }
 
+func TestSeedsOfShiftsBreakNoPromise(t *testing.T) {
+	longtest.Slow(t)
+	search := Search{First: 1, Seeds: 10, Shift: true}
+	if longtest.Wanted() {
+		search.Seeds = 100
+	}
+	searchWidely(t, search)
+}
+
 func TestSeedsOfHoldersBreakNoPromise(t *testing.T) {
 	longtest.Slow(t)
 	search := Search{First: 1, Seeds: 10, Holders: true}
