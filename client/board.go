@@ -129,6 +129,6 @@ func (c *Client) withoutOlderStatuses(ctx context.Context, incident string, b Bo
 		return b, nil
 	}
 	sums := schema.BoardOf(b.Records)
-	sums.Unplaced, sums.Behind = b.Unplaced, true
+	sums.Unplaced, sums.Behind, sums.OtherSites = b.Unplaced, true, b.OtherSites
 	return sums, nil
 }

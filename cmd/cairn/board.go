@@ -74,7 +74,7 @@ func (o *boardOptions) run(s *session, args []string) error {
 		s.noteRisenUndelivered()
 	}
 	if b.Behind {
-		fmt.Fprintln(s.log, behindWarning)
+		fmt.Fprintln(s.log, describeBehind(b.OtherSites))
 	}
 	if b.Unplaced > 0 {
 		fmt.Fprintln(s.log, describeUnplaced(b.Unplaced))

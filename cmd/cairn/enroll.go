@@ -16,8 +16,9 @@ func init() {
 	command := &cobra.Command{
 		Use:   "enroll DEVICE --incident DIR --out FILE",
 		Short: "Make one device's identity file",
-		Long:  "Make one device's identity file. This works offline, and at any time during an incident.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Make one device's identity file. This works offline, and at any time during an incident.\n" +
+			"NAME@SITE gives it a home site, where its news stays if the sites' base is enrolled as NAME@all.",
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := item.CheckOwner(args[0]); err != nil {
 				return badInput(err)
@@ -34,6 +35,7 @@ func init() {
 				return explainRefusal(err)
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Enrolled %q in incident %q: %s\n", id.Device, id.Incident, o.out)
+			fmt.Fprint(cmd.OutOrStdout(), describeSite(id.Device))
 			if replace {
 				fmt.Fprintf(cmd.OutOrStdout(), "It is generation %d. Start it with an empty data folder, and it takes over the items.\n", id.Generation())
 			}

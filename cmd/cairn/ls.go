@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -81,14 +82,14 @@ func (s *session) list(query client.Query, emptyOK bool) error {
 			return err
 		}
 		count.Add(int64(len(page.Items)))
-		page.Behind = page.Behind || last.Behind
+		page.Behind, page.OtherSites = page.Behind || last.Behind, cmp.Or(page.OtherSites, last.OtherSites)
 		last = page
 	}
 	if err := printItems(out, nil, count.Load() == 0); err != nil { // an empty list has its start too
 		return err
 	}
 	if stop(); last.Behind {
-		fmt.Fprintln(s.log, behindWarning)
+		fmt.Fprintln(s.log, describeBehind(last.OtherSites))
 	}
 	if len(outdated) > 0 {
 		fmt.Fprintf(s.log, "Left out: %s of which you have seen a later version or a deletion: %s.\n", formatCount(len(outdated), "item"), firstFew(outdated))
@@ -100,6 +101,9 @@ func (s *session) list(query client.Query, emptyOK bool) error {
 		leftOut := ""
 		if query.Near != "" {
 			leftOut = fmt.Sprintf(`"unplaced": %d, `, last.Unplaced)
+		}
+		if last.OtherSites != "" {
+			leftOut += fmt.Sprintf(`"other_sites": %q, `, last.OtherSites)
 		}
 		if len(outdated) > 0 {
 			names, _ := json.Marshal(outdated) // strings always encode

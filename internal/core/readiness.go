@@ -49,7 +49,7 @@ func (n *Node) readiness(s Selection, withCrew bool) Readiness {
 	items := n.selected(s)
 	r := Readiness{Behind: n.behind(), Unplaced: n.unplaced(n.withPrefix(s.Prefix, nil), s, n.exists, nil)}
 	entries := n.entries(items)
-	r.Behind = r.Behind || slices.ContainsFunc(items, n.doubts)
+	r.Behind = r.Behind || n.lacksAbroad(s) || slices.ContainsFunc(items, n.doubts)
 	members, inCrew := n.plans.book.Count(n.now, s, entries)
 	if withCrew {
 		r.Crew = n.describeCrew(members)

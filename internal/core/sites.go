@@ -105,6 +105,16 @@ func (n *Node) tickSites() {
 	}
 }
 
+// ListAbroad asks the base for the other sites' items of a selection, whose names have some words, and says how far they are in the catalog.
+func (n *Node) ListAbroad(clock Clock, s Selection, contains string) Reach {
+	return n.sites.List(n.at(clock), sites.Selection{Selection: s.Canonical(), Contains: contains})
+}
+
+// lacksAbroad reports whether a base may know of more in a canonical selection. With no link, the island has all that it can have.
+func (n *Node) lacksAbroad(s Selection) bool {
+	return n.sites.Fed() && n.sites.List(n.now, sites.Selection{Selection: s}) != ReachWhole
+}
+
 // askAbroad seeks the base's answer for a read, and reports whether that is all that it lacks. One that also lacks the body asks only once
 // that is in sight, since its want tells the base as much, and most such reads of a busy site miss anyway.
 func (n *Node) askAbroad(w *waiter, i store.Index, known bool, passing *item.Sealed) (awaits bool) {

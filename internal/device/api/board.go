@@ -23,6 +23,7 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
+	otherSites := g.listRecordsAbroad()
 	others := g.listRecords()
 	g.fetch(func(l core.Listed) bool { return l.Bytes <= board.MaxBytes })
 	var records []schema.Record
@@ -38,7 +39,8 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 	}
 	records, ended := g.withEnded(t, append(records, g.deletedRecords(t, others)...))
 	sums := schema.BoardOf(records)
-	if sums.Unplaced, sums.Behind, sums.Ended = g.Unplaced, g.Behind, ended; !asCSV {
+	sums.OtherSites = otherSites
+	if sums.Unplaced, sums.Behind, sums.Ended = g.Unplaced, g.Behind || otherSites != "", ended; !asCSV {
 		return writeJSON(w, http.StatusOK, sums)
 	}
 	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
@@ -49,11 +51,8 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 // listRecords lists the selection's records, and returns the other items among which their follow-ups are.
 // Those have other owners, and a record's name may be spelled in other ways than the prefix.
 func (g *gathering) listRecords() (others []core.Listed) {
-	wider, unplaced := core.Selection{}, 0
-	if g.request.query.Has("name") {
-		wider.Prefix = g.selected.Prefix
-	}
-	g.Page = g.listAll(wider, schema.RecordHint, func(l core.Listed) bool {
+	unplaced := 0
+	g.Page = g.listAll(g.amongFollowUps(), schema.RecordHint, func(l core.Listed) bool {
 		_, _, isRecord := board.KindOf(l.Name)
 		if !isRecord {
 			others = append(others, l)

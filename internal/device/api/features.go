@@ -63,6 +63,8 @@ type lacks struct {
 	Unplaced int            `json:"cairn_unplaced"`
 	Behind   bool           `json:"cairn_behind"`
 	Problems []namedProblem `json:"cairn_problems"`
+
+	OtherSites string `json:"cairn_other_sites,omitempty"`
 }
 
 // features writes one item at a time, so that a large selection takes no more memory than its largest layer.
@@ -74,11 +76,12 @@ func (s *Server) features(w http.ResponseWriter, r request) error {
 	if g.olderOK, err = r.option("older", "ok"); err != nil {
 		return err
 	}
+	otherSites := s.listAbroad(r.Context(), g.selected, "", g.deadline)
 	g.Page = s.listStanding(g.selected, g.isNamed)
 	g.fetch(seemsLayer)
 	w.Header().Set("Content-Type", "application/geo+json")
 	out, separator := bufio.NewWriterSize(w, 64<<10), ""
-	encoder, sum := json.NewEncoder(out), lacks{Unplaced: g.Unplaced, Behind: g.Behind, Problems: []namedProblem{}}
+	encoder, sum := json.NewEncoder(out), lacks{Unplaced: g.Unplaced, Behind: g.Behind || otherSites != "", OtherSites: otherSites, Problems: []namedProblem{}}
 	out.WriteString(`{"type":"FeatureCollection","features":[` + "\n")
 	t, outbox := threads{Server: s}, s.threads() // what waits is not shown, but is told of
 	for _, l := range g.Items {

@@ -375,6 +375,7 @@ paths:
                   cairn_broken: {type: integer, description: "The layers that cannot be drawn, or only in part, and the broken records."}
                   cairn_unplaced: {type: integer, description: The items that were left out for having no place.}
                   cairn_behind: {type: boolean, description: The catalog may lack news.}
+                  cairn_other_sites: &otherSites {type: string, enum: [unreached, too-many], description: "Why items of other sites may be lacking, or listed in older versions. It is then also behind."}
                   cairn_problems:
                     type: array
                     description: The first 100 of the missing and the broken.
@@ -796,6 +797,7 @@ components:
         disputed: *count
         unplaced: {type: integer, description: "With near, the records that were left out only for having no place."}
         behind: *flag
+        other_sites: *otherSites
     Listing:
       type: object
       required: [items, unplaced, behind, cursor]
@@ -807,6 +809,7 @@ components:
         unknown_owner: {type: boolean, description: "No device of the owner's name has been heard of, so it may be mistyped."}
         next: {type: string, description: Absent on the last page.}
         behind: {type: boolean, description: "The catalog is known to lack news, or has not been compared with another."}
+        other_sites: *otherSites
         tip: {type: integer, format: int64, description: "With name, for an own item: what a write would go over, which may still wait. It is for Cairn-Sent-Over, and no floor or If-Match."}
         tip_ms: {type: integer, format: int64, deprecated: true, description: "Always 1. A write's Cairn-Tip-Ms is ignored."}
         key_prefix: {type: string, description: "A key that begins with this tells a replacement that the write was not first sent to the lost device."}

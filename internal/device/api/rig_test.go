@@ -38,6 +38,7 @@ type scripted struct {
 	read    core.ReadResult
 	write   core.WriteResult
 	page    core.Page
+	reach   core.Reach
 	status  node.Status
 	keepErr error
 	waiting writing.Waiting
@@ -65,6 +66,8 @@ func (d *scripted) Write(_ context.Context, request core.WriteRequest) (core.Wri
 	}
 	return d.write, nil
 }
+
+func (d *scripted) ListAbroad(core.Selection, string) core.Reach { return d.reach }
 
 func (d *scripted) List(query core.Query) core.Page {
 	d.queries = append(d.queries, query)

@@ -58,6 +58,7 @@ type Device interface {
 	Give(kind plan.Kind, s core.Selection, lasts time.Duration) (core.Plan, error)
 	Withdraw(plan.ID) error
 	Plans() []core.Plan
+	ListAbroad(s core.Selection, contains string) core.Reach
 	Readiness(core.Selection) core.Readiness
 	NameCrew(names []string) error
 	EndCrew() (found bool, err error)

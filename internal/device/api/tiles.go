@@ -31,8 +31,9 @@ func (s *Server) layers(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
+	otherSites := s.listAbroad(r.Context(), selection, "", time.Now().Add(abroadWait))
 	all := s.listStanding(selection, seemsLayer)
-	return writeJSON(w, http.StatusOK, schema.Listing{Items: each(all.Items, s.threads().itemJSON), Unplaced: all.Unplaced, Behind: all.Behind, Cursor: formatCursor(all.Cursor)})
+	return writeJSON(w, http.StatusOK, schema.Listing{Items: each(all.Items, s.threads().itemJSON), Unplaced: all.Unplaced, Behind: all.Behind || otherSites != "", OtherSites: otherSites, Cursor: formatCursor(all.Cursor)})
 }
 
 // tile serves one named version, so that no map is a blend of two.

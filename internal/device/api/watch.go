@@ -35,7 +35,8 @@ func (s *Server) watch(w http.ResponseWriter, r request) error {
 	heartbeat := time.NewTicker(schema.WatchHeartbeat) // so that either end notices if the other has gone
 	defer heartbeat.Stop()
 	inputEnd := r.inputEnd()
-	for {
+	followAbroad := func() { s.device.ListAbroad(core.Selection{Prefix: prefix, Owner: owner}, "") }
+	for followAbroad(); ; {
 		changes := s.device.Changes(cursor, prefix, owner, watchBatch)
 		if writeEvents(w, changes) != nil || http.NewResponseController(w).Flush() != nil {
 			return nil
@@ -52,6 +53,7 @@ func (s *Server) watch(w http.ResponseWriter, r request) error {
 			inputEnd = nil
 			fmt.Fprint(w, watchComment)
 		case <-heartbeat.C:
+			followAbroad()
 			fmt.Fprint(w, watchComment)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"example.com/cairn/internal/storage/store"
 )
 
-// A site's share is the items of its owners and of those with no home, urgent items, and the successors that its base has promised.
+// A site's share is the items of its owners and of those with no home, the follow-ups of those, urgent items, and the successors that its base has promised.
 // The base tells every van of the site the same, since an answer that one has had may be carried to the others.
 
 // book is what a base has promised one site in this run. A restart voids it, since the next run is another source.
@@ -22,8 +22,8 @@ type book struct {
 
 // bookOf returns that of a far end's site, or nil if the far end is told everything.
 func (s *Sites) bookOf(farEnd string) *book {
-	site := item.HomeOf(farEnd)
-	if site == "" || item.SiteOf(s.Device) != item.AllSites {
+	site := Between(s.Device, farEnd)
+	if site == "" || site != item.HomeOf(farEnd) {
 		return nil
 	}
 	if s.books[site] == nil {
@@ -48,7 +48,11 @@ func (b *book) promiseAbove(key item.Key, version item.Version) bool {
 }
 
 func (s *Sites) isShared(b *book, i store.Index) bool {
-	return b.ahead[s.Store.Entry(i).Key] > 0 || item.AtHome(s.Store.Owner(i), b.site) || item.IsUrgent(s.Store.Type(i))
+	if b.ahead[s.Store.Entry(i).Key] > 0 || item.AtHome(s.Store.Owner(i), b.site) || item.IsUrgent(s.Store.Type(i)) {
+		return true
+	}
+	followed, _, follows := item.Followed(s.Store.Name(i))
+	return follows && item.AtHome(followed, b.site)
 }
 
 // Tells reports whether a far end is owed the version that the catalog has just taken. Told must follow.
@@ -75,4 +79,15 @@ func (s *Sites) Told(i store.Index) {
 func (s *Sites) Owes(farEnd string, i store.Index) bool {
 	b := s.bookOf(farEnd)
 	return b == nil || b.promised.Has(int(i)) || s.isShared(b, i)
+}
+
+// Between returns the site whose share one of two linked devices gives the other, or "" if they tell each other everything.
+func Between(a, b string) string {
+	switch item.AllSites {
+	case item.SiteOf(a):
+		return item.HomeOf(b)
+	case item.SiteOf(b):
+		return item.HomeOf(a)
+	}
+	return ""
 }

@@ -39,7 +39,12 @@ func (sel *Selection) write(w *wire.Writer) {
 }
 
 func readSelection(r *wire.Reader) *Selection {
-	return &Selection{plan.ReadSelection(r), r.String(maxContainsBytes)}
+	before := r.Len()
+	sel := &Selection{plan.ReadSelection(r), r.String(maxContainsBytes)}
+	if before-r.Len() > maxSelectionBytes { // it may have to be passed on in a frame
+		r.Fail()
+	}
+	return sel
 }
 
 // Reach says how far a listing covers the other sites.

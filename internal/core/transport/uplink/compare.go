@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"example.com/cairn/internal/core/catalog/sites"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
@@ -51,6 +52,7 @@ func readSpan(r *wire.Reader) (s span) {
 // row is an item as it stood when the comparison began. What has changed since is in the backlog anyway.
 type row struct {
 	key     item.Key
+	at      uint64 // its place among the keys
 	version item.Version
 	before  uint64 // the sum of the rows before it
 	index   store.Index
@@ -69,13 +71,14 @@ type comparison struct {
 
 func (u *Uplinks) beginComparison(l *link) {
 	c := &l.backlog.compare
+	site := sites.Between(u.Identity.Device, l.Peer.Device)
 	c.rows = make([]row, 0, u.Store.Len()+1)
 	for i := range store.Index(u.Store.Len()) {
 		if e := u.Store.Entry(i); e.Version != 0 && !u.Store.IsChunk(i) {
-			c.rows = append(c.rows, row{key: e.Key, version: e.Version, index: i})
+			c.rows = append(c.rows, row{key: e.Key, at: u.placeInComparison(site, i), version: e.Version, index: i})
 		}
 	}
-	slices.SortFunc(c.rows, func(a, b row) int { return cmp.Compare(a.key, b.key) })
+	slices.SortFunc(c.rows, func(a, b row) int { return cmp.Compare(a.at, b.at) })
 	c.rows = append(c.rows, row{})
 	for at := range len(c.rows) - 1 {
 		r := c.rows[at]
@@ -89,7 +92,7 @@ func (u *Uplinks) beginComparison(l *link) {
 
 // in returns the rows of a span, and their sum.
 func (c *comparison) in(s span) (rows []row, sum uint64) {
-	prefixOf := func(at int) uint64 { return uint64(c.rows[at].key) >> (64 - s.depth*partBits) }
+	prefixOf := func(at int) uint64 { return c.rows[at].at >> (64 - s.depth*partBits) }
 	from := sort.Search(len(c.rows)-1, func(at int) bool { return prefixOf(at) >= s.prefix })
 	to := sort.Search(len(c.rows)-1, func(at int) bool { return prefixOf(at) > s.prefix })
 	return c.rows[from:to], (c.rows[from].before ^ c.rows[to].before) >> (64 - 8*sumBytes)

@@ -251,7 +251,7 @@ func (u *Uplinks) hearNotices(l *link, sentAt time.Duration, r *wire.Reader) {
 		case news.Unnamed:
 			unnamed.Fixed(uint64(key), 8)
 		case news.Outdated:
-			u.addDue(l.backlog, u.now, i, place{lane: dueNews})
+			u.owe(l, i, true)
 		case news.Misdated:
 			l.backlog.add(u.now, i, place{lane: ages})
 		case news.Fresh:
@@ -365,7 +365,9 @@ func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	if theirs.Surer && u.now >= s.surveyAt {
 		s.surveyAt = u.now + surveyEvery
 		for _, i := range u.News.GuessedAges() {
-			l.backlog.add(u.now, i, place{lane: ages})
+			if u.Sites.Owes(l.Peer.Device, i) {
+				l.backlog.add(u.now, i, place{lane: ages})
+			}
 		}
 	}
 }

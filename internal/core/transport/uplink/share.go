@@ -50,3 +50,15 @@ func (u *Uplinks) answerWant(l *link, want wire.Reader) {
 		u.Sites.Wanted(l.peer(), ref.Key, ref.Version)
 	}
 }
+
+// placeInComparison keeps a site's own items in one half of the keys. Among the others, which never match, every range of them would differ.
+func (u *Uplinks) placeInComparison(site string, i store.Index) uint64 {
+	key := uint64(u.Store.Entry(i).Key)
+	switch {
+	case site == "":
+		return key
+	case item.AtHome(u.Store.Owner(i), site):
+		return key >> 1
+	}
+	return key>>1 | 1<<63
+}

@@ -103,6 +103,8 @@ type Board struct {
 	Unplaced int      `json:"unplaced"` // records left out of an area only for having no place
 	Behind   bool     `json:"behind"`
 
+	OtherSites string `json:"other_sites,omitempty"` // why their items may be lacking, which also makes it Behind
+
 	// Ended are the deleted records that have left the board. A client that has seen a follow-up which one lacks puts that one back.
 	Ended []Record `json:"ended,omitempty"`
 }

@@ -47,6 +47,7 @@ type Listing struct {
 	Unplaced     int    `json:"unplaced"`                // left out of an area only for having no place
 	UnknownOwner bool   `json:"unknown_owner,omitempty"` // no such device has been heard of, so it may be mistyped
 	Behind       bool   `json:"behind"`                  // the catalog may lack news
+	OtherSites   string `json:"other_sites,omitempty"`   // why their items may be lacking, which also makes it Behind
 	Tip          uint64 `json:"tip,omitempty"`           // with name=, for an own item: the version that a write would go over, which may still wait
 	TipMs        int64  `json:"tip_ms,omitempty"`        // see HeaderTimeMs
 	KeyPrefix    string `json:"key_prefix,omitempty"`    // for the idempotency key of that write

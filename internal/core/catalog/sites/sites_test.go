@@ -1,0 +1,173 @@
+package sites
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core/peers/link"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/disk/fake"
+	"example.com/cairn/internal/storage/store"
+)
+
+const farOwner, farName = "ada@west", "note"
+
+var farKey = item.KeyOf(farOwner, farName)
+
+// device is joined to others only by the messages that a test carries, as over links.
+type device struct {
+	*Sites
+	owed []store.Index
+}
+
+func (d *device) Reaches(item.DeviceID) bool          { return true }
+func (d *device) Owe(_ string, i store.Index, _ bool) { d.owed = append(d.owed, i) }
+func (d *device) FeedsChanged()                       {}
+func (d *device) Answered(item.Key)                   {}
+func (d *device) peer() Peer                          { return Peer{d.self, d.Device} }
+
+func (d *device) Selected(Selection) iter.Seq[store.Index] { return slices.Values([]store.Index{0}) }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func start(name string, run uint32, now time.Duration, version item.Version) *device {
+	keys, random, d := rand.NewChaCha8([32]byte{}), rand.New(rand.NewPCG(1, 1)), &device{}
+	id := must(must(identity.NewIncident("test", keys)).Enroll(name, keys))
+	catalog := must(store.Open(fake.NewPool().NewDisk(1), id, time.Unix(0, 0), 1))
+	d.Sites = New(Config{Device: name, Run: run, Store: catalog, Links: link.New(id.DeviceID, random), Host: d, Rand: random, Count: func(string, int) {}}, now)
+	d.learn(version)
+	return d
+}
+
+// learn reports whether the east is owed the version.
+func (d *device) learn(version item.Version) (tells bool) {
+	i := must(d.Store.Learn(store.Listing{Owner: farOwner, Name: farName, Version: version}))
+	defer d.Told(i)
+	return d.Tells("van@east", i)
+}
+
+func (d *device) tell(now time.Duration, to *device) {
+	words := wire.NewReader(d.Words(now, to.peer()))
+	to.HearWords(now, d.peer(), &words)
+	for talk := d.Talk(now, to.peer(), 1000); talk != nil; talk = d.Talk(now, to.peer(), 1000) {
+		r := wire.NewReader(talk)
+		to.Hear(now, d.peer(), &r)
+	}
+}
+
+// ask carries the last device's question along a chain from the base, and the answer back.
+func ask(now time.Duration, chain ...*device) {
+	down := func() {
+		for at := 1; at < len(chain); at++ {
+			chain[at-1].tell(now, chain[at])
+		}
+	}
+	down()
+	chain[len(chain)-1].Ask(now, farOwner, farKey, true)
+	for at := len(chain) - 1; at > 0; at-- {
+		chain[at].tell(now, chain[at-1])
+	}
+	down()
+}
+
+func TestAnAnswerPromisesOneSuccessorAndHoldsForOneVersion(t *testing.T) {
+	base, van, reader := start("base@all", 1, 0, 1), start("van@east", 1, 0, 1), start("reader@east", 1, 0, 1)
+	if base.learn(2) {
+		t.Error("an edit that nobody has asked about is told")
+	}
+	if ask(time.Second, base, van, reader); !reader.Unanswered(0) || len(base.owed) != 1 {
+		t.Fatalf("an outdated version has been answered, or the base owes %v", base.owed)
+	}
+	if reader.learn(2); reader.Unanswered(0) {
+		t.Error("the latest version is unanswered")
+	}
+	if first, second := base.learn(3), base.learn(4); !first || second || !base.Owes("van@east", 0) || base.Owes("van@north", 0) {
+		t.Errorf("the first successor is told: %t, and the second: %t; or a comparison would differ from that", first, second)
+	}
+	if reader.learn(3); !reader.Unanswered(0) {
+		t.Error("the answer holds for the successor too")
+	}
+}
+
+func TestABaseThatIsBehindTheAskerTellsAllUpToTheSuccessor(t *testing.T) {
+	base, van, reader := start("base@all", 1, 0, 1), start("van@east", 1, 0, 1), start("reader@east", 1, 0, 3)
+	if ask(time.Second, base, van, reader); reader.Unanswered(0) {
+		t.Fatal("it is unanswered")
+	}
+	if told := []bool{base.learn(2), base.learn(3), base.learn(4), base.learn(5)}; !slices.Equal(told, []bool{true, true, true, false}) {
+		t.Errorf("of the versions 2 to 5, it tells %v", told)
+	}
+}
+
+func TestWordCountsWhileItsBeatRisesAndCannotBeKeptAliveByPassingItRound(t *testing.T) {
+	base, van, mate := start("base@all", 1, 0, 1), start("van@east", 1, 0, 1), start("mate@east", 1, 0, 1)
+	const cutAt = 100 * time.Second
+	for now := time.Duration(0); now < cutAt+5*time.Minute; now += time.Second {
+		if now <= cutAt {
+			base.tell(now, van)
+		}
+		if now%(20*time.Second) == 0 { // and so has forgotten the last beat
+			mate = start("mate@east", 1, now, 1)
+		}
+		van.tell(now, mate)
+		mate.tell(now, van)
+		van.Tick(now)
+		mate.Tick(now)
+		if since := now - cutAt; since < wordLasts-2*time.Second && !(van.Fed() && mate.Fed()) || since > wordLasts && (van.Fed() || mate.Fed()) {
+			t.Fatalf("%v after the link's end, the van is fed: %t, and its mate: %t", since, van.Fed(), mate.Fed())
+		}
+	}
+}
+
+func TestABasesNextRunNeedsItsOwnAnswerAndEndsTheWaitForTheLast(t *testing.T) {
+	base, van := start("base@all", 1, 0, 1), start("van@east", 1, 0, 1)
+	ask(time.Second, base, van)
+	base = start("base@all", 2, 2*time.Second, 1)
+	if base.tell(3*time.Second, van); !van.Unanswered(0) {
+		t.Error("the earlier run's answer still does")
+	}
+	base.learn(2)
+	van.learn(2)
+	now := 2*time.Second + silentAfter
+	ask(now, base, van)
+	if van.Tick(now); van.Unanswered(0) {
+		t.Error("it still waits for the earlier run")
+	}
+}
+
+func FuzzHear(f *testing.F) {
+	base, van := start("base@all", 1, 0, 1), start("van@east", 1, 0, 1)
+	base.tell(0, van)
+	van.Ask(0, farOwner, farKey, true)
+	van.List(0, Selection{Contains: "no"})
+	f.Add([]byte(base.Words(0, van.peer())))
+	f.Add([]byte(van.Talk(0, base.peer(), 1000)))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		base, van := start("base@all", 1, 0, 1), start("van@east", 1, 0, 1)
+		base.tell(0, van)
+		for _, pair := range [][2]*device{{base, van}, {van, base}} {
+			words, talk := wire.NewReader(message), wire.NewReader(message)
+			pair[0].HearWords(0, pair[1].peer(), &words)
+			pair[0].Hear(0, pair[1].peer(), &talk)
+			out := wire.Outbox{Emit: func(messages []byte, _ wire.Kind) {
+				if len(messages) > wire.MaxMessageBytes+3 {
+					t.Errorf("a frame has %d bytes of messages", len(messages))
+				}
+			}}
+			pair[0].Step(time.Second, &out)
+			out.Flush()
+			pair[0].tell(time.Second, pair[1])
+			pair[0].Tick(2 * time.Second)
+		}
+	})
+}

@@ -1,0 +1,25 @@
+package api
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/cairn/internal/core"
+)
+
+func TestListingsTheBoardAndTheMapSayWhenTheyMayLackOtherSites(t *testing.T) {
+	r, d := newScripted(t, Access{})
+	for reach, why := range map[core.Reach]string{core.ReachWhole: "", core.ReachUnreached: "unreached", core.ReachTooMany: "too-many"} {
+		d.reach = reach
+		for _, path := range []string{"/v1/items", "/v1/layers", "/v1/board", "/v1/features"} {
+			got := r.want(200, "GET "+path, "").Body.String()
+			if strings.Contains(got, `behind":true`) != (why != "") || strings.Contains(got, `other_sites":"`+why) != (why != "") {
+				t.Errorf("with the reach %d, %s gave %s", reach, path, got)
+			}
+		}
+	}
+	d.reach = core.ReachUnreached
+	if got := r.want(200, "GET /v1/items?held=true", "").Body.String(); strings.Contains(got, "other_sites") {
+		t.Errorf("a listing of what is held gave %s", got)
+	}
+}
