@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +17,7 @@ func init() {
 		Long: `Counts the selected items that are on this device or on a member of its crew that
 answers now, and exits 3 unless there are some and the crew has all. "cairn crew" says
 who the crew is; without one only this device counts. It fetches nothing: "cairn next"
-and "cairn keep" do.`,
+and "cairn keep" do. Its last line says how much of the whole incident the crew has.`,
 		Example: "  cairn ready block7/\n  cairn ready --near 53.54,9.98 --wait 2m",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(s *session, args []string) error {
@@ -41,11 +42,31 @@ func (s *session) ready(selection client.Selection, wait time.Duration) error {
 	if err != nil {
 		return err
 	}
-	switch s.qualify(r, true); {
+	s.qualify(r, true)
+	if !s.asJSON && selection != (client.Selection{}) && r.Incident != nil { // with no selection the verdict is about all of it
+		fmt.Fprintln(s.out, describeIncident(r))
+	}
+	switch {
 	case r.Items == 0:
 		return exitError{exitUnreachable, errNoMatch}
 	case !ready:
 		return s.nameMissing(r)
 	}
 	return nil
+}
+
+// describeIncident rounds down, so that only all of it is 100%.
+func describeIncident(r client.Readiness) string {
+	all, where := r.Incident, "here"
+	if len(r.Crew) > 1 {
+		where = "with the crew"
+	}
+	if all.Items == 0 {
+		return "Whole incident: UNKNOWN, no item has been heard of"
+	}
+	counts := fmt.Sprintf("%d of %s %s, %s of %s", all.GroupItems, formatCount(all.Items, "item"), where, formatBytes(all.GroupBytes), formatBytes(all.Bytes))
+	if all.Behind {
+		return "Whole incident: UNKNOWN while news is missing; so far " + counts
+	}
+	return fmt.Sprintf("Whole incident: %d%%, %s", 100*all.GroupItems/all.Items, counts)
 }

@@ -68,6 +68,7 @@ func TestACrewGetsReadyForItsBlock(t *testing.T) {
 	b.look("ready-choices")
 	b.tap("Change block")
 	b.seeInOrder("Not ready: 1 item missing", "1 of 2 items with the crew", "Missing", "block7/plan", "Out of reach")
+	b.see("The whole incident", "The crew has 50%: 1 of its 2 items")
 	b.look("not-ready")
 	mate.see("your group")
 	b.tap("We are going there next")

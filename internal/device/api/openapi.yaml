@@ -857,6 +857,16 @@ components:
           description: Empty without a crew, and for a keep of this device alone.
           items: {type: object, required: [name, state, held_items], properties: {<<: *member, held_items: *count}}
         missing: {<<: *items, maxItems: 10, description: "Some that the crew lacks, the nearest first."}
+        incident:
+          type: object
+          description: Only from /v1/ready. The whole incident, whatever the selection, by what the members that are here have lately told.
+          required: [items, bytes, group_items, group_bytes, behind]
+          properties:
+            items: *count
+            bytes: *count
+            group_items: *count
+            group_bytes: *count
+            behind: {type: boolean, description: The catalog may lack some.}
     Plan:
       type: object
       required: [id, prefix, owner, near, within_m, group, by, items, bytes, held_items, held_bytes, group_items, group_bytes, unplaced, behind, ready, crew, missing]

@@ -36,7 +36,10 @@ func (s *Server) ready(w http.ResponseWriter, r request) error {
 		return err
 	}
 	s.device.CallRoll(r.Context(), selection)
-	return writeJSON(w, http.StatusOK, readinessJSON(s.device.Readiness(selection)))
+	l := s.device.Library() // first, since reading a selection back may outlast the members' answers
+	ready := readinessJSON(s.device.Readiness(selection))
+	ready.Incident = &schema.Incident{Items: l.All.Items, Bytes: l.All.Bytes, GroupItems: l.InCrew.Items, GroupBytes: l.InCrew.Bytes, Behind: l.Behind}
+	return writeJSON(w, http.StatusOK, ready)
 }
 
 func (s *Server) plansOf(kinds ...plan.Kind) []core.Plan {

@@ -60,6 +60,7 @@ type Device interface {
 	Plans() []core.Plan
 	ListAbroad(s core.Selection, contains string) core.Reach
 	Readiness(core.Selection) core.Readiness
+	Library() core.Library
 	NameCrew(names []string) error
 	EndCrew() (found bool, err error)
 	Crew() core.Crew

@@ -46,6 +46,9 @@ func (d *Device) Readiness(s core.Selection) core.Readiness {
 	return look(d, func(clock core.Clock) core.Readiness { return d.core.Readiness(clock, s) })
 }
 
+// Library sums up the whole incident.
+func (d *Device) Library() core.Library { return look(d, d.core.Library) }
+
 // NameCrew says that exactly these devices go together.
 func (d *Device) NameCrew(names []string) error {
 	return d.durably(func(clock core.Clock) error { return d.core.NameCrew(clock, names) })

@@ -23,8 +23,9 @@ import { reasons } from "./reasons.js";
 /**
  * The group's items are those on this device or on a member of its crew that is here.
  * @typedef {{items: number, bytes: number, held_items: number, held_bytes: number, group_items: number, group_bytes: number,
- *   unplaced: number, behind: boolean, ready: boolean, crew: Member[], missing: Item[]}} Readiness
+ *   unplaced: number, behind: boolean, ready: boolean, crew: Member[], missing: Item[], incident?: Incident}} Readiness
  */
+/** @typedef {{items: number, bytes: number, group_items: number, group_bytes: number, behind: boolean}} Incident */
 /** @typedef {{prefix: string, owner: string, near: Place | null, within_m: number}} Selection */
 /** @typedef {Selection & Readiness & {id: string, group: boolean, by: string, expires_ms?: number}} Plan */
 /**

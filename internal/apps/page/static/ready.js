@@ -113,6 +113,7 @@ export async function readyView(view) {
     crew.show(readiness.crew);
     show(verdict, ...judge(asked, readiness, next, kept));
     show(plans,
+      wholeIncident(readiness),
       next.length > 0 && el("h2", {}, "Going next"), planner.list("next", next, status()),
       kept.length > 0 && el("h2", {}, "Kept"), planner.list("keep", kept, status()));
   });
@@ -132,4 +133,17 @@ function verdictNotice(readiness, fetching, { neighbours }) {
   if (group_items === items) return notice("warning", "Not sure yet", bar, catchingUp);
   return notice("warning", `Not ready: ${count(items - group_items, "item")} missing`, bar, ...counted(crew),
     `Missing: ${size(bytes - group_bytes)}. ${fetching ? "That comes as soon as it is in reach." : "Tap below to fetch it."}`, catchingUp);
+}
+
+/** The share is rounded down, so that only all of it is 100%. @param {Readiness} readiness */
+function wholeIncident({ incident, crew }) {
+  if (!incident || incident.items === 0) return false;
+  const { items, bytes, group_items, group_bytes, behind } = incident;
+  const counts = `${group_items} of its ${count(items, "item")}, ${size(group_bytes)} of ${size(bytes)}`;
+  const who = crew.length > 1 ? "The crew has" : "This device has";
+  return el("div", { id: "incident" }, el("h2", {}, "The whole incident"),
+    !behind && el("progress", { max: items, value: group_items }),
+    behind
+      ? el("p", {}, el("b", {}, "Not known while this device catches up on news."), ` ${who} ${counts} so far.`)
+      : el("p", {}, `${who} ${Math.floor(100 * group_items / items)}%: ${counts}.`));
 }

@@ -16,6 +16,11 @@ func (t *Table) Word(w int) uint64 { return t.held.word(w) }
 // Holds reports whether the neighbour has said that it holds an item's current version.
 func (n *Neighbour) Holds(i store.Index) bool { return n.holds.has(i) }
 
+// Told is Holds without what has only been presumed of the neighbour.
+func (n *Neighbour) Told(i store.Index, key item.Key) bool {
+	return n.holds.has(i) && n.presumed>>pageOf(key)&1 == 0
+}
+
 // Word returns 64 of those answers. A nil Neighbour holds nothing.
 func (n *Neighbour) Word(w int) uint64 {
 	if n == nil {

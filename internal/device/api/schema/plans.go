@@ -41,6 +41,17 @@ type Readiness struct {
 	Ready      bool     `json:"ready"`    // there are items, the crew has all, and it is not behind
 	Crew       []Holder `json:"crew"`
 	Missing    []Item   `json:"missing"` // the first few that the crew lacks, the nearest first
+
+	Incident *Incident `json:"incident,omitempty"` // whatever the selection; a Plan has none
+}
+
+// Incident says how much of everything the crew has between its members, as they have lately told.
+type Incident struct {
+	Items      int   `json:"items"`
+	Bytes      int64 `json:"bytes"`
+	GroupItems int   `json:"group_items"` // on this device or a member of its crew that is here
+	GroupBytes int64 `json:"group_bytes"`
+	Behind     bool  `json:"behind"` // the catalog may lack some
 }
 
 // Plan is a keep or a forecast, and its progress.

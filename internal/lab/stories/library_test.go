@@ -1,0 +1,47 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+// askLibrary asks as the API does, about a selection that has nothing to do with it.
+func (s story) askLibrary(device int) core.Library {
+	s.askReady(device, core.Selection{Prefix: "none/"})
+	return s.Node(device).Library(s.Clock(device))
+}
+
+func TestACrewsShareOfTheIncidentCountsOnlyMembersThatAnswer(t *testing.T) {
+	t.Parallel()
+	sc := crew(0)
+	sc.CopyBudgetBytes = 300_000 // no room for copies of the others' items
+	members, others := addCrew(sc, 3, camp), addCrew(sc, 2, mobility.Point{X: 30})
+	var items []int
+	for _, device := range append(others[:2:2], members...) {
+		items = append(items, addItems(sc, device, "maps/", 4, 100_000)...)
+	}
+	s := begin(t, sc)
+	s.RunFor(time.Minute)
+	check := func(when string, counted []int) int {
+		t.Helper()
+		l, held := s.askLibrary(members[0]), len(items)-s.lacking(counted, items)
+		if l.Behind || l.All.Items != len(items) || l.InCrew.Items != held || l.InCrew.Bytes != int64(held)*100_000 {
+			t.Fatalf("%s: %+v, and the disks have %d of %d", when, l, held, len(items))
+		}
+		return held
+	}
+	alone := check("with no crew", members[:1])
+	s.nameCrew(members)
+	s.RunFor(5 * time.Second)
+	together := check("with a crew", members)
+	s.Play(members[1], scenario.Kill)
+	s.Play(members[2], scenario.Kill)
+	s.RunFor(4 * time.Second)
+	if check("with silent members", members[:1]); alone >= together || together == len(items) {
+		t.Errorf("the story shows nothing: %d alone, and %d together", alone, together)
+	}
+}
