@@ -58,6 +58,7 @@ type (
 	Neighbour        = schema.Neighbour
 	Revoked          = schema.Revoked
 	Link             = schema.Link
+	LAN              = schema.LAN
 )
 
 // Config describes a client. Its zero value asks the device on this machine.

@@ -62,6 +62,9 @@ func printDevice(out io.Writer, status client.Status) {
 	if status.Battery != nil {
 		row("battery", "%s", describeBattery(*status.Battery))
 	}
+	if status.LAN != nil {
+		row("lan", "%s", describeLAN(status.LAN))
+	}
 	if status.Base != nil {
 		row("base", "it fetches everything, and lacks %s", formatCount(status.Base.Lacking, "item"))
 	}

@@ -5,12 +5,27 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"example.com/cairn/client"
 )
 
 func isLinked(status client.Status) bool {
 	return slices.ContainsFunc(status.Links, func(l client.Link) bool { return l.Up })
+}
+
+func describeLAN(l *client.LAN) string {
+	parts := []string{strings.Join(append([]string{l.Interface}, l.Addresses...), " ")}
+	if l.IsBase {
+		parts = append(parts, "a base for "+formatCount(l.Serves, "device"))
+	}
+	if l.Base != "" {
+		parts = append(parts, "linked to "+l.Base)
+	}
+	if l.Problem != "" {
+		parts = append(parts, l.Problem)
+	}
+	return strings.Join(parts, "; ")
 }
 
 func printLinks(out io.Writer, links []client.Link) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,6 +15,14 @@ func describeLinks(status *schema.Status, device *node.Status) {
 	if status.Links = each(device.Links, linkJSON); device.Base {
 		status.Base = &schema.Base{Lacking: device.BaseLacks}
 	}
+	if l := device.LAN; l != nil {
+		status.LAN = &schema.LAN{Interface: l.Interface, Addresses: []string{}, IsBase: l.IsBase, Serves: l.Serves, Base: l.Base, Problem: l.Problem}
+		for _, ip := range []netip.Addr{l.Address.V4, l.Address.V6} {
+			if ip.IsValid() {
+				status.LAN.Addresses = append(status.LAN.Addresses, ip.String())
+			}
+		}
+	}
 	if device.NoRadio {
 		status.Hearing = schema.HearingNoRadio
 	}
@@ -21,7 +30,7 @@ func describeLinks(status *schema.Status, device *node.Status) {
 
 func linkJSON(l node.LinkStatus) schema.Link {
 	return schema.Link{
-		Device: l.Device, Address: l.Address, Dialled: l.Dialled, Up: l.Working, Problem: l.Problem, ForMs: l.For.Milliseconds(),
+		Device: l.Device, Address: l.Address, Dialled: l.Dialled, LAN: l.LAN, Up: l.Working, Problem: l.Problem, ForMs: l.For.Milliseconds(),
 		BitsPerSecond: l.BitsPerSecond, RoundTripMs: l.RoundTrip.Milliseconds(), BehindMs: l.Behind.Milliseconds(),
 		NewsToCome: l.NewsToCome, NewsToSend: l.NewsToSend, WantedHere: l.WantedHere, WantedThere: l.WantedThere,
 		ReceivedBytes: int64(l.ReceivedBytes), SentBytes: int64(l.SentBytes),

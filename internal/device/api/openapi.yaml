@@ -1004,6 +1004,7 @@ components:
               device: {type: string, description: Empty until it has first answered.}
               address: {type: string, description: "As it is dialled, or whence it came."}
               dialled: {type: boolean, description: By this device.}
+              lan: {type: boolean, description: One end has found the other on its LAN.}
               up: *flag
               problem: {type: string, description: Why it is not up.}
               for_ms: {type: integer, format: int64, description: "That it has been up, or down since it last was."}
@@ -1022,6 +1023,17 @@ components:
           description: Null unless the device fetches everything over its links.
           required: [lacking]
           properties: {lacking: *count}
+        lan:
+          type: object
+          description: Only with --lan.
+          required: [interface, addresses, is_base, serves]
+          properties:
+            interface: *text
+            addresses: *texts
+            is_base: {type: boolean, description: "It announces itself, and takes links."}
+            serves: {type: integer, description: Devices that are linked to it.}
+            base: {type: string, description: The base that it is linked to.}
+            problem: {type: string, description: Why there is none.}
         devices:
           type: array
           description: Every other device that has been heard of or owns an item.

@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,10 +25,14 @@ type Socket struct {
 	conn *net.UDPConn
 	raw  syscall.RawConn
 	zone uint32
+	port int // that it sends to
 }
 
 // Listen opens the socket that hears.
-func Listen(iface *net.Interface) (*Socket, error) { return open(iface, Port) }
+func Listen(iface *net.Interface) (*Socket, error) { return ListenAt(iface, Port) }
+
+// ListenAt opens one that hears and sends at another port.
+func ListenAt(iface *net.Interface, port int) (*Socket, error) { return open(iface, port) }
 
 // Outlet opens one that only sends. Packets for a host that has gone wait in the kernel, and fill the buffer of their socket.
 // So whatever must not hold up the rest needs an outlet of its own.
@@ -49,16 +54,16 @@ func open(iface *net.Interface, port int) (*Socket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("interface %s: %w", iface.Name, err)
 	}
-	s := &Socket{conn: conn.(*net.UDPConn), zone: uint32(iface.Index)}
+	s := &Socket{conn: conn.(*net.UDPConn), zone: uint32(iface.Index), port: cmp.Or(port, Port)}
 	s.raw, err = s.conn.SyscallConn()
 	return s, err
 }
 
 // Send never waits: a packet for which the kernel has no room is an error.
 func (s *Socket) Send(to netip.Addr, packet []byte) (err error) {
-	var address unix.Sockaddr = &unix.SockaddrInet6{Port: Port, Addr: to.As16(), ZoneId: s.zone}
+	var address unix.Sockaddr = &unix.SockaddrInet6{Port: s.port, Addr: to.As16(), ZoneId: s.zone}
 	if to.Is4() {
-		address = &unix.SockaddrInet4{Port: Port, Addr: to.As4()}
+		address = &unix.SockaddrInet4{Port: s.port, Addr: to.As4()}
 	}
 	closed := s.raw.Control(func(fd uintptr) { err = unix.Sendto(int(fd), packet, 0, address) })
 	return errors.Join(closed, err)

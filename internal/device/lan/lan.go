@@ -87,6 +87,11 @@ func (f *Finder) Choice(now time.Duration) (best Base, found bool) {
 	return best, found
 }
 
+// Hears reports whether there is a base that the device would link to, even one that rests.
+func (f *Finder) Hears(now time.Duration) bool {
+	return slices.ContainsFunc(f.bases, func(h heard) bool { return now <= h.at+silentAfter })
+}
+
 // Rest passes over a base until a time, after a call that has failed or a link that has ended.
 func (f *Finder) Rest(b Base, until time.Duration) {
 	if at := f.find(b); at >= 0 {

@@ -25,15 +25,16 @@ const (
 	// maxQueuedPackets is more than the core leaves unacknowledged.
 	maxQueuedPackets = 4096
 	// maxCallers also counts those that have yet to prove who they are.
-	maxCallers = 8 * core.MaxUplinks
+	maxCallers = 2 * core.MaxUplinks
 )
 
 // Links says how a device is joined to others over IP.
 type Links struct {
 	Listener      net.Listener // nil for none
 	Dial          []string     // HOST:PORT of each
-	BitsPerSecond int          // the limit of each, or 0
-	Log           io.Writer    // is told when one comes up or goes down
+	BitsPerSecond int          // the limit of each but those on the LAN, or 0
+	LAN           LAN
+	Log           io.Writer // is told when one comes up or goes down
 }
 
 // LinkStatus is the core's status of a link, with what only the driver knows.
@@ -47,6 +48,7 @@ type LinkStatus struct {
 type links struct {
 	open      map[core.UplinkID]*connection
 	dialled   []*LinkStatus // as each was when it was last down
+	camp      *camp         // nil without a LAN
 	strangers uint64        // callers that have not proved to be of this incident
 }
 
@@ -54,9 +56,10 @@ type connection struct {
 	*tunnel.Conn
 	dialled *LinkStatus // nil if it came in
 	packets chan []byte
-	ended   error // why the core has closed it
-	refused bool  // by either end
-	greeted bool  // a packet has been sent or heard
+	onHello func() // may be nil
+	ended   error  // why the core has closed it
+	refused bool   // by either end
+	greeted bool   // a packet has been sent or heard
 }
 
 // Link keeps the device's links up until ctx ends, and closes the listener.
@@ -67,7 +70,14 @@ func (d *Device) Link(ctx context.Context, config Links) error {
 	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	var camp *camp
+	if config.LAN.Interface != "" {
+		camp = d.newCamp(ctx, config, endpoint, &workers)
+	}
 	d.do(func(core.Clock) {
+		if d.links.camp = camp; camp != nil {
+			workers.Go(func() { camp.station.Run(ctx) })
+		}
 		d.links.open = map[core.UplinkID]*connection{}
 		for _, address := range config.Dial {
 			state := &LinkStatus{Address: address, Dialled: true, UplinkStatus: core.UplinkStatus{Problem: "it has not answered yet"}}
@@ -84,6 +94,9 @@ func (d *Device) Link(ctx context.Context, config Links) error {
 		raw, err := listener.Accept()
 		if err != nil { // such as a lack of descriptors, which must not stop the device
 			nap.For(ctx, redialPause)
+			continue
+		} else if !camp.admits(raw) {
+			raw.Close()
 			continue
 		}
 		workers.Go(func() {
@@ -112,13 +125,18 @@ func (d *Device) keepDialling(ctx context.Context, config Links, endpoint *tunne
 		if err == nil {
 			err = d.converse(ctx, config, c)
 		}
-		wait := max(redialPause, time.Until(paidAt))
-		if hungUp = errors.Is(err, tunnel.ErrHungUp); c.refused || errors.Is(err, identity.ErrStranger) {
-			wait = refusedPause
-		}
+		wait := max(c.pauseAfter(err), time.Until(paidAt))
+		hungUp = errors.Is(err, tunnel.ErrHungUp)
 		d.do(func(core.Clock) { state.Problem = err.Error() })
 		nap.For(ctx, wait)
 	}
+}
+
+func (c *connection) pauseAfter(err error) time.Duration {
+	if c.refused || errors.Is(err, identity.ErrStranger) {
+		return refusedPause
+	}
+	return redialPause
 }
 
 // shake lets a start wait for a handshake, which can take many seconds over a slow path. If that succeeds, converse ends the wait.
@@ -135,6 +153,9 @@ func (d *Device) shake(ctx context.Context, raw net.Conn, side func(context.Cont
 func (d *Device) converse(ctx context.Context, config Links, c *connection) (err error) {
 	defer context.AfterFunc(ctx, c.Close)()
 	var id core.UplinkID
+	if c.LAN {
+		config.BitsPerSecond = 0
+	}
 	c.packets = make(chan []byte, maxQueuedPackets)
 	d.do(func(clock core.Clock) {
 		d.lastID++
@@ -143,7 +164,7 @@ func (d *Device) converse(ctx context.Context, config Links, c *connection) (err
 			c.dialled.Device = c.Peer.Device
 		}
 		d.core.Shaking(-1)
-		d.core.Connect(clock, core.Connection{ID: id, Peer: c.Peer, Dialled: c.dialled != nil, BitsPerSecond: config.BitsPerSecond})
+		d.core.Connect(clock, core.Connection{ID: id, Peer: c.Peer, Dialled: c.dialled != nil, BitsPerSecond: config.BitsPerSecond, LAN: c.LAN})
 	})
 	go func() {
 		for packet := range c.packets {
@@ -163,6 +184,9 @@ func (d *Device) converse(ctx context.Context, config Links, c *connection) (err
 		}
 		if !heard {
 			fmt.Fprintf(config.Log, "Linked to %q at %s\n", c.Peer.Device, c.Address())
+			if c.onHello != nil {
+				c.onHello()
+			}
 		}
 		heard = true
 		d.do(func(clock core.Clock) { c.greeted = true; d.core.Receive(clock, id, packet) })
@@ -226,7 +250,7 @@ func (ls *links) describe(known []core.UplinkStatus) (all []LinkStatus) {
 			}
 			down = slices.Delete(down, at, at+1)
 		} else if c != nil {
-			link.Address = c.Address()
+			link.Address, link.Dialled = c.Address(), c.dialled != nil
 		} else {
 			link.Problem = "it has not dialled again"
 		}
@@ -241,6 +265,7 @@ func (ls *links) describe(known []core.UplinkStatus) (all []LinkStatus) {
 func linkRisks(all []LinkStatus) (risks []string) {
 	for _, l := range all {
 		switch name := cmp.Or(l.Device, l.Address); {
+		case !l.Working && l.LAN: // see LANStatus
 		case !l.Working:
 			risks = append(risks, fmt.Sprintf("The link to %s is down, so news of that site may be old: %s.", name, cmp.Or(l.Problem, "it is being set up")))
 		case l.Behind > 0:

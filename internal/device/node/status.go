@@ -19,6 +19,7 @@ const InMemoryRisk = "The data folder is only in memory, so this device takes no
 type Status struct {
 	core.Status
 	Links    []LinkStatus
+	LAN      *LANStatus // nil without one
 	NoRadio  bool
 	WrongKey bool // frames arrive, but none is from this incident
 }
@@ -35,7 +36,10 @@ func (d *Device) Status() Status {
 			status.Risks = slices.Concat(d.radio.Problems(), status.Risks)
 		}
 		status.Links, status.NoRadio = d.links.describe(status.Uplinks), d.noRadio
-		status.Risks = slices.Concat(status.Risks, linkRisks(status.Links), d.batteryRisks())
+		var dropped uint64
+		status.LAN, dropped = d.links.camp.describe(clock.Running, status.Links)
+		counters["announcements_dropped"] += dropped
+		status.Risks = slices.Concat(status.Risks, linkRisks(status.Links), status.LAN.risks(), d.batteryRisks())
 		if d.inMemory {
 			status.Risks = append(status.Risks, InMemoryRisk)
 		}

@@ -20,7 +20,8 @@ import (
 const (
 	// handshakeWithin allows for the slowest path that a link uses, at the lowest rate, and for TCP to repeat two lost packets there.
 	handshakeWithin = 30 * time.Second
-	protocol        = "cairn-link"
+	// A caller names the second if it has found the other end on its LAN.
+	protocol, lanProtocol = "cairn-link", "cairn-lan"
 )
 
 // ErrHungUp means that a call was answered, and ended before the far end had proved who it is.
@@ -41,7 +42,7 @@ func New(id *identity.Identity) (*Endpoint, error) {
 		return nil, fmt.Errorf("making the link's certificate: %w", err)
 	}
 	return &Endpoint{id, &tls.Config{
-		Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13, NextProtos: []string{protocol},
+		Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13, NextProtos: []string{protocol, lanProtocol},
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 		// The incident's signature takes the place of an authority's, of host names and of dates.
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
@@ -55,12 +56,24 @@ func New(id *identity.Identity) (*Endpoint, error) {
 // Conn is a connection to another device. One goroutine may read while another writes.
 type Conn struct {
 	Peer identity.Peer
+	LAN  bool // it was made by CallBase
 	tls  *tls.Conn
 }
 
 // Call checks a connection that has been dialled. If another incident's device or program has answered, the error wraps identity.ErrStranger.
 func (e *Endpoint) Call(ctx context.Context, raw net.Conn) (*Conn, error) {
-	return e.shake(ctx, tls.Client(raw, e.config))
+	return e.call(ctx, raw, protocol)
+}
+
+// CallBase is Call for a base on the device's LAN.
+func (e *Endpoint) CallBase(ctx context.Context, raw net.Conn) (*Conn, error) {
+	return e.call(ctx, raw, lanProtocol)
+}
+
+func (e *Endpoint) call(ctx context.Context, raw net.Conn, as string) (*Conn, error) {
+	config := e.config.Clone()
+	config.NextProtos = []string{as}
+	return e.shake(ctx, tls.Client(raw, config))
 }
 
 // Accept checks a connection that has come in. It closes any that fails.
@@ -74,6 +87,7 @@ func (e *Endpoint) shake(ctx context.Context, conn *tls.Conn) (*Conn, error) {
 	c := &Conn{tls: conn}
 	err := conn.HandshakeContext(ctx)
 	if err == nil {
+		c.LAN = conn.ConnectionState().NegotiatedProtocol == lanProtocol
 		c.Peer, err = e.identity.PeerOf(conn.ConnectionState().PeerCertificates[0])
 	}
 	if err != nil {

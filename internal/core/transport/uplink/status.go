@@ -11,6 +11,7 @@ import (
 type Status struct {
 	ID                       ID // 0 while it is down
 	Device                   string
+	LAN                      bool
 	Working                  bool
 	Problem                  string // why an open one does not work
 	For                      time.Duration
@@ -26,7 +27,7 @@ type Status struct {
 func (u *Uplinks) Statuses(now time.Duration) (links []Status) {
 	for _, l := range u.open {
 		s := Status{
-			ID: l.ID, Device: l.Peer.Device, Working: l.far != nil, For: now - l.openedAt, BitsPerSecond: l.bitsPerSecond, RoundTrip: l.roundTrip,
+			ID: l.ID, Device: l.Peer.Device, LAN: l.LAN, Working: l.far != nil, For: now - l.openedAt, BitsPerSecond: l.bitsPerSecond, RoundTrip: l.roundTrip,
 			NewsToCome: l.standing.toCome, WantedThere: len(l.requests.list), SentBytes: l.sentBytes, ReceivedBytes: l.receivedBytes,
 		}
 		for _, a := range l.asks.of {

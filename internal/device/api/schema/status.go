@@ -88,6 +88,7 @@ type Status struct {
 	Neighbours    []Neighbour        `json:"neighbours"`
 	Links         []Link             `json:"links"`
 	Base          *Base              `json:"base"` // nil unless it is one
+	LAN           *LAN               `json:"lan,omitempty"`
 	Devices       []Device           `json:"devices"`
 	Level         bool               `json:"level"` // the catalog has been levelled since the start
 	Behind        bool               `json:"behind"`

@@ -1,0 +1,45 @@
+package announce
+
+import (
+	"math"
+	"net/netip"
+
+	"example.com/cairn/internal/device/discovery"
+	"example.com/cairn/internal/device/lan"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+)
+
+// message is an announcement. Its size says nothing of the base but its address's families. A later release may add to its end.
+type message struct {
+	lan.Member
+	run     uint32
+	address discovery.Address
+	port    uint16
+}
+
+func (m message) encode() []byte {
+	var w wire.Writer
+	w.Fixed(uint64(m.ID), 4)
+	w.Fixed(uint64(m.BudgetBytes), 8)
+	w.Fixed(uint64(m.run), 4)
+	m.address.Append(&w)
+	w.Fixed(uint64(m.port), 2)
+	return w
+}
+
+func decode(bytes []byte) (m message, ok bool) {
+	r := wire.NewReader(bytes)
+	m.ID, m.BudgetBytes = item.DeviceID(r.Fixed(4)), int64(r.Fixed(8)&math.MaxInt64)
+	m.run, m.address, m.port = uint32(r.Fixed(4)), discovery.ReadAddress(&r), uint16(r.Fixed(2))
+	return m, r.OK() && m.port != 0 && m.address != discovery.Address{}
+}
+
+// base says how a device with some address on an interface would dial it. That is not valid if they have no family in common.
+func (m message) base(from discovery.Address, iface string) lan.Base {
+	ip := from.Toward(m.address)
+	if ip.IsLinkLocalUnicast() {
+		ip = ip.WithZone(iface)
+	}
+	return lan.Base{Member: m.Member, Run: m.run, At: netip.AddrPortFrom(ip, m.port)}
+}
