@@ -1,0 +1,75 @@
+package lan
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/model/item"
+)
+
+var (
+	handheld = Member{ID: 1, BudgetBytes: 50e6}
+	laptop   = Member{ID: 2, BudgetBytes: 50e6, NoRadio: true}
+	van      = Member{ID: 3, BudgetBytes: 2e9}
+	office   = Member{ID: 4, BudgetBytes: 200e9, NoRadio: true}
+	standby  = Member{ID: 5, BudgetBytes: 200e9, NoRadio: true}
+)
+
+func expectChoice(t *testing.T, f *Finder, now time.Duration, want Base) {
+	t.Helper()
+	if got, found := f.Choice(now); got != want || found != (want != Base{}) {
+		t.Errorf("at %v device %d chooses %+v (%v), want %+v", now, f.Self.ID, got, found, want)
+	}
+}
+
+func TestAllButTheRoomiestBaseLinkToIt(t *testing.T) {
+	all := []Member{handheld, laptop, van, standby, office}
+	for _, self := range all {
+		f, want := &Finder{Self: self}, Base{Member: office}
+		for _, m := range all {
+			if m.IsBase() == (m == handheld) {
+				t.Fatalf("IsBase is wrong of %+v", m)
+			} else if m.IsBase() {
+				f.Hear(0, Base{Member: m})
+			}
+		}
+		if self == office {
+			want = Base{}
+		}
+		expectChoice(t, f, 0, want)
+	}
+}
+
+func TestABaseIsPassedOverWhileItRestsOrIsSilent(t *testing.T) {
+	f, best, next := &Finder{Self: handheld}, Base{Member: office}, Base{Member: van}
+	f.Hear(0, best)
+	f.Hear(0, next)
+	f.Rest(best, time.Second)
+	f.Hear(AnnounceEvery, best)
+	expectChoice(t, f, AnnounceEvery, next)
+	expectChoice(t, f, time.Second, best)
+	f.Hear(silentAfter, next)
+	expectChoice(t, f, silentAfter+time.Second, next)
+	if expectChoice(t, f, time.Minute, Base{}); f.Hears(time.Minute) {
+		t.Error("a base is still heard")
+	}
+}
+
+func TestABasesNewRunIsChosenAtOnce(t *testing.T) {
+	f := &Finder{Self: handheld}
+	f.Hear(0, Base{Member: office, Run: 9})
+	f.Hear(time.Second, Base{Member: office, Run: 2})
+	expectChoice(t, f, time.Second, Base{Member: office, Run: 2})
+}
+
+func TestTheTableKeepsTheBestOfAnyNumber(t *testing.T) {
+	f := &Finder{Self: handheld}
+	for id := range item.DeviceID(1000) {
+		if f.Hear(0, Base{Member: Member{ID: 10 + id, BudgetBytes: 1e9 + int64(id)}}); id == 500 {
+			f.Hear(0, Base{Member: office})
+		}
+	}
+	if expectChoice(t, f, 0, Base{Member: office}); len(f.bases) > maxBases {
+		t.Errorf("it has %d", len(f.bases))
+	}
+}
