@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -49,6 +50,8 @@ type links struct {
 	open      map[core.UplinkID]*connection
 	dialled   []*LinkStatus // as each was when it was last down
 	camp      *camp         // nil without a LAN
+	waiting   atomic.Int32  // packets, for the mutex
+	unstepped int           // packets that the core has taken since the last of them stepped it
 	strangers uint64        // callers that have not proved to be of this incident
 }
 
@@ -189,7 +192,7 @@ func (d *Device) converse(ctx context.Context, config Links, c *connection) (err
 			}
 		}
 		heard = true
-		d.do(func(clock core.Clock) { c.greeted = true; d.core.Receive(clock, id, packet) })
+		d.receive(c, id, packet)
 	}
 	if c.Close(); errors.Is(err, io.EOF) && heard {
 		err = errors.New("the far end has hung up")
@@ -206,6 +209,21 @@ func (d *Device) converse(ctx context.Context, config Links, c *connection) (err
 		fmt.Fprintf(config.Log, "The link to %q is down: %v\n", c.Peer.Device, err)
 	}
 	return err
+}
+
+// receive leaves the step to the last of the packets that are waiting for the lock. A step goes over all links, so with
+// one for each packet a base with hundreds would fall ever further behind. Every other use of the device still steps.
+func (d *Device) receive(c *connection, id core.UplinkID, packet []byte) {
+	d.links.waiting.Add(1)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	clock := d.clock()
+	c.greeted = true
+	d.core.Receive(clock, id, packet)
+	if d.links.unstepped++; d.links.waiting.Add(-1) == 0 || d.links.unstepped >= len(d.links.open) {
+		d.links.unstepped = 0
+		d.step(clock)
+	}
 }
 
 // send never waits, since it is called under the lock.

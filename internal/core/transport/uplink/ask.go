@@ -49,6 +49,8 @@ const (
 	lookEvery, lookWithin = time.Second, 50 * time.Millisecond
 	// Those that nobody waits for are passed over for so long for each that there is, up to lookEvery. A base has thousands.
 	restPerWant = time.Millisecond / 2
+	// A look also goes over all claims, and the next waits so long for each if that is longer. A camp's base has tens of thousands.
+	restPerClaim = 20 * time.Microsecond
 )
 
 // Want is an item whose current version is lacking.
@@ -112,6 +114,7 @@ type asks struct {
 type asking struct {
 	lookedAt time.Duration
 	stirred  bool
+	claims   int           // at that look
 	allAt    time.Duration // when a look takes in all wants again
 	wants    []weighed
 	queued   []Want          // of the last look at all, those that had no place, in order
@@ -142,7 +145,7 @@ func (u *Uplinks) Stir() { u.asking.stirred = true }
 
 func (a *asking) dueAt() time.Duration {
 	if a.stirred {
-		return a.lookedAt + lookWithin
+		return a.lookedAt + min(max(time.Duration(a.claims)*restPerClaim, lookWithin), lookEvery)
 	}
 	return a.lookedAt + lookEvery
 }
@@ -152,13 +155,14 @@ func (u *Uplinks) stepAsking() time.Duration {
 	if u.now < a.dueAt() {
 		return a.dueAt()
 	}
-	a.lookedAt, a.stirred = u.now, false
+	a.lookedAt, a.stirred, a.claims = u.now, false, 0
 	for l := range u.working {
 		if l.LAN && l.Dialled {
 			u.lastToBase = l
 		}
 		u.reviewAsks(l)
 		u.reviewRequests(l)
+		a.claims += len(l.asks.open) + len(l.requests.list)
 	}
 	all := u.now >= a.allAt
 	a.wants = a.wants[:0]

@@ -123,7 +123,7 @@ func (u *Uplinks) tellLetters(l *link, d *draft, bulletins bool) {
 // servePushed sends those writes as it does their offers, even while the path is full.
 func (u *Uplinks) servePushed(l *link, d *draft) {
 	before := len(d.Writer)
-	if q := first(l.requests.list, func(q *request) bool { return q.pushed }); q != nil && l.mail.awaited() == 0 && l.mail.lead < awaitedLead && d.room() >= leastPiece && u.canSend(q) {
+	if q := first(l.requests.written, func(q *request) bool { return q.pushed }); q != nil && l.mail.awaited() == 0 && l.mail.lead < awaitedLead && d.room() >= leastPiece && u.canSend(q) {
 		u.sendPiece(l, d, q)
 	}
 	l.mail.lead += len(d.Writer) - before
@@ -134,7 +134,7 @@ func (u *Uplinks) serveNotes(l *link, d *draft) int {
 	before := len(d.Writer)
 	for l.mail.lead < maxLead/2 && d.room() >= leastPiece {
 		var note *request
-		for _, q := range l.requests.list {
+		for _, q := range l.requests.written {
 			if q.isNote() && (note == nil || l.requests.turns.before(u.now, q, note)) && u.canSend(q) {
 				note = q
 			}

@@ -16,13 +16,17 @@ const (
 	driftShare = 1000
 	// ackWithin lets an acknowledgement wait for a packet to ride in.
 	ackWithin = 100 * time.Millisecond
+	// On a LAN it waits less, and not at all for lanAckBytes, so that a small window does for a high rate.
+	lanAckWithin, lanAckBytes = 50 * time.Millisecond, 128 << 10
 	// queueTarget is how long this device's packets should wait on the path, and so hold up its news and urgent items.
 	queueTarget = 400 * time.Millisecond
 	// burst is how far ahead of its rate a link may send, since it is stepped only now and then.
 	burst = 50 * time.Millisecond
 
 	minWindow, firstWindow, maxWindow = 600, 10_000, 8 << 20
-	minFill, maxFill                  = 250, 16_000
+	// A LAN's busy links share one maxWindow, within these limits. One with a window of its own would stall when a crowd cuts its rate.
+	leastLANShare, mostLANShare = 2 * maxFill, maxWindow / 4
+	minFill, maxFill            = 250, 16_000
 
 	// The rate counts what TLS and the driver add to a packet, and what TCP and IP add to each segment.
 	recordOverhead, segmentOverhead, segmentBytes = 26, 52, 1208
@@ -52,8 +56,9 @@ type pipe struct {
 	inFlight, window int      // bytes
 	queued           bool     // a queue has been seen on the path
 
-	unacked        int
-	heardAt, ackAt time.Duration
+	onLAN                 bool
+	unacked, unackedBytes int
+	heardAt, ackAt        time.Duration
 
 	roundTrip time.Duration // the latest
 	// quickest is the way out without a queue of this device's, plus the difference of the two clocks. The way back has the far end's queue.
@@ -87,9 +92,9 @@ func (c farClock) doubt(now time.Duration) time.Duration {
 	return c.roundTrip + 2*(now-c.at)/driftShare
 }
 
-func newPipe(now time.Duration, bitsPerSecond int) pipe {
+func newPipe(now time.Duration, bitsPerSecond int, onLAN bool) pipe {
 	p := pipe{
-		began: now, sentBytes: handshakeBytes, receivedBytes: handshakeBytes, paidUntil: now, window: firstWindow, heardAt: now, ackAt: wire.Never,
+		began: now, onLAN: onLAN, sentBytes: handshakeBytes, receivedBytes: handshakeBytes, paidUntil: now, window: firstWindow, heardAt: now, ackAt: wire.Never,
 		quickest: wire.Never, clock: farClock{roundTrip: stallAfter, at: now},
 	}
 	p.limit(bitsPerSecond)
@@ -157,7 +162,7 @@ func (p *pipe) seal(now time.Duration, messages []byte, c cargo) []byte {
 	}
 	w.Raw(messages)
 	cost := costOf(len(w))
-	p.unacked, p.ackAt = 0, wire.Never
+	p.unacked, p.unackedBytes, p.ackAt = 0, 0, wire.Never
 	p.spend(now, cost)
 	p.receivedBytes += uint64(headersOf(len(w)))
 	if len(messages) == 0 {
@@ -178,9 +183,35 @@ func (p *pipe) open(now time.Duration, r *wire.Reader) (sentAt time.Duration) {
 		}
 	}
 	if p.unacked, p.heardAt = p.unacked+1, now; r.More() {
-		p.ackAt = min(p.ackAt, now+ackWithin)
+		p.unackedBytes += r.Len()
+		p.ackAt = min(p.ackAt, now+p.ackDelay())
 	}
 	return min(stamp+p.clock.offset, now)
+}
+
+func (p *pipe) ackDelay() time.Duration {
+	switch {
+	case !p.onLAN:
+		return ackWithin
+	case p.unackedBytes < lanAckBytes:
+		return lanAckWithin
+	}
+	return 0
+}
+
+// shareLAN limits the windows of the links on a LAN.
+func shareLAN(links []*link) {
+	busy := 0
+	for _, l := range links {
+		if l.onLAN && l.inFlight > maxFill {
+			busy++
+		}
+	}
+	for _, l := range links {
+		if l.onLAN {
+			l.window = min(l.window, max(maxWindow/max(busy, 1), leastLANShare), mostLANShare)
+		}
+	}
 }
 
 func (p *pipe) acknowledge(now time.Duration, packets int, held, stamp time.Duration) {

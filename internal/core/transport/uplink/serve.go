@@ -47,10 +47,11 @@ type request struct {
 
 // requests are those on one link.
 type requests struct {
-	of    map[item.Key]*request
-	list  []*request // oldest first
-	sent  []sending  // of what was Written
-	turns turns
+	of      map[item.Key]*request
+	list    []*request // oldest first
+	written []*request // those of them that came in that class, which each packet looks for
+	sent    []sending  // of what was Written
+	turns   turns
 }
 
 type sending struct {
@@ -61,7 +62,7 @@ type sending struct {
 func (rs *requests) remove(ref transfer.Ref) {
 	if q := rs.of[ref.Key]; q != nil && q.Ref == ref {
 		delete(rs.of, ref.Key)
-		rs.list = without(rs.list, q)
+		rs.list, rs.written = without(rs.list, q), without(rs.written, q)
 	}
 }
 
@@ -129,7 +130,9 @@ func (u *Uplinks) admit(l *link, q *request) {
 		rs.of = map[item.Key]*request{}
 	}
 	if len(rs.list) < maxRequests {
-		rs.of[q.Key], rs.list = q, append(rs.list, q)
+		if rs.of[q.Key], rs.list = q, append(rs.list, q); q.class == Written {
+			rs.written = append(rs.written, q)
+		}
 		u.Stir()
 	}
 }

@@ -6,7 +6,7 @@ import "example.com/cairn/internal/storage/store"
 // So the device asks it for everything, even for what a neighbour holds, and leaves the radio to what the base turns out to lack.
 
 // baseSilentAfter is when a cable has probably been pulled. The link itself is given up only later.
-const baseSilentAfter = standingEvery + alarmEvery
+const baseSilentAfter = 2 * standingEvery
 
 // toBase returns that link, or nil.
 func (u *Uplinks) toBase() *link {

@@ -160,7 +160,7 @@ func New(c Config) *Uplinks {
 // Open takes a new connection.
 func (u *Uplinks) Open(now time.Duration, c Connection) {
 	u.now = now
-	l := &link{Connection: c, pipe: newPipe(now, c.BitsPerSecond), id: item.IDOf(c.Peer.Device), openedAt: now, told: presence.Told{}}
+	l := &link{Connection: c, pipe: newPipe(now, c.BitsPerSecond, c.LAN), id: item.IDOf(c.Peer.Device), openedAt: now, told: presence.Told{}}
 	l.mail.pauses = map[string]time.Duration{}
 	u.byID[l.ID], u.byFarEnd[l.id] = l, append(u.byFarEnd[l.id], l)
 	if u.open = append(u.open, l); len(u.open) > MaxLinks {
@@ -285,6 +285,7 @@ func (u *Uplinks) Step(now time.Duration) (packets []Packet, wake time.Duration)
 		wake = u.stepAsking()
 	}
 	u.dropStalePartials()
+	shareLAN(u.open)
 	for _, l := range u.open {
 		wake = min(wake, u.send(l))
 	}
