@@ -94,9 +94,11 @@ func init() {
 }
 
 func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
-	node.TuneProcess()
-	if err := errors.Join(o.check(), o.mesh.check(), o.links.check(), o.loadAccess()); err != nil {
+	if err := errors.Join(o.settleLAN(), o.check(), o.mesh.check(), o.links.check(), o.loadAccess()); err != nil {
 		return badInput(err)
+	}
+	if !o.links.isBase() { // which has the memory, and needs other threads for the encryption of its links
+		node.TuneProcess()
 	}
 	if o.config.Identity, err = identity.Load(o.identityFile); err != nil {
 		return badInput(err)
@@ -198,8 +200,8 @@ func (o *nodeOptions) check() error {
 	switch iface := cmp.Or(o.iface, o.mesh.iface); {
 	case o.mesh.iface != "" && (o.iface != "" || o.labRadio != "" || o.config.NoRadio):
 		return errors.New("a device has one radio: give only one of --interface, --mesh and --no-radio")
-	case o.config.NoRadio && (o.iface != "" || !o.links.any()):
-		return errors.New("--no-radio needs --link or --link-listen, and no --interface")
+	case o.config.NoRadio && (o.iface != "" || !o.links.any() && o.links.lan.Interface == ""):
+		return errors.New("--no-radio needs --link or --link-listen or --lan, and no --interface")
 	case (iface == "") == (o.labRadio == "") && !o.config.NoRadio:
 		return errors.New("give the radio's network interface with --interface or --mesh, or say --no-radio")
 	case iface != "" && (o.config.BitsPerSecond < core.MinBitsPerSecond || o.config.BitsPerSecond > maxBitRate), o.config.BitsPerSecond <= 0:

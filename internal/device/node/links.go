@@ -9,7 +9,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -25,6 +24,8 @@ const (
 	redialPause, refusedPause = time.Second, 30 * time.Second
 	// maxQueuedPackets is more than the core leaves unacknowledged.
 	maxQueuedPackets = 4096
+	// maxArrivals bounds the packets that wait for the core, and so how long one turn holds the lock.
+	maxArrivals = 512
 	// maxCallers also counts those that have yet to prove who they are.
 	maxCallers = 2 * core.MaxUplinks
 )
@@ -50,9 +51,16 @@ type links struct {
 	open      map[core.UplinkID]*connection
 	dialled   []*LinkStatus // as each was when it was last down
 	camp      *camp         // nil without a LAN
-	waiting   atomic.Int32  // packets, for the mutex
-	unstepped int           // packets that the core has taken since the last of them stepped it
 	strangers uint64        // callers that have not proved to be of this incident
+
+	arrivals chan arrival  // anybody may add, but only the mutex's holder takes
+	arrived  chan struct{} // has a token if there may be some
+}
+
+type arrival struct {
+	on     *connection
+	id     core.UplinkID
+	packet []byte
 }
 
 type connection struct {
@@ -82,6 +90,8 @@ func (d *Device) Link(ctx context.Context, config Links) error {
 			workers.Go(func() { camp.station.Run(ctx) })
 		}
 		d.links.open = map[core.UplinkID]*connection{}
+		d.links.arrivals, d.links.arrived = make(chan arrival, maxArrivals), make(chan struct{}, 1)
+		workers.Go(func() { d.followArrivals(ctx) })
 		for _, address := range config.Dial {
 			state := &LinkStatus{Address: address, Dialled: true, UplinkStatus: core.UplinkStatus{Problem: "it has not answered yet"}}
 			d.links.dialled = append(d.links.dialled, state)
@@ -192,7 +202,7 @@ func (d *Device) converse(ctx context.Context, config Links, c *connection) (err
 			}
 		}
 		heard = true
-		d.receive(c, id, packet)
+		d.links.receive(ctx, arrival{c, id, packet})
 	}
 	if c.Close(); errors.Is(err, io.EOF) && heard {
 		err = errors.New("the far end has hung up")
@@ -200,6 +210,7 @@ func (d *Device) converse(ctx context.Context, config Links, c *connection) (err
 		err = errors.New("the far end has hung up at once, as it does on a revoked device, or on a build of another format")
 	}
 	d.do(func(clock core.Clock) {
+		d.takeArrivals(clock)
 		d.core.Disconnect(clock, id)
 		delete(d.links.open, id)
 		close(c.packets)
@@ -211,18 +222,36 @@ func (d *Device) converse(ctx context.Context, config Links, c *connection) (err
 	return err
 }
 
-// receive leaves the step to the last of the packets that are waiting for the lock. A step goes over all links, so with
-// one for each packet a base with hundreds would fall ever further behind. Every other use of the device still steps.
-func (d *Device) receive(c *connection, id core.UplinkID, packet []byte) {
-	d.links.waiting.Add(1)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	clock := d.clock()
-	c.greeted = true
-	d.core.Receive(clock, id, packet)
-	if d.links.unstepped++; d.links.waiting.Add(-1) == 0 || d.links.unstepped >= len(d.links.open) {
-		d.links.unstepped = 0
-		d.step(clock)
+// receive leaves a packet for takeArrivals.
+func (ls *links) receive(ctx context.Context, a arrival) {
+	select {
+	case ls.arrivals <- a:
+	case <-ctx.Done():
+	}
+	select {
+	case ls.arrived <- struct{}{}:
+	default:
+	}
+}
+
+// takeArrivals hands over all that wait, for one step. A step goes over every link, so with one for each packet
+// a base with hundreds would fall ever further behind.
+func (d *Device) takeArrivals(clock core.Clock) {
+	for range len(d.links.arrivals) {
+		a := <-d.links.arrivals
+		a.on.greeted = true
+		d.core.Receive(clock, a.id, a.packet)
+	}
+}
+
+func (d *Device) followArrivals(ctx context.Context) {
+	for {
+		select {
+		case <-d.links.arrived:
+			d.do(d.takeArrivals)
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

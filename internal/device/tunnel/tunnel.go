@@ -58,6 +58,7 @@ type Conn struct {
 	Peer identity.Peer
 	LAN  bool // it was made by CallBase
 	tls  *tls.Conn
+	out  []byte // reused by Write
 }
 
 // Call checks a connection that has been dialled. If another incident's device or program has answered, the error wraps identity.ErrStranger.
@@ -113,7 +114,8 @@ func (c *Conn) Address() string { return c.tls.RemoteAddr().String() }
 
 // Write sends a packet after its length.
 func (c *Conn) Write(packet []byte) error {
-	_, err := c.tls.Write(append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(packet)), uint32(len(packet))), packet...))
+	c.out = append(binary.BigEndian.AppendUint32(c.out[:0], uint32(len(packet))), packet...)
+	_, err := c.tls.Write(c.out)
 	return err
 }
 

@@ -66,11 +66,12 @@ func (l *link) post(k kind, payload []byte) {
 // send fills as many packets as the link takes now, and returns when to look again.
 func (u *Uplinks) send(l *link) time.Duration {
 	for u.now >= l.sendAt() {
-		d := draft{limit: l.packetBytes()}
+		d := draft{Writer: u.draft[:0], limit: l.packetBytes()}
 		if u.fill(l, &d); len(d.Writer) == 0 && u.now < l.ackAt {
 			return min(l.ackAt, l.standing.dueAt(l))
 		}
 		packet := l.seal(u.now, d.Writer, d.cargo)
+		u.draft = d.Writer
 		u.Count("link_sent_bytes", costOf(len(packet)))
 		u.packets = append(u.packets, Packet{To: l.ID, Bytes: packet})
 	}

@@ -283,13 +283,14 @@ func (u *Uplinks) sendPiece(l *link, d *draft, q *request) {
 			q.sum, q.offset = sum, 0
 		}
 	}
-	var w wire.Writer
+	w := u.piece[:0]
 	writeRef(&w, q.Ref)
 	w.Fixed(uint64(q.sum), 4)
 	w.Uint(uint64(len(q.data)))
 	w.Uint(uint64(q.offset))
 	piece := q.data[q.offset:min(q.offset+d.room()-len(w), len(q.data))]
-	d.add(kindPiece, append(w, piece...))
+	u.piece = append(w, piece...)
+	d.add(kindPiece, u.piece)
 	u.Count("link_body_bytes", len(piece))
 	rs.turns.sent(u.now, q, len(piece))
 	if q.offset += len(piece); q.offset == len(q.data) {

@@ -106,17 +106,18 @@ type Config struct {
 // Uplinks is one device's links. While it has had none, it only passes on word of twins.
 type Uplinks struct {
 	Config
-	now        time.Duration
-	open       []*link
-	byID       map[ID]*link
-	byFarEnd   map[item.DeviceID][]*link // the earliest first
-	lastToBase *link                     // see stock.go
-	resting    []*backlog                // of links that are down, the oldest first
-	asking     asking
-	partials   []*partial
-	farLists   []*farList // the latest heard of last
-	twins      twins
-	packets    []Packet
+	now          time.Duration
+	open         []*link
+	byID         map[ID]*link
+	byFarEnd     map[item.DeviceID][]*link // the earliest first
+	lastToBase   *link                     // see stock.go
+	resting      []*backlog                // of links that are down, the oldest first
+	asking       asking
+	partials     []*partial
+	farLists     []*farList // the latest heard of last
+	twins        twins
+	draft, piece wire.Writer // reused, or each byte of a fill would be allocated twice more
+	packets      []Packet
 
 	callers    []*caller
 	handshakes int // that the driver is in
