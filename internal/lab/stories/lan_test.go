@@ -91,6 +91,35 @@ func TestACrewIsStockedAtTheLANsSpeedWhileItsRadiosAreQuiet(t *testing.T) {
 	s.expectLittleSentTwice(base, 4)
 }
 
+func TestWhatOneDeviceKeepsGoesBeforeTheFreeRoomOfOthers(t *testing.T) {
+	t.Parallel()
+	sc, base := campOf(6, 40e6, notes(400, 50_000)...)
+	s := begin(t, sc)
+	s.stockBase(base)
+	s.plug(upTo(campFirst+1, base)...)
+	s.keepAtCamp(20e6, campFirst)
+}
+
+func TestABaseThatIsHeldUpDoesNotSetTheRadiosGoing(t *testing.T) {
+	t.Parallel()
+	sc, base := campOf(2, 4e6, notes(100, 50_000)...)
+	s := begin(t, sc)
+	s.stockBase(base)
+	s.Play(campFirst+1, scenario.Kill)
+	s.RunFor(20 * time.Second)
+	s.keepAtCamp(3e6, campFirst)
+	s.Play(campFirst+1, scenario.Start, scenario.Plug)
+	lacks := s.keep(campFirst+1, "hazards/")
+	s.RunFor(4 * time.Second)
+	s.Play(base, scenario.Pause)
+	s.RunFor(4 * time.Second)
+	s.Play(base, scenario.Resume)
+	s.Within(15*time.Second, "it is stocked", func() bool { return lacks() == 0 })
+	if aired := s.sentBytes(campFirst); aired > 0 {
+		t.Errorf("%d bytes of bodies went by radio", aired)
+	}
+}
+
 func TestASlowDiskMakesAFillWaitAndLosesNoBody(t *testing.T) {
 	t.Parallel()
 	for name, keeps := range map[string]bool{"with a keep": true, "unasked": false} {

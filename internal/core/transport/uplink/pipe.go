@@ -24,9 +24,7 @@ const (
 	burst = 50 * time.Millisecond
 
 	minWindow, firstWindow, maxWindow = 600, 10_000, 8 << 20
-	// A LAN's busy links share one maxWindow, within these limits. One with a window of its own would stall when a crowd cuts its rate.
-	leastLANShare, mostLANShare = 2 * maxFill, maxWindow / 4
-	minFill, maxFill            = 250, 16_000
+	minFill, maxFill                  = 250, 16_000
 
 	// The rate counts what TLS and the driver add to a packet, and what TCP and IP add to each segment.
 	recordOverhead, segmentOverhead, segmentBytes = 26, 52, 1208
@@ -197,21 +195,6 @@ func (p *pipe) ackDelay() time.Duration {
 		return lanAckWithin
 	}
 	return 0
-}
-
-// shareLAN limits the windows of the links on a LAN.
-func shareLAN(links []*link) {
-	busy := 0
-	for _, l := range links {
-		if l.onLAN && l.inFlight > maxFill {
-			busy++
-		}
-	}
-	for _, l := range links {
-		if l.onLAN {
-			l.window = min(l.window, max(maxWindow/max(busy, 1), leastLANShare), mostLANShare)
-		}
-	}
 }
 
 func (p *pipe) acknowledge(now time.Duration, packets int, held, stamp time.Duration) {

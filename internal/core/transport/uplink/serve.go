@@ -52,6 +52,8 @@ type requests struct {
 	written []*request // those of them that came in that class, which each packet looks for
 	sent    []sending  // of what was Written
 	turns   turns
+	// It has more to send that is no mere fill; and so has some link on the same LAN. See shareLAN.
+	pressing, yields bool
 }
 
 type sending struct {
@@ -204,6 +206,9 @@ func (u *Uplinks) Pulled(key item.Key) bool {
 // serve fills a packet with the best of what can be sent, of at least some class.
 func (u *Uplinks) serve(l *link, d *draft, least Class) {
 	t := &l.requests.turns
+	if l.requests.yields && l.inFlight > minWindow {
+		least = max(least, Wanted)
+	}
 	for d.room() >= leastPiece {
 		var best *request
 		for _, q := range l.requests.list {
@@ -216,7 +221,7 @@ func (u *Uplinks) serve(l *link, d *draft, least Class) {
 			}
 		}
 		if best == nil {
-			*t = turns{freeAt: u.now}
+			*t, l.requests.pressing = turns{freeAt: u.now}, l.requests.pressing && least > Wanted
 			return
 		}
 		u.sendPiece(l, d, best)
@@ -293,6 +298,7 @@ func (u *Uplinks) sendPiece(l *link, d *draft, q *request) {
 	d.add(kindPiece, u.piece)
 	u.Count("link_body_bytes", len(piece))
 	rs.turns.sent(u.now, q, len(piece))
+	rs.pressing = q.class >= Wanted
 	if q.offset += len(piece); q.offset == len(q.data) {
 		if rs.remove(q.Ref); q.class == Written {
 			rs.sent = append(rs.sent, sending{cmp.Or(q.of.key, q.Key), u.now})

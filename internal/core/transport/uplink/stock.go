@@ -8,6 +8,8 @@ import "example.com/cairn/internal/storage/store"
 // baseSilentAfter is when a cable has probably been pulled. The link itself is given up only later.
 const baseSilentAfter = 2 * standingEvery
 
+const leastLANShare, mostLANShare = 2 * maxFill, maxWindow / 4
+
 // toBase returns that link, or nil.
 func (u *Uplinks) toBase() *link {
 	if l := u.lastToBase; l != nil && u.find(l.ID) == l && l.works() && u.now < l.heardAt+baseSilentAfter {
@@ -30,9 +32,28 @@ func (u *Uplinks) Stocks(i store.Index) bool {
 	return l.requests.of[ref.Key] == nil && (a == nil || a.Ref != ref || !a.passedOver)
 }
 
-// passesOver reports whether a far end would have sent a version by now if it had it: the link is idle, or the ask has lapsed with few ahead of it.
+// passesOver reports whether a far end would have sent a version by now if it had it. One that has anything to send is nearly always
+// in the middle of a body. Silence says nothing, since a crowded network can hold a connection up for seconds.
 func (u *Uplinks) passesOver(l *link, a *ask) bool {
-	return u.partialOf(a.Ref) == nil && (l.idlesOn(u.now, a.Ref) || !a.stands(u.now) && len(l.asks.open) < maxAsks/2)
+	due := l.heardAt > max(a.madeAt, l.asks.fedAt)+foundWithin+foundTrips*l.roundTrip || !a.stands(u.now)
+	return due && first(u.partials, func(p *partial) bool { return p.from == l.ID }) == nil
+}
+
+// shareLAN divides one window among the links on a LAN that are busy. One with a window of its own would stall when a crowd
+// cuts its rate. And while any link has more to send of what is kept or read, the others fill free room only a packet at a time.
+func (u *Uplinks) shareLAN() {
+	busy, pressed := 0, false
+	for _, l := range u.open {
+		if l.LAN && l.inFlight > maxFill {
+			busy++
+		}
+		pressed = pressed || l.LAN && l.requests.pressing
+	}
+	for _, l := range u.open {
+		if l.LAN {
+			l.window, l.requests.yields = min(l.window, max(maxWindow/max(busy, 1), leastLANShare), mostLANShare), pressed
+		}
+	}
 }
 
 // stock fills the room that the wants leave, in the lowest class that is no chunk's.

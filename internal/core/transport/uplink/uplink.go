@@ -286,7 +286,7 @@ func (u *Uplinks) Step(now time.Duration) (packets []Packet, wake time.Duration)
 		wake = u.stepAsking()
 	}
 	u.dropStalePartials()
-	shareLAN(u.open)
+	u.shareLAN()
 	for _, l := range u.open {
 		wake = min(wake, u.send(l))
 	}
