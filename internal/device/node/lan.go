@@ -142,10 +142,18 @@ func (c *camp) admits(raw net.Conn) bool {
 	return own.Has(raw.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap().WithZone(""))
 }
 
-// describe also returns how many announcements have been dropped.
-func (c *camp) describe(now time.Duration, links []LinkStatus) (*LANStatus, uint64) {
+func (c *camp) drops() uint64 {
 	if c == nil {
-		return nil, 0
+		return 0
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.dropped
+}
+
+func (c *camp) describe(now time.Duration, links []LinkStatus) *LANStatus {
+	if c == nil {
+		return nil
 	}
 	address, problem := c.station.State()
 	s := &LANStatus{Interface: c.config.Interface, Address: address, IsBase: c.config.Self.IsBase()}
@@ -172,7 +180,7 @@ func (c *camp) describe(now time.Duration, links []LinkStatus) (*LANStatus, uint
 	default:
 		s.Problem = "no base is heard"
 	}
-	return s, c.dropped
+	return s
 }
 
 // risks are none for a device that is just away from camp.

@@ -28,7 +28,7 @@ type Status struct {
 func (d *Device) Status() Status {
 	return look(d, func(clock core.Clock) Status {
 		status := Status{Status: d.core.Status(clock)}
-		counters := map[string]uint64{"frames_late": d.lateDrops, "announcements_dropped": d.forged, "link_strangers": d.links.strangers}
+		counters := map[string]uint64{"frames_late": d.lateDrops, "announcements_dropped": d.forged + d.links.camp.drops(), "link_strangers": d.links.strangers}
 		maps.Copy(counters, status.Counters)
 		status.Counters = counters
 		status.WrongKey = len(status.Neighbours) == 0 && counters["frames_foreign"]+d.forged > 0 && clock.Running-d.lastHeard < heardLately
@@ -36,9 +36,7 @@ func (d *Device) Status() Status {
 			status.Risks = slices.Concat(d.radio.Problems(), status.Risks)
 		}
 		status.Links, status.NoRadio = d.links.describe(status.Uplinks), d.noRadio
-		var dropped uint64
-		status.LAN, dropped = d.links.camp.describe(clock.Running, status.Links)
-		counters["announcements_dropped"] += dropped
+		status.LAN = d.links.camp.describe(clock.Running, status.Links)
 		status.Risks = slices.Concat(status.Risks, linkRisks(status.Links), status.LAN.risks(), d.batteryRisks())
 		if d.inMemory {
 			status.Risks = append(status.Risks, InMemoryRisk)
