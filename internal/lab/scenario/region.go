@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/model/item"
 )
 
 // A region is up to five sites, each a harbor of its own, and a base with no radio that their vans dial.
@@ -84,6 +85,7 @@ func (s *Scenario) drawRegion(l load) error {
 	}
 	base := s.Devices()
 	s.Movement = append(s.Movement, mobility.Still(xy(0, -siteApartM))...)
+	s.SetSite(item.AllSites, base, 1)
 	s.Specials = []Special{{Device: base, CopyBudgetBytes: baseBudgetBytes, NoRadio: true}}
 	resting := make([]bool, s.Devices())
 	for number, at := range sites {
@@ -102,6 +104,7 @@ func (s *Scenario) drawRegion(l load) error {
 }
 
 func (s *Scenario) addSite(number int, at *site) {
+	s.SetSite(fmt.Sprint("site-", number), at.firstDevice, at.Devices())
 	offset := xy(float64(number)*siteApartM, 0)
 	for _, route := range at.Movement {
 		for n := range route {

@@ -241,6 +241,7 @@ type Search struct {
 	Holders bool   // as in Plan
 	Chain   bool   // each plan gets a chain of linked sites
 	Shift   bool   // some devices of each plan have been off for hours
+	Sites   bool   // each plan gets sites whose news stays there
 	Dir     string // for the records of a single seed, or empty
 	// Progress, if set, is called after each seed, one call at a time. The failure may be nil.
 	Progress func(played int, failure *Failure)
@@ -257,6 +258,9 @@ func (s Search) Replay(seed uint64) string {
 	}
 	if s.Chain {
 		command += " --chain"
+	}
+	if s.Sites {
+		command += " --sites"
 	}
 	if s.Holders {
 		command += " --holders"
@@ -282,6 +286,9 @@ func (s Search) Run(ctx context.Context) Totals {
 			}
 			if s.Chain {
 				plan = plan.chained()
+			}
+			if s.Sites {
+				plan = plan.withSites()
 			}
 			if s.Holders {
 				plan = plan.withHolders()

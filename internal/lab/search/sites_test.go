@@ -1,0 +1,16 @@
+package search
+
+import (
+	"testing"
+
+	"example.com/cairn/internal/testing/longtest"
+)
+
+func TestSeedsWithSitesBreakNoPromise(t *testing.T) {
+	longtest.Slow(t)
+	search := Search{First: 1, Seeds: 20, Sites: true}
+	if longtest.Wanted() {
+		search.Seeds = 300
+	}
+	expectNoFailure(t, search)
+}
