@@ -324,3 +324,32 @@ func TestAFollowUpComesUnaskedToTheSiteOfItsRecord(t *testing.T) {
 	s.awaitNews(20*time.Second, eastReader, s.Save(owner, 1))
 	s.End()
 }
+
+// The middle's van lacks nothing of its share, and says so to both bases. That is no word on the news that the second is owed by the first.
+func TestAVanThatHasItsShareClearsNoDoubtBetweenTwoBases(t *testing.T) {
+	t.Parallel()
+	const hazard, middleVan = manyNames - 1, theBase + 1
+	sc := namedSites(simtest.Together, notes(manyNames, 200)...)
+	for n := range hazard {
+		sc.Items[n].Name, sc.Items[n].Exists = fmt.Sprintf("%03d%s", n, strings.Repeat("x", 250)), false
+	}
+	addSite(sc, 2, 2, simtest.Together)
+	sc.SetSite("middle", middleVan, 2)
+	sc.Links = []scenario.Link{satellite(westVan, theBase), satellite(middleVan, theBase)}
+	second := addBase(sc, middleVan, eastVan)
+	sc.SetSite(item.AllSites, second, 1)
+	sc.Links = append(sc.Links, slowest(second, theBase))
+	s := beginFed(t, sc)
+	s.Play(middleVan, scenario.Unlink) // or it would be asked for the item too, and be promised the edit
+	s.RunFor(2 * time.Minute)
+	s.Expect(s.ReadPatiently(eastReader, hazard), record.OK)
+	s.RunFor(time.Minute)
+	s.Play(middleVan, scenario.Relink)
+	s.awaitLinks()
+	s.Play(westVan, scenario.Unlink)
+	s.editMany(0, hazard)
+	edit := s.Save(owner, hazard)
+	s.Play(westVan, scenario.Relink)
+	s.expectNoOldVersion(eastReader, edit)
+	s.End()
+}
