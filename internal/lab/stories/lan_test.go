@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -187,6 +188,23 @@ func TestABaseTakesTheWorkOfHundredsAtOnce(t *testing.T) {
 	}
 	if wants := s.Status(base).Counters["link_wants"]; wants > 2*300 {
 		t.Errorf("it has told %d wants for 300 items", wants)
+	}
+}
+
+func TestABaseAsksOnlyTheOwnerThoughAllItsCrewLeadThere(t *testing.T) {
+	t.Parallel()
+	sc, base := campOf(12, 100e6)
+	for n := range 120 {
+		sc.Items = append(sc.Items, scenario.Item{Owner: campFirst + n%12, Name: fmt.Sprint("work/", n), Bytes: 2000, Exists: true})
+	}
+	s := begin(t, sc)
+	s.Inject(scenario.Fault{Kind: scenario.DiskFull, Device: base}) // so it asks only once all have told whom they hear
+	s.plug(upTo(campFirst, base+1)...)
+	s.RunFor(5 * time.Second)
+	s.Play(base, scenario.DiskOK)
+	s.Within(time.Minute, "the base has it all", func() bool { return s.Status(base).Base && s.Status(base).BaseLacks == 0 })
+	if wants := s.Status(base).Counters["link_wants"]; wants > 2*120 {
+		t.Errorf("it has told %d wants for 120 items", wants)
 	}
 }
 
