@@ -3,6 +3,8 @@ package medium
 import (
 	"math"
 	"time"
+
+	"example.com/cairn/internal/lab/scenario"
 )
 
 const (
@@ -34,7 +36,7 @@ func (m *Medium) Heard(device int, frames []Delivery) []Delivery {
 		if squared >= reach*reach || t.sender == device || m.collided(device, t, squared) {
 			continue
 		}
-		if uniform(mix(m.seed^lossDraws+t.serial, uint64(device))) >= m.lossChance(device, t, math.Sqrt(squared)) {
+		if uniform(mix(m.seed^lossDraws+t.serial, uint64(device))) >= m.lossChance(device, t.sender, t.end, math.Sqrt(squared)) {
 			frames = append(frames, Delivery{t.sender, t.purpose, t.bytes})
 		}
 	}
@@ -54,12 +56,15 @@ func (m *Medium) collided(device int, t *transmission, squaredToSender float64) 
 	return false
 }
 
-func (m *Medium) lossChance(device int, t *transmission, distance float64) float64 {
+func (m *Medium) lossChance(device, sender int, at time.Duration, distance float64) float64 {
 	r := &m.radio
 	if distance <= clearShare*r.RangeM*(1-fadeClip*r.Fade) {
 		return r.Loss // whatever the fade
 	}
-	reach := r.RangeM * (1 + r.Fade*m.fade(device, t.sender, t.end))
+	return lossAt(r, distance, r.RangeM*(1+r.Fade*m.fade(device, sender, at)))
+}
+
+func lossAt(r *scenario.Radio, distance, reach float64) float64 {
 	if distance >= reach {
 		return 1
 	}

@@ -55,6 +55,8 @@ type Radio struct {
 	PositionErrorM float64 `json:"position_error_m"` // negative: no fix
 	RangeM         float64 `json:"range_m"`
 	SenseRangeM    float64 `json:"sense_range_m"`
+	// UnicastBitsPerS, unless 0, makes the radios a mesh that routes by itself, on which devices run with --mesh.
+	UnicastBitsPerS int `json:"unicast_bits_per_s,omitzero"`
 }
 
 // Slots is how many slots a sender draws its backoff from.

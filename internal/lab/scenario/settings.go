@@ -45,6 +45,7 @@ func (s Settings) check() error {
 		{s.LAN == LAN{} || s.LAN.BitsPerS >= minLinkBitsPerS, settingError{"lan", fmt.Sprintf("bits_per_s of %d or more", minLinkBitsPerS), s.LAN.BitsPerS}},
 		{s.LAN.RoundTripMs >= 0 && s.LAN.RoundTripMs <= int(maxLinkRoundTrip.Milliseconds()), settingError{"round_trip_ms", fmt.Sprint("0 to ", maxLinkRoundTrip.Milliseconds()), s.LAN.RoundTripMs}},
 		{r.BitsPerS >= 1000 && r.BitsPerS <= 1e9, settingError{"bits_per_s", "1000 to 1000000000", r.BitsPerS}},
+		{r.UnicastBitsPerS == 0 || r.UnicastBitsPerS >= 1000 && r.UnicastBitsPerS <= 1e9, settingError{"unicast_bits_per_s", "1000 to 1000000000", r.UnicastBitsPerS}},
 		{r.BackoffSlots >= 1 && r.BackoffSlots <= 1024, settingError{"backoff_slots", "1 to 1024", r.BackoffSlots}},
 		{r.RangeM > 0 && r.RangeM <= 1e6, settingError{"range_m", "more than 0, up to 1000000", r.RangeM}},
 		{r.SenseRangeM >= 0 && r.SenseRangeM <= 1e7, settingError{"sense_range_m", "0 to 10000000", r.SenseRangeM}},

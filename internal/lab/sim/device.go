@@ -9,6 +9,7 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/device/lan"
+	"example.com/cairn/internal/device/mesh/overlay"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/model/identity"
@@ -37,6 +38,7 @@ type device struct {
 	ends       map[core.UplinkID]*connection // of which this device has an end that was opened in this run
 	port       port
 	noRadio    bool
+	mesh       *virtualRadio // nil unless it runs on one
 	unsent     []*Call
 	waiting    []*Call
 	hungUp     []hangUp // that the node has yet to notice
@@ -70,16 +72,22 @@ func (d *device) start() error {
 	s := d.sim
 	d.starts++
 	clock := d.clock(s.Now())
+	var findsWithin time.Duration
+	if s.mesh != nil && !d.noRadio {
+		findsWithin = overlay.FindsWithin
+	}
 	node, err := core.Start(core.Config{
 		Identity: d.identity, Disk: d.disk, Template: s.Template(d.index), Seed: s.Secret("node", d.index, d.starts),
 		BudgetBytes: s.Device(d.index).CopyBudgetBytes, NoRadio: d.noRadio, Links: d.expectLAN(s.expectedLinks(d.index)), BitsPerSecond: s.Radio.BitsPerS, Policy: s.options.Policy, Plain: s.options.Plain,
-		InMemory: slices.Contains(s.options.InMemory, d.index), TableRows: s.options.TableRows,
+		InMemory: slices.Contains(s.options.InMemory, d.index), TableRows: s.options.TableRows, FindsWithin: findsWithin,
 	}, clock)
 	if err != nil {
 		return err
 	}
 	node.Fix(clock, s.air.Fix(d.index))
-	d.node, d.wake = node, 0
+	if d.node, d.wake = node, 0; findsWithin > 0 {
+		d.startMesh(s.Now())
+	}
 	d.ends, d.port.finder, d.port.path = map[core.UplinkID]*connection{}, lan.Finder{Self: d.member()}, nil
 	return nil
 }
@@ -115,6 +123,8 @@ func (d *device) tick() {
 	}
 	if d.paused {
 		return
+	} else if d.mesh != nil {
+		d.tendMesh(now)
 	}
 	due := d.card.work != nil && d.workDisk(now) || len(d.unsent)+len(d.hungUp)+len(d.refusals) > 0 || len(d.heard)+len(d.linkEvents) > 0 || d.left > 0 || d.wake <= now
 	if !due && !fixDue {

@@ -48,7 +48,11 @@ func (e *ears) hold(frame medium.Delivery, now time.Duration) {
 
 // listen sets d.heard to the frames that reach the node at this tick.
 func (d *device) listen(now time.Duration) {
-	d.heard = d.sim.air.Heard(d.index, d.heard[:0])
+	if d.mesh != nil {
+		d.heard = d.sim.mesh.Heard(d.index, d.heard[:0])
+	} else {
+		d.heard = d.sim.air.Heard(d.index, d.heard[:0])
+	}
 	if drop := d.sim.Drop; drop != nil {
 		d.heard = slices.DeleteFunc(d.heard, func(frame medium.Delivery) bool { return drop(frame, d.index) })
 	}

@@ -101,7 +101,10 @@ func (s *Sim) kill(d *device) {
 	}
 	d.addCounters(s.counters)
 	d.node, d.paused, d.left = nil, false, 0
-	s.air.Reset(d.index)
+	if s.air.Reset(d.index); d.mesh != nil {
+		d.mesh = nil
+		s.mesh.Power(d.index, false)
+	}
 	s.loseLinks(d)
 	d.ended, d.waiting, d.unsent = slices.Concat(d.ended, d.waiting, d.unsent), nil, nil
 	s.endCalls(d)

@@ -64,6 +64,7 @@ type Sim struct {
 
 	options     Options
 	air         *medium.Medium
+	mesh        *medium.Mesh // nil unless the radios are one
 	cursor      *mobility.Cursor
 	placed      map[int]mobility.Point // devices that have left their paths
 	ops         *scenario.OpStream
@@ -97,6 +98,9 @@ func New(sc *scenario.Scenario, options Options) (*Sim, error) {
 		District: d, options: options, air: medium.New(sc.Radio, sc.Devices(), d.Draw("air", 0, 0)),
 		cursor: sc.Movement.Cursor(), placed: map[int]mobility.Point{}, faults: sc.Faults, forecasts: sc.Forecasts, clients: d.NewClients(),
 		digests: make(digests, len(sc.Items)), reported: make([]bool, sc.Devices()), counters: map[string]uint64{},
+	}
+	if sc.Radio.UnicastBitsPerS > 0 {
+		s.mesh = medium.NewMesh(s.air)
 	}
 	for _, l := range sc.Links {
 		s.Paths = append(s.Paths, &Path{Link: l})
@@ -189,7 +193,9 @@ func (s *Sim) RunUntil(limit time.Duration, done func() bool) bool {
 
 // Step plays one tick: the air, then the operations and nodes, then the faults that are due.
 func (s *Sim) Step() {
-	s.air.Step()
+	if s.air.Step(); s.mesh != nil {
+		s.mesh.Step()
+	}
 	if s.err != nil {
 		return
 	}
@@ -232,7 +238,7 @@ func (s *Sim) collect(d *device) {
 			if s.OnSend != nil {
 				s.OnSend(d.index, frame)
 			}
-			if s.air.Send(d.index, frame.Bytes, frame.Purpose) {
+			if s.transmit(d, frame) {
 				s.recorder.Sent(s.Now(), d.index, frame.Bytes, frame.Purpose)
 			}
 		}
@@ -244,6 +250,7 @@ func (s *Sim) collect(d *device) {
 		clear(out.Frames)
 		out.Frames, out.Holdings, out.Regroups = out.Frames[:0], out.Holdings[:0], 0
 	}
+	s.postToMesh(d)
 	s.post(d)
 	s.endCalls(d)
 	s.handleFailure(d)

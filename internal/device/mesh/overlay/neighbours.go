@@ -158,6 +158,13 @@ type State struct {
 	Strangers          bool // envelopes have lately been dropped
 }
 
+// IsNews reports whether the core must be given a state's cell and rate, after those that it was last told.
+func (o *Overlay) IsNews(s, told State) bool {
+	const sameRate = 1.2 // rates within this factor count as one
+	moved := float64(max(s.Rate, told.Rate)) > sameRate*float64(min(s.Rate, told.Rate))
+	return moved || s.Rate != told.Rate && s.Rate == o.config.Ceiling || s.Cell != told.Cell
+}
+
 // State is to be read after each Step.
 func (o *Overlay) State() State {
 	s := State{Cell: o.seat.Cell, Rate: o.pace.Rate(o.now), Full: o.now < o.choosing.fullUntil, Strangers: o.now < o.droppedAt+freshFor}

@@ -24,7 +24,7 @@ const (
 	// StepEvery is how often Step must be called.
 	StepEvery = 100 * time.Millisecond
 	// MaxDevices bounds an island, and each table.
-	MaxDevices = 512
+	MaxDevices = 1024
 	// FindsWithin is how long a device may take to find an island whose chooser has just gone, if one announcement is lost.
 	FindsWithin = goneAfter + 2*announceEvery + awaitCardsFor
 

@@ -25,8 +25,6 @@ import (
 const (
 	lookEvery    = time.Second
 	resolveEvery = 10 * time.Second
-	// Rates within this factor count as one.
-	sameRate = 1.2
 )
 
 // Config describes a virtual radio.
@@ -142,8 +140,7 @@ func (r *Radio) run(ctx context.Context) {
 			r.look()
 		}
 		state := r.step(r.config.Standing())
-		moved := float64(max(state.Rate, told.Rate)) > sameRate*float64(min(state.Rate, told.Rate))
-		if moved || state.Rate != told.Rate && state.Rate == r.config.BitsPerSecond || state.Cell != told.Cell {
+		if r.overlay.IsNews(state, told) {
 			told = state
 			r.Update(func(in *radio.Input) { in.Rate, in.Group = state.Rate, state.Cell })
 		}

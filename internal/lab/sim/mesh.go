@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/device/discovery"
+	"example.com/cairn/internal/device/mesh/overlay"
+	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/model/wire"
+)
+
+// virtualRadio is what a device's --mesh does, around the same overlay.
+type virtualRadio struct {
+	*overlay.Overlay
+	queue   []core.Frame // the first is leaving, if that has begun
+	leaving bool
+	freeAt  time.Duration
+	told    overlay.State
+	revoked bool
+	purpose string // of what the overlay is sending now
+	packets []meshPacket
+}
+
+type meshPacket struct {
+	to int
+	core.Frame
+}
+
+// overlayPurpose is that of the packets by which devices find and measure each other.
+const overlayPurpose = "beacon"
+
+func meshAddress(device int) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, 0, byte(device >> 8), byte(device)})
+}
+
+func (d *device) startMesh(now time.Duration) {
+	v := &virtualRadio{purpose: overlayPurpose}
+	v.Overlay = overlay.New(overlay.Config{
+		Device: d.identity.DeviceID, FirstKey: d.identity.RadioKey, Ceiling: d.sim.Radio.BitsPerS, Rand: rand.New(rand.NewPCG(d.sim.Draw("mesh", d.index, d.starts), 0)),
+		Send: func(_ overlay.Lane, address netip.Addr, packet []byte) {
+			to := medium.Everyone
+			if a := address.As4(); !address.IsMulticast() {
+				to = int(a[2])<<8 | int(a[3])
+			}
+			if !v.revoked {
+				v.packets = append(v.packets, meshPacket{to, core.Frame{Bytes: packet, Purpose: v.purpose}})
+				d.sim.reported[d.index] = true
+			}
+		},
+	}, now)
+	d.mesh = v
+	d.sim.mesh.Power(d.index, true)
+}
+
+// tendMesh takes the overlay's own packets out of what was heard, and steps it.
+func (d *device) tendMesh(now time.Duration) {
+	v := d.mesh
+	d.heard = slices.DeleteFunc(d.heard, func(packet medium.Delivery) bool {
+		if !discovery.IsEnvelope(packet.Bytes) {
+			v.Heard(wire.Sender(packet.Bytes))
+			return false
+		}
+		v.Hear(now, packet.Bytes)
+		return true
+	})
+	if now%overlay.StepEvery != time.Duration(d.index)*medium.Tick%overlay.StepEvery {
+		return
+	}
+	s := d.node.Standing(d.clock(now))
+	v.revoked = s.Revoked
+	v.Step(now, overlay.Standing{Address: discovery.Address{V4: meshAddress(d.index)}, Key: s.RadioKey, Crew: s.Crew, Place: s.Place})
+	if state := v.State(); v.IsNews(state, v.told) {
+		v.told = state
+		d.node.AssignGroup(state.Cell)
+		d.node.SetRate(state.Rate)
+	}
+}
+
+// paceMesh lets out the frames whose turn comes before the next tick.
+func (d *device) paceMesh(now time.Duration) {
+	v := d.mesh
+	for v.freeAt = max(v.freeAt, now); len(v.queue) > 0 && v.freeAt < now+medium.Tick; {
+		if v.leaving {
+			v.queue, v.leaving = v.queue[1:], false
+			d.left++
+			continue
+		}
+		v.purpose, v.leaving = v.queue[0].Purpose, true
+		v.freeAt += wire.Airtime(len(v.queue[0].Bytes), v.Broadcast(now, v.queue[0].Bytes))
+	}
+	v.purpose = overlayPurpose
+}
+
+// transmit gives a frame to a device's radio, and reports whether that had room for it.
+func (s *Sim) transmit(d *device, frame core.Frame) bool {
+	switch v := d.mesh; {
+	case v == nil:
+		return s.air.Send(d.index, frame.Bytes, frame.Purpose)
+	case len(v.queue) < medium.QueueFrames:
+		v.queue = append(v.queue, frame)
+		return true
+	}
+	d.left++
+	return false
+}
+
+// postToMesh hands over the packets that a device has made in this tick.
+func (s *Sim) postToMesh(d *device) {
+	if d.mesh == nil {
+		return
+	}
+	if !d.paused && d.failure == nil {
+		d.paceMesh(s.Now())
+	}
+	for _, p := range d.mesh.packets {
+		s.mesh.Send(d.index, p.to, p.Bytes, p.Purpose)
+	}
+	clear(d.mesh.packets)
+	d.mesh.packets = d.mesh.packets[:0]
+	s.reported[d.index] = len(d.mesh.queue) > 0
+}
