@@ -10,6 +10,8 @@ import (
 const Everyone = -1
 
 const (
+	// A sender's pace rests on round trips, which whole ticks would lengthen by more than its threshold for a queue.
+	meshStep     = 2 * time.Millisecond
 	maxTries     = 7   // of a unicast packet on one hop, as in 802.11
 	floodRepeats = 3   // by every device, as in batman-adv
 	queuePackets = 256 // at each device
@@ -22,11 +24,15 @@ const (
 //
 // A driver repeats: Send packets, Step the Medium and then this, and collect Heard for each device.
 type Mesh struct {
-	air     *Medium
-	routers []router
-	routes  routes
-	waiting []int // the devices that have packets, in the order of their turns
-	flying  []flight
+	// Intercept, if set, sees each packet as it reaches its device, and may Send. Heard leaves out those that it takes.
+	Intercept func(device int, packet Delivery, at time.Duration) (taken bool)
+
+	air             *Medium
+	now             time.Duration
+	routers         []router
+	routes          routes
+	waiting         []int // the devices that have packets, in the order of their turns
+	flying, landing []flight
 }
 
 type router struct {
@@ -64,14 +70,14 @@ func (m *Mesh) works(device int) bool {
 	return m.routers[device].on && !s.muted && !s.deaf
 }
 
-// Send queues a packet for a device or for Everyone, and keeps its bytes. Nothing tells the sender if it is lost.
-func (m *Mesh) Send(from, to int, bytes []byte, purpose string) {
-	p := packet{Delivery: Delivery{from, purpose, bytes}, to: to, readyAt: m.air.now}
+// Send queues a packet at a time, for a device or for Everyone, and keeps its bytes. Nothing tells the sender if it is lost.
+func (m *Mesh) Send(at time.Duration, from, to int, bytes []byte, purpose string) {
+	p := packet{Delivery: Delivery{from, purpose, bytes}, to: to, readyAt: at}
 	if to == Everyone {
 		p.flooded = make([]bool, len(m.routers))
 		p.flooded[from] = true
 	}
-	m.enqueue(from, p)
+	m.flying = append(m.flying, flight{p, from})
 }
 
 func (m *Mesh) enqueue(device int, p packet) {
@@ -89,25 +95,26 @@ func (m *Mesh) Heard(device int, packets []Delivery) []Delivery {
 
 // Step plays the tick that the Medium has just ended.
 func (m *Mesh) Step() {
-	now := m.air.now
-	if now >= m.routes.at+routesLast {
+	if m.air.now >= m.routes.at+routesLast {
 		m.findEdges()
 		m.findSensing()
 	}
 	for i := range m.routers {
 		m.routers[i].heard = m.routers[i].heard[:0]
 	}
-	flying := m.flying
-	m.flying = nil
-	for _, f := range flying {
-		m.arrive(f.at, f.packet)
-	}
-	for sent := true; sent; {
-		sent = m.round()
+	for m.now < m.air.now {
+		m.now += meshStep
+		m.flying, m.landing = m.landing[:0], m.flying
+		for _, f := range m.landing {
+			m.arrive(f.at, f.packet)
+		}
+		for sent := true; sent; {
+			sent = m.round()
+		}
 	}
 }
 
-// round gives one try to each device that can begin within the tick, so that all who share a channel get equal turns.
+// round gives one try to each device that can begin within the step, so that all who share a channel get equal turns.
 func (m *Mesh) round() (sent bool) {
 	turns := m.waiting
 	m.waiting = nil
@@ -142,7 +149,7 @@ func (m *Mesh) findSensing() {
 	}
 }
 
-// try sends a device's first packet once, and reports whether the tick had time for that.
+// try sends a device's first packet once, and reports whether the step had time for that.
 func (m *Mesh) try(device int) bool {
 	r := &m.routers[device]
 	p := &r.packets[0]
@@ -154,7 +161,7 @@ func (m *Mesh) try(device int) bool {
 		}
 		begins, takes = max(begins, m.routers[hop].busyUntil), m.unicastTime(len(p.Bytes))
 	}
-	if begins >= m.air.now {
+	if begins >= m.now {
 		return false
 	}
 	var sensed time.Duration
@@ -198,12 +205,14 @@ func (m *Mesh) crosses(from, to int, at time.Duration) bool {
 }
 
 func (m *Mesh) arrive(device int, p packet) {
-	if p.readyAt > m.air.now {
+	if p.readyAt > m.now {
 		m.flying = append(m.flying, flight{p, device})
 		return
 	}
-	if r := &m.routers[device]; r.on && (p.to == device || p.to == Everyone) {
-		r.heard = append(r.heard, p.Delivery)
+	if r := &m.routers[device]; r.on && device != p.From && (p.to == device || p.to == Everyone) {
+		if m.Intercept == nil || !m.Intercept(device, p.Delivery, p.readyAt) {
+			r.heard = append(r.heard, p.Delivery)
+		}
 	}
 	if p.to != device {
 		m.enqueue(device, p)

@@ -113,6 +113,7 @@ func (d *device) tick() {
 	defer d.catch()
 	air := d.sim.air
 	now := air.Now()
+	atOnce := d.hearsAtOnce()
 	if !d.noRadio {
 		d.listen(now)
 	}
@@ -124,7 +125,7 @@ func (d *device) tick() {
 	if d.paused {
 		return
 	} else if d.mesh != nil {
-		d.tendMesh(now)
+		d.tendMesh(now, atOnce)
 	}
 	due := d.card.work != nil && d.workDisk(now) || len(d.unsent)+len(d.hungUp)+len(d.refusals) > 0 || len(d.heard)+len(d.linkEvents) > 0 || d.left > 0 || d.wake <= now
 	if !due && !fixDue {

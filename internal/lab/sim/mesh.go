@@ -21,11 +21,14 @@ type virtualRadio struct {
 	freeAt  time.Duration
 	told    overlay.State
 	revoked bool
-	purpose string // of what the overlay is sending now
+	// The time and the purpose of what the overlay is sending.
+	at      time.Duration
+	purpose string
 	packets []meshPacket
 }
 
 type meshPacket struct {
+	at time.Duration
 	to int
 	core.Frame
 }
@@ -47,7 +50,7 @@ func (d *device) startMesh(now time.Duration) {
 				to = int(a[2])<<8 | int(a[3])
 			}
 			if !v.revoked {
-				v.packets = append(v.packets, meshPacket{to, core.Frame{Bytes: packet, Purpose: v.purpose}})
+				v.packets = append(v.packets, meshPacket{v.at, to, core.Frame{Bytes: packet, Purpose: v.purpose}})
 				d.sim.reported[d.index] = true
 			}
 		},
@@ -56,17 +59,13 @@ func (d *device) startMesh(now time.Duration) {
 	d.sim.mesh.Power(d.index, true)
 }
 
-// tendMesh takes the overlay's own packets out of what was heard, and steps it.
-func (d *device) tendMesh(now time.Duration) {
+// tendMesh takes the overlay's own packets out of what was heard, unless it has had them at once, and steps it.
+func (d *device) tendMesh(now time.Duration, atOnce bool) {
 	v := d.mesh
-	d.heard = slices.DeleteFunc(d.heard, func(packet medium.Delivery) bool {
-		if !discovery.IsEnvelope(packet.Bytes) {
-			v.Heard(wire.Sender(packet.Bytes))
-			return false
-		}
-		v.Hear(now, packet.Bytes)
-		return true
-	})
+	v.at = now
+	if !atOnce {
+		d.heard = slices.DeleteFunc(d.heard, func(packet medium.Delivery) bool { return v.hear(now, packet.Bytes) })
+	}
 	if now%overlay.StepEvery != time.Duration(d.index)*medium.Tick%overlay.StepEvery {
 		return
 	}
@@ -89,7 +88,7 @@ func (d *device) paceMesh(now time.Duration) {
 			d.left++
 			continue
 		}
-		v.purpose, v.leaving = v.queue[0].Purpose, true
+		v.at, v.purpose, v.leaving = v.freeAt, v.queue[0].Purpose, true
 		v.freeAt += wire.Airtime(len(v.queue[0].Bytes), v.Broadcast(now, v.queue[0].Bytes))
 	}
 	v.purpose = overlayPurpose
@@ -116,10 +115,41 @@ func (s *Sim) postToMesh(d *device) {
 	if !d.paused && d.failure == nil {
 		d.paceMesh(s.Now())
 	}
+	d.emptyMesh()
+	s.reported[d.index] = len(d.mesh.queue) > 0
+}
+
+func (d *device) emptyMesh() {
 	for _, p := range d.mesh.packets {
-		s.mesh.Send(d.index, p.to, p.Bytes, p.Purpose)
+		d.sim.mesh.Send(p.at, d.index, p.to, p.Bytes, p.Purpose)
 	}
 	clear(d.mesh.packets)
 	d.mesh.packets = d.mesh.packets[:0]
-	s.reported[d.index] = len(d.mesh.queue) > 0
+}
+
+// hearsAtOnce is false while a fault may delay or lose packets.
+func (d *device) hearsAtOnce() bool {
+	return d.sim.Drop == nil && !d.paused && !d.ears.faulty() && len(d.ears.held) == 0
+}
+
+// hearAtOnce gives the overlay its packets between ticks, as a real driver does.
+func (s *Sim) hearAtOnce(device int, packet medium.Delivery, at time.Duration) bool {
+	d := s.devices[device]
+	if !d.hearsAtOnce() {
+		return false
+	}
+	d.mesh.at = at
+	taken := d.mesh.hear(at, packet.Bytes)
+	d.emptyMesh()
+	return taken
+}
+
+// hear reports whether a packet was the overlay's own. It counts any other.
+func (v *virtualRadio) hear(now time.Duration, packet []byte) bool {
+	if !discovery.IsEnvelope(packet) {
+		v.Heard(wire.Sender(packet))
+		return false
+	}
+	v.Hear(now, packet)
+	return true
 }

@@ -101,6 +101,7 @@ func New(sc *scenario.Scenario, options Options) (*Sim, error) {
 	}
 	if sc.Radio.UnicastBitsPerS > 0 {
 		s.mesh = medium.NewMesh(s.air)
+		s.mesh.Intercept = s.hearAtOnce
 	}
 	for _, l := range sc.Links {
 		s.Paths = append(s.Paths, &Path{Link: l})
