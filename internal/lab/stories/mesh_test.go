@@ -1,0 +1,41 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/simtest"
+)
+
+func TestARowOnAMeshConvergesAfterASplitAndALostDisk(t *testing.T) {
+	t.Parallel()
+	const devices, far = 20, 19
+	sc := simtest.Row(devices, simtest.Hop/2, 50_000)
+	sc.Radio.UnicastBitsPerS = 50_000_000
+	s := story{simtest.Begin(t, sc)}
+	s.RunFor(15 * time.Second)
+	s.Expect(s.ReadPatiently(far, 0), record.OK)
+	if mine, theirs := s.Status(owner).Group, s.Status(far).Group; len(mine) > 8 || len(mine) <= 4 || len(theirs) > 8 {
+		t.Errorf("the cells at the ends are %q and %q, where a radio reaches three others", mine, theirs)
+	}
+
+	for device := devices / 2; device < devices; device++ {
+		s.Place(device, mobility.Point{X: float64(device) * simtest.Hop / 2, Y: 5000})
+	}
+	s.RunFor(20 * time.Second)
+	saved := s.Save(owner, 0)
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+	for device := devices / 2; device < devices; device++ {
+		s.Place(device, mobility.Point{X: float64(device) * simtest.Hop / 2})
+	}
+	s.RunFor(time.Minute)
+	if got := s.Expect(s.ReadPatiently(far, 0), record.OK); got.Version != saved.Version {
+		t.Errorf("the far end reads version %d, not %d", got.Version, saved.Version)
+	}
+	s.Within(time.Minute, "the owner has its item back", func() bool { return slices.Contains(s.Holds(owner, 0), saved.Version) })
+	s.End()
+}
