@@ -38,7 +38,7 @@ func TestEachCauseHasOneSentence(t *testing.T) {
 		{"client isolation", overlay.State{Rival: true}, nil},
 		{"does not route", overlay.State{Neighbours: 7, Silent: 1, Rate: 2e6}, nil},
 		{"carries 300 kbit/s", overlay.State{Neighbours: 7, Rate: 300_000}, nil},
-		{"over 512 devices", overlay.State{Neighbours: 7, Rate: 2e6, Full: true}, nil},
+		{"over 1024 devices", overlay.State{Neighbours: 7, Rate: 2e6, Full: true}, nil},
 		{"its seed: no such host", sound, func(s *observations) { s.unresolved = map[string]error{"base": errors.New("no such host")} }},
 	} {
 		s := observations{name: "eth0", ceiling: 2e6, iface: &net.Interface{Flags: net.FlagUp | net.FlagRunning}, address: discovery.Address{V4: netip.MustParseAddr("10.0.0.1")}}
