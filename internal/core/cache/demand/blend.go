@@ -89,6 +89,9 @@ func (m *Model) reweigh() {
 // readRate returns this device's reads a second. One that has only just started is taken to read as its members do.
 func (m *Model) readRate() float32 {
 	const assumedSeconds = 10
+	if m.resting {
+		return restingReadRate
+	}
 	perMember := m.total[pooled] / max(m.span[pooled], 1) / float64(m.members)
 	return float32((m.total[own] + assumedSeconds*perMember) / (m.span[own] + assumedSeconds))
 }
@@ -96,7 +99,7 @@ func (m *Model) readRate() float32 {
 // refresh folds the latest reads into the clusters, and works out what Rate multiplies by.
 func (m *Model) refresh(seconds float64) {
 	b := &m.blend
-	keep := decay{all: float32(math.Exp(-seconds / m.memory(everyone)))}
+	keep := decay{all: float32(math.Exp(-m.aging(everyone, seconds) / m.memory(everyone)))}
 	for k := range keep.reads {
 		keep.reads[k] = float32(math.Exp(-seconds / spanMemory[k%spans]))
 	}

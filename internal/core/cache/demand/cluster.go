@@ -34,7 +34,7 @@ type traffic struct {
 }
 
 // mass is the sum of the items' popularity.
-func (t *traffic) mass() float32 { return t.all + priorReads*t.items }
+func (t *traffic) mass() float32 { return t.all + PriorReads*t.items }
 
 // view divides the catalog into clusters. Each lies in a wider zone, which
 // speaks for it while its own reads are few: the top folder, or the cells around.
@@ -148,7 +148,7 @@ func (t *traffic) rate(gains []float32, whole *traffic) (sum float32) {
 			share, sum = reads/all, sum+reads*gains[k]
 		}
 	}
-	return sum / max(t.mass(), priorReads)
+	return sum / max(t.mass(), PriorReads)
 }
 
 // shrink keeps as much of a count's difference from the expected as chance cannot explain.

@@ -43,8 +43,8 @@ const (
 var tallyMemory = [tallies]float64{everyone: 3600, own: 900, pooled: 300, burst: burstMemory, missed: 20}
 
 const (
-	// priorReads is how many reads every item is credited with before any is seen.
-	priorReads float32 = 0.3
+	// PriorReads is how many reads every item is credited with before any is seen.
+	PriorReads float32 = 0.3
 	// When the latest reads predict better than popularity does, demand is moving,
 	// and popularity is forgotten faster: by this much a second for each unit of
 	// their weight above calmUnrest, averaged over unrestMemory seconds.
@@ -76,6 +76,7 @@ func (m *Model) entry(i int) entry { return entry{m.counts.Get(i), m.clusters[i]
 type Model struct {
 	clusters [][views]uint16 // by item
 	counts   sparse.Table[[tallies]float32]
+	lent     sparse.Table[float32] // the part of each count of everyone's that Lend has given
 	forecast sparse.Set
 
 	unit   [tallies]float32 // what one read adds to a count now
@@ -90,6 +91,8 @@ type Model struct {
 	unrest             float64
 	liveliness, weight float32
 	started            bool
+	atCamp, resting    bool // it rests while it is at camp and nobody reads
+	observed           int
 	last               time.Duration // of the latest refresh
 	unfolded           [circles]int  // reads since then, by Who
 
@@ -134,6 +137,7 @@ func (m *Model) Observe(i int, who Who) {
 	count[everyone] += m.unit[everyone]
 	count[burst] += m.unit[burst]
 	m.unfolded[who]++
+	m.observed++
 	m.views[byName].unfolded[e.cluster[byName]][who]++
 	m.views[byPlace].unfolded[e.cluster[byPlace]][who]++
 }
@@ -149,12 +153,13 @@ func (m *Model) Tick(now time.Duration) {
 	if !m.started {
 		m.started, m.last = true, now
 	}
+	resting := m.atCamp && !m.reading() && m.unfolded == [circles]int{}
 	// At first each second's reads add much to what is known.
-	if now-m.last < refreshEvery && m.span[everyone] > 5*refreshEvery.Seconds() || now <= m.last {
+	if now-m.last < refreshEvery && (m.resting && resting || m.span[everyone] > 5*refreshEvery.Seconds()) || now <= m.last {
 		return
 	}
 	seconds := min(now-m.last, maxPause).Seconds()
-	m.last = now
+	m.last, m.resting = now, resting
 	m.unrest += (float64(m.blend.weight[burst]) - m.unrest) * min(seconds/unrestMemory, 1)
 	m.decay(seconds)
 	m.refresh(seconds)
@@ -177,6 +182,7 @@ func (m *Model) decay(seconds float64) {
 	pooledReads := ownReads + float64(m.unfolded[Member])
 	all := pooledReads + float64(m.unfolded[Stranger])
 	for k, reads := range [tallies]float64{everyone: all, own: ownReads, pooled: pooledReads, burst: all, missed: pooledReads} {
+		seconds := m.aging(k, seconds)
 		keep := math.Exp(-seconds / m.memory(k))
 		m.total[k] = (m.total[k] + reads) * keep
 		m.span[k] = (m.span[k] + seconds) * keep
@@ -184,6 +190,11 @@ func (m *Model) decay(seconds float64) {
 		if unit > maxUnit {
 			for count := range m.counts.Values {
 				count[k] = flush(float32(float64(count[k]) / unit))
+			}
+			if k == everyone {
+				for count := range m.lent.Values {
+					*count = flush(float32(float64(*count) / unit))
+				}
 			}
 			unit = 1
 		}
@@ -220,11 +231,15 @@ func (m *Model) findLiveliness() float32 {
 
 // LongRate is Rate for the next half hour or more.
 func (m *Model) LongRate(i int) float32 {
-	e, perPopular := m.entry(i), popularShare*m.perPopular
+	share := float32(popularShare)
+	if m.resting {
+		share = 1
+	}
+	e, perPopular := m.entry(i), share*m.perPopular
 	if m.forecast.Has(i) {
 		perPopular += m.perExpected
 	}
-	return (1-popularShare)*m.Rate(i) + m.popularity(&e)*perPopular
+	return (1-share)*m.Rate(i) + m.popularity(&e)*perPopular
 }
 
 // CommonRate is the rate to expect of a device of which nothing is known.
@@ -233,7 +248,7 @@ func (m *Model) CommonRate(i int) float32 { return m.popularity(new(m.entry(i)))
 // popularity is an item's long-run count of reads, unless its latest share of its
 // clusters' reads is higher than chance can explain: then that share counts at once.
 func (m *Model) popularity(e *entry) float32 {
-	usual := e.count[everyone]*m.perRead + priorReads
+	usual := e.count[everyone]*m.perRead + PriorReads
 	excess := e.count[burst]*m.perBurst - jumpReads
 	if excess <= 0 {
 		return usual
