@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core/cache"
+	"example.com/cairn/internal/core/cache/camp"
 	"example.com/cairn/internal/core/cache/demand"
 	"example.com/cairn/internal/core/cache/inventory"
 	"example.com/cairn/internal/core/cache/policy"
@@ -99,6 +100,7 @@ type Node struct {
 	air                  *air.Scheduler
 	exchange             *exchange.Exchange
 	cache                *cache.Cache
+	camp                 *camp.Camp
 	chunks               *chunks.Ledger
 	inventory            *inventory.Table
 	view                 *policy.View
@@ -160,6 +162,7 @@ func Start(c Config, clock Clock) (*Node, error) {
 	}
 	n.loadPlans()
 	n.noteNewItems()
+	n.startCamp()
 	n.watchHoldings()
 	n.keeper.PinPending(n.now) // a read or an export may come before the first step
 	n.recallLastCopies()
@@ -286,17 +289,17 @@ func (n *Node) tick() {
 	n.air.Measure(n.config.BitsPerSecond, len(n.links.Neighbours()))
 	n.inventory.Tick()
 	if n.group.Tick(now); !n.ungrouped {
-		n.view.Members = n.group.Members()
 		n.output.Regroups += n.group.Changes() - n.regroups
 		n.regroups = n.group.Changes()
 	}
-	n.air.SetApart(len(n.view.Members) > len(n.links.Neighbours()))
+	n.air.SetApart(len(n.members()) > len(n.links.Neighbours()))
 	n.store.AdoptStrays(func(l store.Listing, guess store.Guess) error { return n.news.AnnounceGuessed(now, l, guess) })
 	n.noteNewItems()
 	n.followRemount()
 	n.tickPlans()
 	n.tickFetches()
-	n.demand.SetMembers(len(n.view.Members))
+	n.tickCamp()
+	n.demand.SetMembers(len(n.members()))
 	n.demand.Tick(now)
 	n.news.Tick(now)
 	n.hearOutHolders()
@@ -327,5 +330,7 @@ func (n *Node) noteNewItems() {
 // Close makes what the device has learned durable. It leaves the disk open.
 func (n *Node) Close(clock Clock) error {
 	n.store.Tick(n.at(clock), n.wall)
+	n.noteNewItems()
+	n.camp.Save()
 	return n.store.Close()
 }

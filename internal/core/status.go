@@ -56,13 +56,13 @@ func (n *Node) Status(clock Clock) Status {
 	s.Releases = n.releases()
 	s.Uplinks = n.uplinks.Statuses(now)
 	s.Base, s.BaseLacks = n.uplinks.Base(n.holdsWhole)
-	for _, id := range n.view.Members {
+	for _, id := range n.members() {
 		s.Group = append(s.Group, n.nameOf(id))
 	}
 	slices.Sort(s.Group)
 	for _, l := range n.links.Neighbours() {
 		s.Neighbours = append(s.Neighbours, Neighbour{
-			Name: n.nameOf(l.ID), Member: slices.Contains(n.view.Members, l.ID), Age: l.Age, OneWay: l.OneWay(),
+			Name: n.nameOf(l.ID), Member: n.member(l.ID), Age: l.Age, OneWay: l.OneWay(),
 			Quality: l.Quality(), UpShare: l.UpShare, Lasts: n.links.Lasts(l.ID, lastsHorizon),
 			HasFix: l.Located, Place: n.links.Place(now, l), DistanceM: l.Distance, RelativeSpeed: l.RelativeSpeed, SpatialDependence: l.SpatialDependence,
 		})

@@ -190,14 +190,6 @@ func (n uplinkHost) Wants(pressing bool, yield func(uplink.Want) bool) {
 	})
 }
 
-func (n uplinkHost) Stock(yield func(store.Index) bool) {
-	for _, i := range n.cache.Wishes() {
-		if !n.holdsCurrent(i) && n.cache.Welcomes(i) && !yield(i) {
-			return
-		}
-	}
-}
-
 func (n uplinkHost) Fetch(i store.Index, deadline time.Duration) {
 	if n.noteNewItems(); n.now < deadline && n.store.IsChunk(i) {
 		n.exchange.AwaitChunk(n.now, i, 1.0/aheadAtOnce, deadline)

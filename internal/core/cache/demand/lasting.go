@@ -1,6 +1,10 @@
 package demand
 
-import "iter"
+import (
+	"iter"
+
+	"example.com/cairn/internal/model/sparse"
+)
 
 // An item's popularity is the one count that is worth keeping from shift to shift. Part of it may be lent: that is
 // what others know of the item. It is kept apart, so that a base is never told its own counts back as news.
@@ -54,7 +58,7 @@ func (m *Model) Lend(reads iter.Seq2[int, float32]) {
 			m.credit(i, -count)
 		}
 	}
-	m.lent = nil
+	m.lent = sparse.Table[float32]{}
 	for i, count := range reads {
 		m.credit(i, count)
 		*m.lent.At(i) += count * m.unit[everyone]

@@ -32,6 +32,7 @@ const (
 	kindListPart // long_list.go
 	kindListHad
 	kindSpans // forgotten.go
+	kindCamp  // camp.go
 	kinds     // this and any higher are a later release's
 )
 
@@ -209,6 +210,8 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
 		u.hearLetter(l, sentAt, r)
 	case kindAbroad:
 		u.Sites.Hear(u.now, l.peer(), r)
+	case kindCamp:
+		u.hearCamp(l, r)
 	case kindWant:
 		u.answerWant(l, *r)
 		u.hearWant(l, sentAt, r)

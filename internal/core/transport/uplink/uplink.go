@@ -69,6 +69,8 @@ type Host interface {
 	Wants(pressing bool, yield func(Want) bool)
 	// Stock yields what else a base on the LAN is to fill this device with, the best first, until the link has no more place.
 	Stock(yield func(store.Index) bool)
+	// HearCamp takes a whole message of TellCamp's, from a base or from a device that this one stocks.
+	HearCamp(from item.DeviceID, isBase bool, message []byte)
 	// Fetch seeks an item by radio for a far end: for a read that waits until the deadline, or if that has passed, for its Worth.
 	Fetch(i store.Index, deadline time.Duration)
 	// Vouching is this device's word on its own items.
@@ -138,6 +140,7 @@ type link struct {
 	wordsAt  time.Duration
 
 	toldSpans, heardSpans numberSpans
+	campParts             []byte // of a message that is not yet whole
 
 	errands  []errand // short messages that go first
 	mail     mail
