@@ -10,9 +10,9 @@ import (
 
 const (
 	// An item in the middle of a crew's ground counts for groundGain more than one far from it.
-	groundGain = 8
+	groundGain = 12
 	// The ground reaches groundReach times as far as half of the crew's items do, and leastGroundMetres at least.
-	groundReach, leastGroundMetres = 1.5, 200
+	groundReach, leastGroundMetres = 2, 200
 )
 
 // ground is where a crew works, as the places of its own items show. It is all that is known of demand before the first read.
