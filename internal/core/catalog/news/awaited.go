@@ -28,7 +28,7 @@ func (n *News) awaitedNow(now time.Duration) *awaited {
 	var level []item.DeviceID
 	starts := 0
 	for _, l := range n.Links.Neighbours() {
-		if known := n.lookups.neighbours[l.ID]; known != nil && known.level {
+		if known := n.start.neighbours[l.ID]; known != nil && known.level {
 			level = append(level, l.ID)
 		} else if known != nil {
 			starts++

@@ -33,21 +33,23 @@ type start struct {
 	dialledFrom     time.Duration // when links that are down began to connect
 	linkedAt        time.Duration // when the first of them did, or the start
 	heardAt, echoAt time.Duration
-	gatherUntil     time.Duration   // wire.Never before the first echo of this attempt
-	joinedAt        time.Duration   // the first echo since the device last heard nobody
-	heldUntil       time.Duration   // see start_behind.go
-	vouched         bool            // the same
-	target          uint64          // the most mass heard while gathering
-	targetAt        time.Duration   // when a neighbour last had that much
-	echoerMass      uint64          // the most that an echoer has had
-	lostTarget      bool            // from then on only echoers set one
-	matched         uint64          // the most mass of a neighbour that this catalog includes, plus 1
-	matchedAt       time.Duration   // when that reached the target
-	echoers         []item.DeviceID // neighbours known to be live
-	answered        []item.DeviceID // the same, but kept once it is level
-	unmatched       []item.DeviceID // those of them whose first echo showed news that is still lacking
-	echoes          []uint32        // tokens to echo
-	echoMass        uint64          // this catalog's, when the first of them came
+	gatherUntil     time.Duration                // wire.Never before the first echo of this attempt
+	joinedAt        time.Duration                // the first echo since the device last heard nobody
+	heldUntil       time.Duration                // see start_behind.go
+	vouched         bool                         // the same
+	target          uint64                       // the most mass heard while gathering
+	targetAt        time.Duration                // when a neighbour last had that much
+	echoerMass      uint64                       // the most that an echoer has had
+	lostTarget      bool                         // from then on only echoers set one
+	matched         uint64                       // the most mass of a neighbour that this catalog includes, plus 1
+	matchedLevel    bool                         // it includes that of a level neighbour
+	matchedAt       time.Duration                // when that reached the target
+	echoers         []item.DeviceID              // neighbours known to be live
+	answered        []item.DeviceID              // the same, but kept once it is level
+	unmatched       []item.DeviceID              // those of them whose first echo showed news that is still lacking
+	neighbours      map[item.DeviceID]*neighbour // see way.go
+	echoes          []uint32                     // tokens to echo
+	echoMass        uint64                       // this catalog's, when the first of them came
 }
 
 func newStart(now time.Duration, random *rand.Rand) start {
@@ -114,8 +116,8 @@ func (n *News) stepStart(now time.Duration) {
 	if now-othersFor > s.gatherUntil {
 		n.Items.ForgoDisplaced(func(id item.DeviceID) bool { return n.mayBeOutOfReach(now, id) })
 	}
-	told := !n.Items.AwaitsDisplaced()
-	if s.matched > s.target && now >= s.gatherUntil && !n.awaitsOthers(now) && told && !n.startsBehindStarts(now) {
+	told := !n.Items.AwaitsDisplaced() && !n.awaitsLevelDevice(now)
+	if s.matched > s.target && now >= s.gatherUntil && !n.awaitsOthers(now) && told {
 		n.becomeLevel(now)
 		return
 	}
@@ -140,7 +142,7 @@ func (n *News) stepStart(now time.Duration) {
 
 func (n *News) becomeLevel(now time.Duration) {
 	s := &n.start
-	s.level, s.helloDue, s.echoers, n.order.copied = true, wire.Never, nil, false
+	s.level, s.helloDue, s.echoers, s.neighbours, n.order.copied = true, wire.Never, nil, nil, false
 	for _, c := range n.gaps.list {
 		c.since = now // so that they are asked about in turn, and not all as overdue
 	}
@@ -293,6 +295,9 @@ func (n *News) heardState(now time.Duration, from item.DeviceID, theirs *state) 
 
 // match notes that this catalog includes a neighbour's of the given mass.
 func (s *start) match(neighbour item.DeviceID, mass uint64) {
+	if known := s.neighbours[neighbour]; known != nil && known.level {
+		s.matchedLevel = true
+	}
 	if slices.Contains(s.echoers, neighbour) {
 		s.matched = max(s.matched, mass+1)
 	}

@@ -74,12 +74,11 @@ type lookup struct {
 
 // lookups are this device's, and those of its neighbours that it has yet to answer.
 type lookups struct {
-	own        []*lookup
-	sentAt     time.Duration
-	checker    item.DeviceID // that last answered as was needed
-	neighbours map[item.DeviceID]*neighbour
-	awaited    awaited
-	owed       owedLookups
+	own     []*lookup
+	sentAt  time.Duration
+	checker item.DeviceID // that last answered as was needed
+	awaited awaited
+	owed    owedLookups
 }
 
 // LevelIn reports whether this catalog has, since the start, been brought level with the neighbours' in an item that is read. If not, it sees to that.
@@ -155,7 +154,7 @@ func (n *News) hearOfStart(now time.Duration, from item.DeviceID, m wire.Message
 func (n *News) stepLookups(now time.Duration) time.Duration {
 	ls, due := &n.lookups, wire.Never
 	if n.start.level {
-		ls.own, ls.neighbours = nil, nil
+		ls.own = nil
 	}
 	ls.own = slices.DeleteFunc(ls.own, func(l *lookup) bool { return now > l.usedAt+lookupLife })
 	if len(ls.own) > 0 && n.start.hasGathered(now, n.order.copied) {

@@ -68,3 +68,31 @@ func TestAStartBehindOneThatAwaitsDisplacedVersionsWaitsAsLong(t *testing.T) {
 	a.devices[0].items.awaits = false
 	a.within(5*time.Second, "the last is level", a.devices[2].Level)
 }
+
+// Bug 1831. A jam takes the level devices' states for a while, and the two that start have all of each other's news.
+func TestStartsBesideALevelDeviceAreNotLevelOnEachOthersWord(t *testing.T) {
+	for seed := range uint64(10) {
+		a := newAir(t, seed, catalogOf(1300), catalogOf(1300))
+		a.runFor(5 * time.Second)
+		jammedAt := a.now + 4*time.Second
+		a.blocked = func(from, _ int, kind wire.Kind) bool {
+			return from < 2 && kind != wire.Beacon && (kind != wire.Level || a.now > jammedAt)
+		}
+		first, second := a.start(catalogOf(5)), a.start(catalogOf(5))
+		if a.runFor(time.Minute); first.Level() || second.Level() {
+			t.Fatalf("seed %d: one is level without the catalog", seed)
+		}
+	}
+}
+
+// Its first hears a level crew, which does not hear that one.
+func TestACrewThatStartsWaitsForNoLevelDeviceThatDoesNotAnswer(t *testing.T) {
+	for seed := range uint64(10) {
+		a := newAir(t, seed, catalogOf(20), catalogOf(20))
+		a.runFor(5 * time.Second)
+		a.blocked = func(from, to int, _ wire.Kind) bool { return from > 1 && to < 2 || from < 2 && to > 2 }
+		first, second := a.start(catalogOf(20)), a.start(catalogOf(20))
+		a.devices[0].SendLevel(a.now)
+		a.within(4*time.Second, "both are level", func() bool { return first.Level() && second.Level() })
+	}
+}

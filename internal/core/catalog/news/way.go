@@ -46,19 +46,19 @@ type neighbour struct {
 }
 
 func (n *News) neighbour(id item.DeviceID) *neighbour {
-	ls := &n.lookups
-	if known := ls.neighbours[id]; known != nil {
+	s := &n.start
+	if known := s.neighbours[id]; known != nil {
 		return known
 	}
-	if len(ls.neighbours) >= link.MaxLinks {
-		maps.DeleteFunc(ls.neighbours, func(id item.DeviceID, _ *neighbour) bool { return n.Links.Link(id) == nil })
+	if len(s.neighbours) >= link.MaxLinks {
+		maps.DeleteFunc(s.neighbours, func(id item.DeviceID, _ *neighbour) bool { return n.Links.Link(id) == nil })
 	}
 	added := &neighbour{way: noWay}
-	if !n.start.level && len(ls.neighbours) < link.MaxLinks {
-		if ls.neighbours == nil {
-			ls.neighbours = map[item.DeviceID]*neighbour{}
+	if !s.level && len(s.neighbours) < link.MaxLinks {
+		if s.neighbours == nil {
+			s.neighbours = map[item.DeviceID]*neighbour{}
 		}
-		ls.neighbours[id] = added
+		s.neighbours[id] = added
 	}
 	return added
 }
@@ -89,11 +89,11 @@ func (n *News) hearWay(now time.Duration, from item.DeviceID, fields field.List)
 	n.neighbour(from).way = w
 }
 
-// wayField tells this device's best way, which costs nothing if it is level.
+// wayField tells this device's way, which costs nothing if it is level.
 func (n *News) wayField(now time.Duration) field.List {
 	best := way{heardAt: now}
 	if !n.start.level {
-		_, best = n.bestWay(now, func(item.DeviceID) int { return 0 })
+		best = n.firmWay(now)
 	}
 	var w wire.Writer
 	if best != noWay {
@@ -105,7 +105,7 @@ func (n *News) wayField(now time.Duration) field.List {
 
 // wayThrough returns the way that begins with a neighbour, or noWay.
 func (n *News) wayThrough(now time.Duration, l *link.Link) way {
-	known := n.lookups.neighbours[l.ID]
+	known := n.start.neighbours[l.ID]
 	if known == nil || l.OneWay() || now > l.HeardAt()+silentAfter {
 		return noWay
 	}
@@ -147,9 +147,25 @@ func (n *News) chooseChecker(now time.Duration, again bool) item.DeviceID {
 	return through
 }
 
-// startsBehindStarts reports whether the only word of a level device comes through others that have yet to get its news.
-func (n *News) startsBehindStarts(now time.Duration) bool {
-	return !n.start.vouched && slices.ContainsFunc(n.Links.Neighbours(), func(l *link.Link) bool {
-		return n.wayThrough(now, l) != noWay && !n.lookups.neighbours[l.ID].level
-	})
+// isFirm is false for a level neighbour that may be out of reach, or must itself catch up. This device may try it, but nobody is to wait for it.
+func (n *News) isFirm(l *link.Link) bool {
+	g := n.gaps.byPeer[l.ID]
+	return !n.start.neighbours[l.ID].level || n.sound(l) && slices.Contains(n.start.answered, l.ID) && (g == nil || g.richer)
+}
+
+func (n *News) firmWay(now time.Duration) way {
+	best := noWay
+	for _, l := range n.Links.Neighbours() {
+		if w := n.wayThrough(now, l); w != noWay && n.isFirm(l) && (best == noWay || w.cost < best.cost) {
+			best = w
+		}
+	}
+	return best
+}
+
+// awaitsLevelDevice reports whether one is known of, and none has been matched. Having all the news of other starts then proves nothing.
+// Soon after one has vouched, the target of the greetings says so more exactly. Later a jam may have lost that.
+func (n *News) awaitsLevelDevice(now time.Duration) bool {
+	s := &n.start
+	return !s.matchedLevel && (!s.vouched || now-deafAfter/2 >= s.joinedAt) && n.firmWay(now) != noWay
 }
