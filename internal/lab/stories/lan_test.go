@@ -146,7 +146,7 @@ func TestAFillOfManyNotesDoesNotPause(t *testing.T) {
 	sc, base := campOf(1, 1e9, notes(9000, 100)...)
 	s := begin(t, sc)
 	s.stockBase(base)
-	s.keepAtCamp(9000*100*8/8, campFirst)
+	s.keepAtCamp(9000*100*8/2, campFirst)
 }
 
 func TestFreeRoomIsFilledAtCampWithNoNeighbour(t *testing.T) {
