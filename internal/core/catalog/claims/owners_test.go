@@ -8,23 +8,40 @@ import (
 	"example.com/cairn/internal/model/wire"
 )
 
-// drawOwners returns a set, and the same as a mask. Owner 15 is never listed, and stands for the unknown.
-func drawOwners(rng *rand.Rand) (o Owners, mask uint16) {
-	var list []item.DeviceID
-	for range rng.IntN(12) {
-		owner := rng.IntN(15)
-		list, mask = append(list, item.DeviceID(owner)), mask|1<<owner
+// sample has some owners that sets may list, and after them one of each lot that none does.
+var sample = func() (owners []item.DeviceID) {
+	for owner := range item.DeviceID(64 - LotCount) {
+		owners = append(owners, owner)
 	}
-	if o = Of(list...); rng.IntN(2) == 0 {
-		return o.Not(), ^mask
+	for owner, seen := item.DeviceID(100), uint32(0); seen != allLots; owner++ {
+		if bit := uint32(1) << LotOf(owner); seen&bit == 0 {
+			owners, seen = append(owners, owner), seen|bit
+		}
+	}
+	return owners
+}()
+
+// drawOwners returns a set, and the same as a mask over the sample.
+func drawOwners(rng *rand.Rand) (o Owners, mask uint64) {
+	lots := []uint32{0, allLots, rng.Uint32()}[rng.IntN(3)]
+	for at, owner := range sample {
+		mask |= uint64(lots>>LotOf(owner)&1) << at
+	}
+	o = InLots(lots)
+	for range rng.IntN(12) {
+		if at := rng.IntN(64 - LotCount); rng.IntN(2) == 0 {
+			o, mask = o.Or(Of(sample[at])), mask|1<<at
+		} else {
+			o, mask = o.Without(Of(sample[at])), mask&^(1<<at)
+		}
 	}
 	return o, mask
 }
 
-func maskOf(o Owners) (mask uint16) {
-	for owner := range 16 {
-		if o.Has(item.DeviceID(owner)) {
-			mask |= 1 << owner
+func maskOf(o Owners) (mask uint64) {
+	for at, owner := range sample {
+		if o.Has(owner) {
+			mask |= 1 << at
 		}
 	}
 	return mask
@@ -38,7 +55,7 @@ func TestSetsOfOwnersAgreeWithMasks(t *testing.T) {
 		if maskOf(a) != ma || maskOf(a.And(b)) != ma&mb || maskOf(a.Or(b)) != ma|mb || maskOf(a.Without(b)) != ma&^mb {
 			t.Fatalf("%v and %v are combined wrongly", a, b)
 		}
-		if a.And(b).IsEmpty() != (ma&mb == 0) || a.Or(b).IsAll() != (^(ma|mb) == 0) || a.Equal(b) != (ma == mb) {
+		if a.And(b).IsEmpty() != (ma&mb == 0) || a.Or(b).IsAll() != (^(ma|mb) == 0) || a.Equal(b) != (ma == mb) || a.Covers(b) != (mb&^ma == 0) {
 			t.Fatalf("%v and %v are compared wrongly", a, b)
 		}
 		most := rng.IntN(8)

@@ -1,0 +1,126 @@
+package claims
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/model/item"
+)
+
+const (
+	// slack is how far the times of one claim may differ between devices.
+	slack = 2 * time.Second
+	// inFlightFor is how long late news may take over one more hop before it gets a claim there.
+	inFlightFor = 3 * time.Second
+)
+
+// Gap is what a device knows at first hand of a catalog that it does not include.
+type Gap struct {
+	Peer    item.DeviceID
+	From    time.Duration // whatever is lacking has got there since
+	HeardAt time.Duration // its last state
+	Late    []Late
+	// Below, for a peer that hears no question, returns the highest version that it can have had at a time.
+	Below func(at time.Duration) item.Version
+}
+
+// Late says that a catalog had news at a time, which had been in the island since an earlier one.
+type Late struct{ Since, At time.Duration }
+
+// Press makes the claims on a gap that no other device has made.
+func (t *Table) Press(now time.Duration, g Gap) {
+	for first := max(g.From, now-DoubtAfter); now > first+MakeAfter; {
+		asOf := min(first+span, g.HeardAt)
+		if e := t.covering(now, g.Peer, first, min(first+time.Second, g.HeardAt-slack), All()); e != nil {
+			asOf = e.AsOf
+		} else if e := t.make(now, g, first, asOf, All()); e != nil {
+			e.whole = true
+		}
+		if asOf >= g.HeardAt-slack {
+			break
+		}
+		first = asOf
+	}
+	for _, late := range g.Late {
+		t.pressLate(now, g, late, All())
+	}
+	// A teller that no longer lacks a claim's news has it, and it is as late as it was.
+	for _, e := range t.entries {
+		for _, w := range e.words {
+			if w.teller == g.Peer && e.Subject != g.Peer && e.leads(now) {
+				t.pressLate(now, g, Late{e.First, w.at}, e.Lacking.Without(w.lacking))
+			}
+		}
+	}
+}
+
+func (t *Table) pressLate(now time.Duration, g Gap, late Late, of Owners) {
+	since := max(late.Since, now-DoubtAfter)
+	if now <= since+MakeAfter || now < late.At+inFlightFor {
+		return
+	}
+	// The gap's own clock may be as old, and for the same owners.
+	if g.From <= since+slack && t.Beyond(g.Peer, since).Covers(of.And(t.Beyond(g.Peer, late.At))) {
+		return
+	}
+	if t.covering(now, g.Peer, since, late.At-span, of) == nil {
+		t.make(now, g, since, late.At, of)
+	}
+}
+
+// covering returns the furthest claim that dates some owners' news at a peer back to first, and reaches asOf.
+func (t *Table) covering(now time.Duration, peer item.DeviceID, first, asOf time.Duration, of Owners) (best *entry) {
+	for _, e := range t.entries {
+		counts := e.stands(now) || e.pressed && e.Lacking.IsEmpty()
+		if e.Subject == peer && counts && e.First <= first+slack && e.AsOf >= asOf && (best == nil || e.AsOf > best.AsOf) &&
+			(e.pressed && e.of.Covers(of) || e.Lacking.Covers(of.And(t.Beyond(peer, e.AsOf)))) {
+			best = e
+		}
+	}
+	return best
+}
+
+func (t *Table) make(now time.Duration, g Gap, first, asOf time.Duration, of Owners) *entry {
+	c := Claim{Subject: g.Peer, First: first, AsOf: asOf, Lacking: of.And(t.Beyond(g.Peer, asOf)), Below: item.MaxVersion, Renewed: now - RenewEvery}
+	if c.Lacking.IsEmpty() {
+		return nil
+	}
+	if c.ID, c.OneWay = ID(t.Rand.Uint32()), g.Below != nil; c.OneWay {
+		c.Below = g.Below(asOf)
+	}
+	e := t.add(now, c, now+Lasts)
+	e.pressed, e.of = true, of
+	return e
+}
+
+// Renew says that a subject is still in the island. Unless it is said again within lasts, by any device, the claims on it end.
+func (t *Table) Renew(now time.Duration, subject item.DeviceID, lasts time.Duration) {
+	for _, e := range t.entries {
+		if e.Subject == subject && e.leads(now) {
+			t.renew(now, e, now, now >= e.First+DoubtAfter, now+lasts, true)
+		}
+	}
+}
+
+// RenewOneWay is Renew for a subject that hears no call. Nothing shows that it has left, so the claims on it only lapse.
+func (t *Table) RenewOneWay(now time.Duration, subject item.DeviceID, below func(at time.Duration) item.Version) {
+	for _, e := range t.entries {
+		if e.Subject == subject && e.OneWay && e.leads(now) {
+			e.Below = min(e.Below, below(e.AsOf))
+			t.renew(now, e, now, now >= e.First+DoubtAfter, now+Lasts, false)
+		}
+	}
+}
+
+// Hold renews the claims whose news a teller has got, though it is no subject for a claim of its own. It reports whether there are any.
+func (t *Table) Hold(now time.Duration, teller item.DeviceID) (any bool) {
+	for _, e := range t.entries {
+		if !e.leads(now) {
+			continue
+		}
+		if any = any || e.teller == teller && now > e.First+MakeAfter+span; slices.ContainsFunc(e.words, func(w word) bool { return w.teller == teller && !w.ended }) {
+			t.renew(now, e, now, now >= e.First+DoubtAfter, now+Lasts, false)
+		}
+	}
+	return any
+}

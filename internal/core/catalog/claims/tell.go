@@ -1,0 +1,100 @@
+package claims
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+)
+
+// A claim that casts doubt is in every state. Any other is told only when it has changed, or a neighbour knows less of it.
+
+const (
+	leastTellings = 2
+	// maxListed is how many owners a claim names one by one as it travels.
+	maxListed = 48
+)
+
+// settle decides what a claim that has just been heard leaves to be told.
+func (t *Table) settle(now time.Duration, e *entry, from Teller, told *Claim) {
+	if told.IsOpen() {
+		e.teller = from.ID
+	}
+	switch mine := e.Lacking.Within(maxListed); {
+	case told.IsOpen() && (e.Ended || !mine.Covers(told.Lacking)):
+		if from.Hears {
+			t.changed(now, e, told.Ripe && from.Alike)
+		} else if !e.IsOpen() && e.changedAt == now {
+			e.owed = 0
+		}
+	case from.Reaches && told.Ended == e.Ended && mine.Equal(told.Lacking) && (!e.IsOpen() || told.Ripe == e.Ripe && told.Renewed+sameRenewal > e.Renewed):
+		e.owed = 0
+	}
+}
+
+// Pressing reports whether something has to be told that should not wait for a beacon.
+func (t *Table) Pressing() bool {
+	return slices.ContainsFunc(t.entries, func(e *entry) bool { return e.pressing && e.owed > 0 })
+}
+
+// PressingSince is Pressing for a link that was last told at a time.
+func (t *Table) PressingSince(at time.Duration) bool {
+	return slices.ContainsFunc(t.entries, func(e *entry) bool { return e.Ripe && e.changedAt >= at })
+}
+
+// Tell returns the claims that are due by radio, as far as they fit so many bytes, and counts them as told.
+func (t *Table) Tell(now time.Duration, room int) []Claim {
+	told := t.fit(now, room, func(e *entry) bool { return e.owed > 0 || e.ends && e.leads(now) })
+	for _, e := range t.entries {
+		fitted := slices.ContainsFunc(told, func(c Claim) bool { return c.ID == e.ID && c.Subject == e.Subject })
+		if fitted || e.pressing {
+			e.owed = max(e.owed-1, 0)
+		}
+	}
+	return told
+}
+
+// TellSince is Tell for a link, which loses nothing, and was last told at a time.
+func (t *Table) TellSince(now, at time.Duration, room int) []Claim {
+	return t.fit(now, room, func(e *entry) bool { return e.changedAt >= at })
+}
+
+// fit names owners by their lots if that is what it takes. Doubt that does not fit even so is told as doubt of all.
+func (t *Table) fit(now time.Duration, room int, due func(*entry) bool) (told []Claim) {
+	var list []*entry
+	casting := 0
+	for _, e := range t.entries {
+		if casts := e.Ripe && e.leads(now); now <= e.Renewed+maxRenewalAge && (casts || due(e) && (now < e.until || !e.IsOpen())) {
+			if list = append(list, e); casts {
+				casting++
+			}
+		}
+	}
+	rank := func(e *entry) int {
+		switch {
+		case e.Ripe && e.leads(now):
+			return 0
+		case !e.IsOpen():
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(list, func(a, b *entry) int { return cmp.Or(rank(a)-rank(b), b.owed-a.owed) })
+	var w wire.Writer
+	for at, e := range list {
+		c := e.Claim
+		// Each that has yet to come keeps its place, and the last one that of the alarm.
+		spare := room - len(w) - (max(casting-at, 1)+1)*leastBytes
+		c.Lacking = c.Lacking.Within(min(maxListed, max(spare, 0)/ownerBytes))
+		before := len(w)
+		if c.Write(now, &w); len(w) <= room-leastBytes && (at < casting || c.Lacking.Equal(e.Lacking.Within(maxListed))) {
+			told = append(told, c)
+		} else if w = w[:before]; at < casting {
+			latest := slices.MaxFunc(list[at:casting], func(a, b *entry) int { return cmp.Compare(a.Renewed, b.Renewed) })
+			return append(told, Alarm(latest.Renewed, allLots, item.MaxVersion))
+		}
+	}
+	return told
+}
