@@ -193,7 +193,7 @@ func (t *Table) Review(now time.Duration) {
 		e.heir = nil
 		for _, h := range t.entries {
 			if h.Subject == e.Subject && h.Ripe && h.AsOf > e.AsOf && h.leads(now) && h.OneWay == e.OneWay && h.Below >= e.Below && h.Lacking.Covers(e.Lacking) {
-				e.heir = h
+				e.heir, e.ends = h, false
 			}
 		}
 	}

@@ -13,8 +13,8 @@ import (
 
 const (
 	leastTellings = 2
-	// maxListed is how many owners a claim names one by one as it travels.
-	maxListed = 48
+	// MaxListed is how many owners a claim names one by one as it travels.
+	MaxListed = 48
 )
 
 // settle decides what a claim that has just been heard leaves to be told.
@@ -22,7 +22,7 @@ func (t *Table) settle(now time.Duration, e *entry, from Teller, told *Claim) {
 	if told.IsOpen() {
 		e.teller = from.ID
 	}
-	switch mine := e.Lacking.Within(maxListed); {
+	switch mine := e.Lacking.Within(MaxListed); {
 	case told.IsOpen() && (e.Ended || !mine.Covers(told.Lacking)):
 		if from.Hears {
 			t.changed(now, e, told.Ripe && from.Alike)
@@ -87,9 +87,9 @@ func (t *Table) fit(now time.Duration, room int, due func(*entry) bool) (told []
 		c := e.Claim
 		// Each that has yet to come keeps its place, and the last one that of the alarm.
 		spare := room - len(w) - (max(casting-at, 1)+1)*leastBytes
-		c.Lacking = c.Lacking.Within(min(maxListed, max(spare, 0)/ownerBytes))
+		c.Lacking = c.Lacking.Within(min(MaxListed, max(spare, 0)/ownerBytes))
 		before := len(w)
-		if c.Write(now, &w); len(w) <= room-leastBytes && (at < casting || c.Lacking.Equal(e.Lacking.Within(maxListed))) {
+		if c.Write(now, &w); len(w) <= room-leastBytes && (at < casting || c.Lacking.Equal(e.Lacking.Within(MaxListed))) {
 			told = append(told, c)
 		} else if w = w[:before]; at < casting {
 			latest := slices.MaxFunc(list[at:casting], func(a, b *entry) int { return cmp.Compare(a.Renewed, b.Renewed) })

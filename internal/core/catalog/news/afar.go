@@ -4,70 +4,85 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
 	"example.com/cairn/internal/storage/store"
 )
 
 // A link over IP joins two islands, though its far end is no neighbour. Package uplink carries the notices, and says how long any
-// have been waiting. Here that counts as a gap does: after doubtAfter it raises the alarm. Alarms and their ends cross the link too,
-// and so do quotes: they say whose news an alarm is about.
+// have been waiting. Here that counts as a gap does, and gets claims. All claims cross the link too.
 
-// farQuotes returns the states of the far ends whose news has long been waited for.
-func (n *News) farQuotes(now time.Duration) (quotes []quote) {
-	for _, f := range n.farEndsOfLate(now) {
-		if behind := f.Behind(now); behind > quoteAfter && (f.theirsAt > f.levelAt || f.late.version > 0) {
-			quotes = append(quotes, quote{peer: f.peer, theirs: f.theirs, owners: allOwners, since: now - behind, heardAt: now, witness: f.late})
+// beyondAfar is beyond by a far end's own word.
+func (n *News) beyondAfar(peer item.DeviceID, at time.Duration) claims.Owners {
+	bound := claims.All()
+	for _, f := range n.farEnds {
+		if f.peer == peer && f.levelAt >= at {
+			return claims.Owners{}
+		} else if f.peer == peer {
+			bound = bound.And(f.owed.At(at))
 		}
 	}
-	return quotes
+	return bound
+}
+
+func (n *News) reviewFarEnds(now time.Duration) {
+	for _, f := range n.farEndsOfLate(now) {
+		if f.theirsAt > f.levelAt && n.includes(&f.theirs) {
+			f.levelAt = f.theirsAt
+		}
+		if f.levelAt = max(f.levelAt, n.claims.ClearedAt(f.peer)); !n.lacks(f.late.witness) {
+			f.late = lateVersion{}
+		}
+	}
 }
 
 func (n *News) weighFarEnds(now time.Duration, v *verdict) {
 	for _, f := range n.farEndsOfLate(now) {
-		if f.theirsAt > f.levelAt && n.includes(&f.theirs) {
-			f.levelAt = f.theirsAt
-			n.takeAcquittals(&f.theirs)
+		behind, heardAt := f.Behind(now), min(now, f.lastHeard)
+		if behind == 0 {
+			continue
 		}
-		if !n.lacks(f.late.witness) {
-			f.late = lateVersion{}
+		g := claims.Gap{Peer: f.peer, From: max(f.levelAt, f.metAt) + now - heardAt, HeardAt: heardAt}
+		if f.late.version > 0 {
+			g.Late = []claims.Late{{Since: now - behind, At: f.late.namedAt}}
 		}
-		if behind := f.Behind(now); behind > 0 {
-			n.alarm.raise(now, v.add(now, now-behind, nil), renewalLasts)
-		}
-	}
-}
-
-// echoesFarAlarm reports whether a neighbour waits only for far ends for which this device raises the alarm itself.
-// To take that alarm back would have each wait for the end of the other's doubt.
-func (n *News) echoesFarAlarm(now time.Duration, quotes []quote) bool {
-	for _, q := range quotes {
-		if !slices.ContainsFunc(n.farEnds, func(f *FarEnd) bool { return f.peer == q.peer && f.Behind(now) > doubtAfter }) {
-			return false
+		v.add(now, g.From, func(at time.Duration) claims.Owners { return n.beyond(f.peer, at) })
+		// The clock of one that has parted stands still.
+		if v.behindFor = max(v.behindFor, behind); behind > doubtAfter || now < heardAt+claims.RenewEvery {
+			n.claims.Press(now, g)
+			n.claims.Renew(now, f.peer, renewalLasts)
 		}
 	}
-	return len(quotes) > 0
 }
 
-// Alarmed reports whether there is an alarm or an all-clear to pass on.
-func (n *News) Alarmed(now time.Duration) bool {
-	raised, cleared := n.alarm.toTell(now, n.mendedAt)
-	return raised|cleared != 0 || n.hasOneWayWord(now)
+// OwesClaims reports whether a far end has yet to be told of a doubt, or of its end.
+func (n *News) OwesClaims(to *FarEnd) bool { return to != nil && n.claims.PressingSince(to.toldAt) }
+
+// claimsFor returns those that a far end is to be told now.
+func (n *News) claimsFor(now time.Duration, to *FarEnd) []claims.Claim {
+	if to == nil {
+		return nil
+	}
+	list := n.claims.TellSince(now, to.toldAt, claimsRoom)
+	to.toldAt = now
+	return list
 }
 
-// AppendState writes the catalog's state for a far end.
-func (n *News) AppendState(now time.Duration, w *wire.Writer, to *FarEnd) {
+// AppendState writes the catalog's state for a far end, and returns its further fields.
+func (n *News) AppendState(now time.Duration, w *wire.Writer, to *FarEnd) field.List {
 	n.order.write(w, n.digestBytes(now))
-	raised, cleared := n.alarm.toTell(now, n.mendedAt)
 	settled, displaced := (n.start.level || n.HearsNobody(now)) && !n.awaitsFarEnds(now, to) && !n.Items.AwaitsDisplaced(), n.Items.DisplacedSum()
-	oneWay := n.hasOneWayWord(now)
+	list := n.claimsFor(now, to)
+	alike, everywhere := alarmsOf(list)
 	agreed, open := n.openTally(now)
 	looks := to != nil && len(to.secondLooks) > 0
-	if w.Uint(uint64(n.ages.count<<6 | b2i(n.expectsLateNews(now))<<5 | b2i(looks)<<4 | b2i(open != 0)<<3 | b2i(oneWay)<<2 | b2i(displaced != 0)<<1 | b2i(settled))); displaced != 0 {
+	if w.Uint(uint64(n.ages.count<<6 | b2i(n.expectsLateNews(now))<<5 | b2i(looks)<<4 | b2i(open != 0)<<3 | b2i(everywhere.lots != 0)<<2 | b2i(displaced != 0)<<1 | b2i(settled))); displaced != 0 {
 		w.Fixed(uint64(displaced), 4)
 	}
-	if oneWay {
-		n.writeOneWayWord(now, w)
+	if everywhere.lots != 0 {
+		everywhere.writeWithCeiling(now, w)
 	}
 	if open != 0 {
 		writeOpenTally(w, agreed.last, open)
@@ -77,10 +92,11 @@ func (n *News) AppendState(now time.Duration, w *wire.Writer, to *FarEnd) {
 		to.secondLooks = nil
 	}
 	n.writeLacking(now, w, to)
-	n.alarm.write(now, w, raised)
-	n.alarm.write(now, w, cleared&^n.doubtedNow(now))
-	writeQuotes(now, w, slices.DeleteFunc(n.quotes(now), func(q quote) bool { return to == nil || q.peer == to.peer }))
-	writeAcquittals(now, w, n.recentAcquittals(now))
+	alike.write(now, w)
+	owners(0).write(w) // no all-clear
+	writeQuotes(now, w, slices.DeleteFunc(n.quotesFor(now, list, claimsRoom), func(q quote) bool { return q.peer == to.peer }))
+	w.Uint(0) // no acquittals
+	return claimsField(now, list)
 }
 
 // FarState is what a far end's state says of it.
@@ -89,16 +105,16 @@ type FarState struct {
 	Surer   bool // it has fewer guessed ages than this device
 }
 
-// HearState takes a state from a far end that has owed this device news for so long. Its alarm
-// counts only if heeded: a far end that is itself owed old news may be in doubt for just that. Its quotes show whether it is.
-func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, owed time.Duration, heed bool) FarState {
+// HearState takes a state from a far end that has owed this device news for so long. Unless the two are alike,
+// the far end is itself owed old news, and its claims may be about just that.
+func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, fields field.List, owed time.Duration, alike bool) FarState {
 	theirs, head := readState(r), int(r.Uint((store.MaxEntries+1)<<6-1))
 	if head&2 != 0 {
 		theirs.displaced = uint32(r.Fixed(4))
 	}
-	var oneWay *oneWayWord
+	var everywhere alarm
 	if head&4 != 0 {
-		oneWay = readOneWayWord(sentAt, r)
+		everywhere = readAlarmWithCeiling(sentAt, r)
 	}
 	if head&8 != 0 {
 		n.hearOpenTally(r, &f.secondLooks)
@@ -108,10 +124,9 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 		looks = readSecondLooks(r)
 	}
 	f.lackingAt = readLacking(sentAt, r)
-	raised, cleared := readRenewals(sentAt, r), readRenewals(sentAt, r)
+	raised, _ := readAlarm(sentAt, r), readAlarm(sentAt, r)
 	quotes := readQuotes(sentAt, r)
-	theirs.acquittals = readAcquittals(sentAt, r)
-	if !r.OK() {
+	if skipAcquittals(r); !r.OK() {
 		return FarState{}
 	}
 	n.Items.HearDisplacedSum(f.peer, theirs.displaced, !n.Level())
@@ -119,50 +134,23 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 		f.theirs, f.theirsAt = theirs, sentAt
 	}
 	if n.includes(&theirs) {
-		n.takeAcquittals(&theirs)
 		n.takeSecondLooks(looks)
-	}
-	if n.answerQuotes(now, quotes); owed == 0 {
-		n.alarm.clear(sentAt, n.alarm.answeredBy(cleared))
-		for _, h := range n.gaps.hearsays {
-			if h.via == f.peer {
-				h.owners &^= cleared.owners
-			}
-		}
-	}
-	if t := &n.lateness; owed == 0 && raised.owners == 0 && t.via == 0 && t.warnedAt <= sentAt {
-		t.owners = 0
 	}
 	if settled, late := head&1 != 0, head&32 != 0; owed == 0 && settled && !late && n.lateness.far == f.peer {
 		n.lateness.endedAt = now
 	}
-	for lot := range raised.owners.each {
-		if heed {
-			n.alarm.take(now, lot, raised.at[lot])
-		}
+	teller := claims.Teller{ID: f.peer, At: sentAt, Alike: alike, MetAt: f.metAt, Hears: true}
+	list, hasClaims := readClaims(sentAt, fields)
+	if !hasClaims {
+		list = n.claimsIn(now, teller, quotes, raised, everywhere)
 	}
-	if oneWay != nil && owed == 0 {
-		n.oneWay.clear(sentAt, n.oneWay.answeredBy(oneWay.cleared))
-	}
-	if oneWay != nil { // no quotes stand in for it, so it is always heeded
-		n.oneWay.take(now, oneWay)
-	}
-	if heed && raised.owners != 0 {
-		n.carryQuotes(now, f.peer, quotes)
-	} else {
-		n.hearFarQuotes(now, f, quotes, heed)
-	}
+	n.hearFarClaims(now, f, teller, warnings{list, quotes})
 	n.planTelling(now)
 	return FarState{Settled: head&1 != 0, Surer: head>>6 < n.ages.count}
 }
 
-// hearFarQuotes holds quotes against this catalog, since they have come with no alarm that counts here.
-func (n *News) hearFarQuotes(now time.Duration, f *FarEnd, quotes []quote, heed bool) {
-	for _, q := range quotes {
-		if q.peer != n.self && !n.Links.Linked(n.self, q.peer) {
-			n.noteQuote(now, f.peer, q, heed && n.isCarried(q.peer))
-		}
-	}
+func (n *News) hearFarClaims(now time.Duration, _ *FarEnd, from claims.Teller, t warnings) {
+	n.hearClaims(now, from, t)
 }
 
 // Unfamiliar reports whether other devices may not know an item's name.

@@ -184,7 +184,7 @@ func (d *device) hearMessage(now time.Duration, from item.DeviceID, m wire.Messa
 	case wire.Beacon:
 		d.Links.ReadBeacon(now, from, &r)
 	case wire.Level:
-		d.HearLevel(now, from, &r)
+		d.HearLevel(now, from, &r, m.Fields)
 	case wire.Notices:
 		d.HearNotices(now, now, from, &r)
 	case wire.Pages:

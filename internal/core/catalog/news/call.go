@@ -149,9 +149,6 @@ func readHails(r *wire.Reader) (hails []hail) {
 
 // hearHail follows the state that it came with.
 func (n *News) hearHail(now time.Duration, from item.DeviceID, h hail) {
-	if h.call && h.to != n.self {
-		n.answerFor(now, h.to)
-	}
 	l := n.Links.Link(from)
 	if h.to != n.self || l == nil {
 		return

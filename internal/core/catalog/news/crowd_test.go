@@ -128,8 +128,8 @@ func (c *crowd) play(span time.Duration, writing bool) {
 				if frame.Purpose == "bulk" {
 					continue
 				}
-				for kind, payload := range wire.Messages(frame.Bytes[frameBytes:]) {
-					d.hear(c.now, from, kind, payload)
+				for m := range wire.AllMessages(frame.Bytes[frameBytes:]) {
+					d.hearMessage(c.now, from, m)
 				}
 			}
 			if c.channel.FixDue(i) {

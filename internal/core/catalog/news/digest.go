@@ -44,11 +44,8 @@ type state struct {
 	bytes  int // of the digest that are known
 	mass   uint64
 	// copied says that the catalog is still being filled from the neighbours', after a start with an empty disk.
-	copied bool
-	// undoubted are the owners that its device is known to have had no doubt of, and cleared those for which it gave the all-clear.
-	undoubted, cleared, clearedOneWay owners
-	acquittals                        *[]acquittal // that came with it, if any
-	displaced                         uint32       // its device's DisplacedSum
+	copied    bool
+	displaced uint32 // its device's DisplacedSum
 }
 
 // reach is how many changes back a catalog can be compared with this state.

@@ -4,16 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/core/peers/link"
 	"example.com/cairn/internal/model/item"
 )
 
 const (
 	behindAfter = 5 * time.Second
-	// doubtAfter leaves 20 s of the convergence promise for the news to reach a neighbour, and for that to be heard.
-	doubtAfter = 40 * time.Second
-	// lastAlarmAfter is when a device raises the alarm at the latest, since that has still to cross the island.
-	lastAlarmAfter = 50 * time.Second
+	doubtAfter  = claims.DoubtAfter
+	// lastClaimAfter is when a device makes a claim at the latest, since that has still to cross the island.
+	lastClaimAfter = 50 * time.Second
 
 	// takeOverAt is the oldest that a gap is when it comes back from those who attended to its neighbour.
 	// With their doubtAfter, that makes the promised minute.
@@ -46,11 +46,8 @@ type evidence struct {
 	// A sudden one that was hardly heard even so is smothered, and may have been there before its first frame.
 	smothered  bool
 	firstHeard time.Duration
-	raisedAt   time.Duration // when it last raised the alarm
 	agreed     *agreement
-
-	steady      spell
-	oneWayUntil time.Duration // so long it casts doubt as a neighbour that cannot be asked
+	unheard    spell
 }
 
 // excuse notes a moment at which the link was too poor to join an island.
@@ -62,22 +59,21 @@ func (e *evidence) excuse(at time.Duration) {
 // verdict is what a device makes of its own evidence, once a second.
 type verdict struct {
 	behindFor        time.Duration // the longest that it has lacked any news
-	overdue, doubted owners        // whose news it may have lacked for overdueAfter, and for doubtAfter
+	overdue, doubted claims.Owners // whose news it may have lacked for overdueAfter, and for doubtAfter
 	wantsTally       bool
 }
 
-// add notes that news may have been lacking since a time, unless a tally has shown otherwise. It returns the owners that this puts in doubt.
-func (v *verdict) add(now, since time.Duration, agreed *agreement) owners {
-	lackedFor := func(span time.Duration) owners {
-		if now <= since+span {
-			return 0
-		}
-		return ^agreed.since(now - span)
+// add notes that news may have been lacking since a time, of the owners that beyond gives for each time.
+func (v *verdict) add(now, since time.Duration, beyond func(at time.Duration) claims.Owners) {
+	if v.behindFor = max(v.behindFor, now-since); now > since+overdueAfter {
+		v.overdue = v.overdue.Or(beyond(now - overdueAfter))
 	}
-	doubted := lackedFor(doubtAfter)
-	v.behindFor, v.overdue, v.doubted = max(v.behindFor, now-since), v.overdue|lackedFor(overdueAfter), v.doubted|doubted
-	return doubted
+	if now > since+doubtAfter {
+		v.doubted = v.doubted.Or(beyond(now - doubtAfter))
+	}
 }
+
+func ofAnyOwner(time.Duration) claims.Owners { return claims.All() }
 
 // Behind reports whether news is known to exist that has not arrived here. Only Tick changes it.
 func (n *News) Behind() bool { return n.verdict.behindFor > behindAfter || n.InDoubt() }
@@ -85,56 +81,72 @@ func (n *News) Behind() bool { return n.verdict.behindFor > behindAfter || n.InD
 func (n *News) late() bool { return n.verdict.behindFor > overdueAfter }
 
 // NearsDoubt reports whether news has been lacking for half of the time that doubt takes.
-func (n *News) NearsDoubt() bool { return n.verdict.behindFor > quoteAfter }
+func (n *News) NearsDoubt() bool { return n.verdict.behindFor > claims.MakeAfter }
 
 // InDoubt reports whether the device Doubts any owner's items. Only Tick changes it.
-func (n *News) InDoubt() bool { return n.doubted|n.beyondAsking != 0 || len(n.deafAhead) > 0 }
+func (n *News) InDoubt() bool {
+	return !n.doubted.IsEmpty() || len(n.beyondAsking)+len(n.deafAhead) > 0
+}
 
 // Doubts reports that the device may have lacked news of an owner's items for so long that its copies may not be served.
 func (n *News) Doubts(owner item.DeviceID) bool { return n.DoubtsVersion(owner, 0) }
 
 // DoubtsVersion is Doubts for one of them.
 func (n *News) DoubtsVersion(owner item.DeviceID, v item.Version) bool {
-	return n.doubted.has(owner) || n.mayBeBeyondAsking(owner, v)
-}
-
-// doubtedNow adds the neighbours' latest word to the last verdict, so that an alarm and its end do not wait for a tick at every hop.
-func (n *News) doubtedNow(now time.Duration) owners {
-	// Gaps come and go with their links, so a doubt lasts while any that may hide the same news is overdue.
-	doubted := n.verdict.doubted | n.doubted&n.verdict.overdue | n.alarm.standing(now) | n.lateness.doubted(now)
-	if doubted.count() > lots/2 {
-		return allOwners // with so much news stuck, the rest may agree only because the neighbours lack the same
-	}
-	return doubted
+	return n.doubted.Has(owner) || n.mayBeBeyondAsking(owner, v)
 }
 
 // judge decides which owners are in doubt.
 func (n *News) judge(now time.Duration) {
-	v := &n.verdict
+	v, before := &n.verdict, n.verdict.doubted
 	*v = verdict{behindFor: n.lateness.age(now)}
-	v.add(now, now-n.start.lateBy(now), nil)
-	n.deafAhead, n.unasked = n.deafAhead[:0], 0
-	for _, g := range n.gaps.list {
-		if g.counts = n.bearsOnPromise(now, g); g.counts {
-			n.weighGap(now, g, v)
+	v.add(now, now-n.start.lateBy(now), ofAnyOwner)
+	n.claims.Tellings, n.deafAhead = n.tellings, n.deafAhead[:0]
+	n.reviewFarEnds(now)
+	n.reviewQuotes(now)
+	n.claims.Review(now)
+	var present []*gap
+	for _, g := range slices.Clone(n.gaps.list) {
+		if n.takeAnswers(now, g) {
+			continue
+		}
+		if g.counts = n.bearsOnPromise(now, g); g.counts && n.weighGap(now, g, v) {
+			present = append(present, g)
 		}
 	}
-	n.beyondAsking = n.unasked | n.oneWay.standing(now)
-	n.weighHearsays(now, v)
+	n.pressGaps(now, present)
 	n.weighFarEnds(now, v)
-	if n.doubted = n.doubtedNow(now); n.doubted != 0 {
-		v.behindFor = max(v.behindFor, doubtAfter)
-	}
+	// Gaps come and go with their links, so a doubt lasts while any that may hide the same news is overdue.
+	v.doubted = v.doubted.Or(before.And(v.overdue))
+	n.weighClaims(now)
 	n.weighForgotten(now)
 	n.keepTelling()
 	n.planTelling(now)
+}
+
+// weighClaims adds the doubt of the island to the verdict.
+func (n *News) weighClaims(now time.Duration) {
+	if n.doubted, n.beyondAsking = n.verdict.doubted, n.beyondAsking[:0]; now < n.tooNewUntil {
+		n.doubted = claims.All()
+	}
+	for _, c := range n.claims.Open(now) {
+		if c.Ripe && (c.OneWay || c.Subject == claims.Nobody) {
+			n.beyondAsking = append(n.beyondAsking, c)
+		}
+		if c.Ripe && !c.OneWay && c.Below == item.MaxVersion {
+			n.doubted = n.doubted.Or(c.Lacking)
+		}
+	}
+	if !n.doubted.IsEmpty() {
+		n.verdict.behindFor = max(n.verdict.behindFor, doubtAfter)
+	}
 }
 
 // bearsOnPromise reports whether a gap's neighbour may be in this island, and no other device stands for it.
 func (n *News) bearsOnPromise(now time.Duration, g *gap) bool {
 	l := n.Links.Link(g.peer)
 	n.weighLink(now, g, l)
-	// A link that works one way has a narrower alarm, or one broken radio would stop an island.
+	// A link that works one way has narrower claims, or one broken radio would stop an island.
 	if n.weighOneWay(now, g, l); l != nil && l.OneWay() {
 		return false
 	}
@@ -151,27 +163,25 @@ func (n *News) heard(now time.Duration, g *gap) bool {
 	return l != nil && !l.Silent() && (g.theirs.mass > n.order.mass || now < g.heardAt+silentAfter)
 }
 
-func (n *News) weighGap(now time.Duration, g *gap, v *verdict) {
+// weighGap reports whether the gap is ground for claims.
+func (n *News) weighGap(now time.Duration, g *gap, v *verdict) bool {
+	beyond := func(at time.Duration) claims.Owners { return n.beyond(g.peer, at) }
 	// A neighbour that is hardly heard may have had news since its first frame, or before. But its gap may also be no more than
-	// news in flight, so the flood gets its time. What came before that frame is a guess, and raises no alarm.
+	// news in flight, so the flood gets its time. What came before that frame is a guess, and makes no claim.
 	if g.smothered && now > g.since+behindAfter {
-		if v.add(now, max(g.firstHeard-unheardFor, n.gaps.included[g.peer].at, n.start.at), g.agreed); now > g.since+overdueAfter {
+		if v.add(now, max(g.firstHeard-unheardFor, n.gaps.included[g.peer].at, n.start.at), beyond); now > g.since+overdueAfter {
 			g.from = min(g.from, max(g.firstHeard, n.gaps.included[g.peer].at))
 		}
 	}
 	l, begun, heard := n.Links.Link(g.peer), n.begun(g), n.heard(now, g)
-	v.wantsTally = v.wantsTally || heard && (now > begun+quoteAfter || g.smothered)
-	if now <= begun+doubtAfter && !(heard && (g.richer || n.drowned(l))) {
-		return
+	v.wantsTally = v.wantsTally || heard && (now > begun+claims.MakeAfter || g.smothered)
+	if now > begun+doubtAfter || heard && (g.richer || n.drowned(l)) {
+		v.add(now, g.from, beyond)
+		v.behindFor = max(v.behindFor, now-begun)
 	}
-	// An alarm stops a whole island, so one for a neighbour that may have left waits.
-	present := heard || g.drowned || now > begun+lastAlarmAfter
-	if doubted := v.add(now, begun, g.agreed); g.live && present && !n.mayBeAnswered(&g.theirs, g.heardAt) {
-		if n.alarm.raise(now, doubted, min(n.callsLast(now, g), renewalLasts)); doubted != 0 {
-			g.raisedAt = now
-			n.speakFor(now, g.peer)
-		}
-	}
+	// A claim reaches the whole island, so one on a neighbour that may have left waits.
+	present := heard || g.drowned || now > begun+lastClaimAfter
+	return g.live && present && !n.mayBeAnswered(&g.theirs, g.heardAt) && !(g.theirs.copied && n.order.copied)
 }
 
 // mayBeAnswered reports whether late news has come since a state was heard, which may be all that it had. Only a new state can tell.
@@ -223,7 +233,7 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 // sound reports whether this device's own measures put a neighbour within the reach of a good link.
 func (n *News) sound(l *link.Link) bool { return l.Good() || n.Links.Steady(l) || n.Links.Close(l) }
 
-// attended reports whether a neighbour that is seldom heard here is better heard by others, who get its news or raise the alarm.
+// attended reports whether a neighbour that is seldom heard here is better heard by others, who get its news or make claims.
 func (n *News) attended(now time.Duration, g *gap, l *link.Link) bool {
 	good := l != nil && l.Good()
 	// No filter can list a crowd, and calls are too rare there to show in time who has left. So a gap counts only while states show it
@@ -241,11 +251,11 @@ func (n *News) attended(now time.Duration, g *gap, l *link.Link) bool {
 
 // stuck reports that news has surely been lacking for so long that no nearer neighbour can be relied on.
 func (n *News) stuck(now time.Duration, g *gap) bool {
-	return g.lead > n.order.mass && now > g.leadAt+quoteAfter
+	return g.lead > n.order.mass && now > g.leadAt+claims.MakeAfter
 }
 
 // bypassed reports whether a neighbour's news would also come through a nearer one, which has the better link to it and
-// raises the alarm if that fails. The links that are left still join every island.
+// makes a claim if that fails. The links that are left still join every island.
 func (n *News) bypassed(now time.Duration, far *link.Link) bool {
 	return slices.ContainsFunc(n.Links.Neighbours(), func(via *link.Link) bool {
 		g := n.gaps.byPeer[via.ID]

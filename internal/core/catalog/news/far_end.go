@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
@@ -31,8 +32,10 @@ type FarEnd struct {
 	// Its oldest state that is still worth looking for. The same news may come by a quicker way, and the link would not know.
 	theirs      state
 	theirsAt    time.Duration
-	late        lateVersion  // the oldest news that it has, by its last word, if that is lacking
-	secondLooks []secondLook // that it is owed
+	late        lateVersion   // the oldest news that it has, by its last word, if that is lacking
+	owed        claims.Bounds // whose news it has said that it owes
+	toldAt      time.Duration // when it was last told the claims
+	secondLooks []secondLook  // that it is owed
 	// It was met before this device was level; and when it, or one beyond it, last lacked news that its own start waits for.
 	ofStart   bool
 	lackingAt time.Duration
@@ -64,13 +67,20 @@ func (n *News) AppendWitness(w *wire.Writer, i store.Index, waited time.Duration
 
 // HearWitness takes that, or the word that none is named.
 func (n *News) HearWitness(sentAt time.Duration, f *FarEnd, r *wire.Reader, named bool) {
+	namedAt := f.late.namedAt
+	if f.late.version == 0 || namedAt <= f.levelAt {
+		namedAt = sentAt
+	}
 	if f.late = (lateVersion{}); !named {
 		return
 	}
 	if x := readWitness(r); r.OK() && n.lacks(x) {
-		f.late = lateVersion{x, sentAt - x.waited}
+		f.late = lateVersion{x, sentAt - x.waited, namedAt}
 	}
 }
+
+// Owes takes a far end's word of whose news it has yet to tell.
+func (f *FarEnd) Owes(sentAt time.Duration, owners claims.Owners) { f.owed.Add(sentAt, owners) }
 
 // succeed goes on from a connection that has ended.
 func (f *FarEnd) succeed(old *FarEnd) {
@@ -109,7 +119,7 @@ func (n *News) Meet(peer item.DeviceID, since, openedAt time.Duration) *FarEnd {
 	n.awaitOtherLinks(openedAt)
 	f := &FarEnd{
 		peer: peer, metAt: since, levelAt: wire.LongAgo, settledAt: wire.LongAgo, ownAt: wire.LongAgo, theirsAt: wire.LongAgo,
-		lastHeard: wire.Never, partedAt: wire.Never, ofStart: !n.start.levelAfar, lackingAt: wire.LongAgo,
+		lastHeard: wire.Never, partedAt: wire.Never, ofStart: !n.start.levelAfar, lackingAt: wire.LongAgo, toldAt: wire.LongAgo,
 	}
 	n.farEnds = append(n.farEnds, f)
 	n.parted = slices.DeleteFunc(n.parted, n.handOn)

@@ -3,20 +3,21 @@ package news
 import (
 	"time"
 
+	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
 )
 
 // Doubt spares what an owner vouches for, but one whose card was put back from an image vouches without knowing what it has forgotten.
 // A device that has such a version hears the owner's word keep differing. If its news is stuck, it names that version as a witness,
-// which goes wherever the alarm does. Whoever lacks it, and yet agrees with the owner, knows that the owner lacks it too.
+// which goes wherever its claims do. Whoever lacks it, and yet agrees with the owner, knows that the owner lacks it too.
 
 // forgotten has the versions that their owners may not know.
 type forgotten struct {
 	named  lateVersion // by this device, until nextAt
 	nextAt time.Duration
 	lacked map[item.DeviceID]lateVersion // the oldest witness of each owner
-	afar   owners
+	afar   claims.Owners
 }
 
 // forgottenWitness returns one of them while a neighbour is stuck. They take turns, since a new item's key shows nobody its owner.
@@ -51,7 +52,7 @@ func (n *News) drawForgotten() (drawn lateVersion) {
 	for i := range store.Index(n.Store.Len()) {
 		if e := n.Store.Entry(i); e.OwnerID == d.Owner && n.order.version(i) >= max(d.From, 1) && !younger[i] {
 			if found++; n.Rand.IntN(found) == 0 {
-				drawn = lateVersion{witness{key: e.Key, version: e.Version}, d.Since}
+				drawn = lateVersion{witness: witness{key: e.Key, version: e.Version}, from: d.Since}
 			}
 		}
 	}
@@ -82,10 +83,10 @@ func (n *News) HadForgotten(owner item.DeviceID, at time.Duration) bool {
 
 // MayBeForgottenAfar reports whether news of an owner may be stuck at another site.
 // The owner's word does not reach there, so nobody would name a version that it has forgotten. Only Tick changes it.
-func (n *News) MayBeForgottenAfar(owner item.DeviceID) bool { return n.forgotten.afar.has(owner) }
+func (n *News) MayBeForgottenAfar(owner item.DeviceID) bool { return n.forgotten.afar.Has(owner) }
 
 func (n *News) weighForgotten(now time.Duration) {
-	if n.forgotten.afar = 0; n.SiteIsLinked(now) {
+	if n.forgotten.afar = (claims.Owners{}); n.SiteIsLinked(now) {
 		n.forgotten.afar = n.doubted
 	}
 }

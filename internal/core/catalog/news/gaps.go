@@ -39,26 +39,22 @@ type gap struct {
 	rest     time.Duration // after a comparison that failed
 	siftedAt time.Duration // when filters last asked that neighbour for its news, though it had less
 	// A mass of the neighbour's that was above this catalog's, and when it was heard.
-	lead   uint64
-	leadAt time.Duration
-	late   []lateVersion // of the neighbour's, that were lacking here
-	// Of its last beacon.
-	alarm    quotedAlarm
-	doubting bool
-	witness  lateVersion // the last that it has named
+	lead    uint64
+	leadAt  time.Duration
+	late    []lateVersion // of the neighbour's, that were lacking here
+	witness lateVersion   // the last that it has named
 	evidence
 }
 
 // gaps are the open ones, oldest first.
 type gaps struct {
-	list       []*gap
-	byPeer     map[item.DeviceID]*gap
-	due        time.Duration
-	included   map[item.DeviceID]inclusion
-	hearsays   []*hearsay
-	acquittals []acquittal
-	quotedAt   time.Duration // when this device last heard its own state quoted
-	copierAt   time.Duration // when a neighbour was last heard to be filling an empty catalog
+	list     []*gap
+	byPeer   map[item.DeviceID]*gap
+	due      time.Duration
+	included map[item.DeviceID]inclusion
+	quoted   map[item.DeviceID]*quoted
+	quotedAt time.Duration // when this device last heard its own state quoted
+	copierAt time.Duration // when a neighbour was last heard to be filling an empty catalog
 }
 
 // inclusion is a neighbour's last state that this catalog included, so that one which stands still needs no new proof.
@@ -68,7 +64,7 @@ type inclusion struct {
 }
 
 func newGaps() gaps {
-	return gaps{byPeer: map[item.DeviceID]*gap{}, included: map[item.DeviceID]inclusion{}, due: wire.Never, copierAt: wire.LongAgo, quotedAt: wire.LongAgo}
+	return gaps{byPeer: map[item.DeviceID]*gap{}, included: map[item.DeviceID]inclusion{}, quoted: map[item.DeviceID]*quoted{}, due: wire.Never, copierAt: wire.LongAgo, quotedAt: wire.LongAgo}
 }
 
 // fingerprint is what all digests of one state have in common.
@@ -90,13 +86,13 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 		n.include(now, from, theirs, now)
 		return true
 	}
-	// One that is filling an empty catalog has only what its neighbours have, and quotes their states if that takes long.
+	// One that is filling an empty catalog has only what its neighbours have, and makes claims on them if that takes long.
 	// A start cannot wait for that, and the neighbours may be others than its own.
 	if theirs.copied && theirs.mass < n.order.mass && n.start.level {
 		if line := n.lifelines[from]; line != nil {
 			line.copyingAt = min(line.copyingAt, now)
 		}
-		if n.holdHearsays(now, from); gs.byPeer[from] != nil {
+		if n.holdClaims(now, from); gs.byPeer[from] != nil {
 			n.dropGap(now, from)
 		}
 		return false
@@ -109,7 +105,7 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 		if n.Links.Link(from) == nil && from != n.self {
 			return false
 		}
-		g = &gap{peer: from, since: now, askAt: wire.Never, evidence: evidence{from: now, wellFrom: now, raisedAt: wire.LongAgo}}
+		g = &gap{peer: from, since: now, askAt: wire.Never, evidence: evidence{from: now, wellFrom: now}}
 		gs.list, gs.byPeer[from] = append(gs.list, g), g
 	}
 	if l := n.Links.Link(from); l != nil {
@@ -144,20 +140,9 @@ func (n *News) askDelay(now time.Duration, g *gap) time.Duration {
 	return delay
 }
 
-// include notes that this catalog includes a neighbour's state. It then has no cause to doubt on that neighbour's word what that does not.
+// include notes that this catalog includes a neighbour's state.
 func (n *News) include(now time.Duration, peer item.DeviceID, theirs *state, heardAt time.Duration) {
 	n.gaps.included[peer] = inclusion{theirs.fingerprint(), theirs.mass, heardAt}
-	n.takeAcquittals(theirs)
-	n.alarm.clear(heardAt, theirs.cleared)
-	n.oneWay.clear(heardAt, theirs.clearedOneWay)
-	if t := &n.lateness; t.via == peer && t.warnedAt <= heardAt {
-		t.owners &^= theirs.undoubted
-	}
-	for _, h := range n.gaps.hearsays {
-		if (h.via == peer || h.carried && theirs.cleared != 0) && h.heardAt < heardAt {
-			h.owners &^= theirs.undoubted
-		}
-	}
 	n.closeGap(now, peer, theirs.mass)
 }
 
@@ -189,7 +174,7 @@ func (n *News) dropGap(now time.Duration, peer item.DeviceID) {
 
 // review closes a gap if the news that has come since is enough, and reports whether it was.
 func (n *News) review(now time.Duration, g *gap) bool {
-	if !n.acquitted(g) && (n.count == g.count || !n.includes(&g.theirs)) {
+	if n.count == g.count || !n.includes(&g.theirs) {
 		return false
 	}
 	n.include(now, g.peer, &g.theirs, g.heardAt)
@@ -200,7 +185,7 @@ func (n *News) reviewGaps(now time.Duration) {
 	for _, g := range slices.Clone(n.gaps.list) {
 		switch {
 		case n.review(now, g) || !n.hasLeft(now, g):
-		case now < g.oneWayUntil:
+		case g.unheard.holds(now) && !g.counts:
 			g.excuse(now) // only that narrower doubt is left of it
 		default:
 			n.dropGap(now, g.peer)

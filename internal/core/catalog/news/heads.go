@@ -94,19 +94,7 @@ func (n *News) Beyond(peer item.DeviceID, at time.Duration) claims.Owners {
 			unknown = append(unknown, h.owner)
 		}
 	}
-	switch known {
-	case 0:
-		return claims.All()
-	case allOwners:
-		return claims.Of(unknown...)
-	}
-	var cleared []item.DeviceID
-	for owner := range n.Store.Owners {
-		if known.has(owner) {
-			cleared = append(cleared, owner)
-		}
-	}
-	return claims.Of(cleared...).Not().Or(claims.Of(unknown...))
+	return claims.InLots(uint32(^known)).Or(claims.Of(unknown...))
 }
 
 // since returns the lots whose heads one run has told at a time or later.
@@ -179,7 +167,7 @@ func (n *News) sendHeads(frames int) {
 // ownersOf returns those of a lot from an ID on, in order.
 func (n *News) ownersOf(lot int, first item.DeviceID) (listed []item.DeviceID) {
 	for owner := range n.Store.Owners {
-		if lotOf(owner) == lot && owner >= first {
+		if claims.LotOf(owner) == lot && owner >= first {
 			listed = append(listed, owner)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
@@ -17,7 +18,7 @@ import (
 const (
 	// maxLate bounds the late versions that a gap remembers.
 	maxLate = 16
-	// A version that comes lateAfter its saving may be what an alarm is about. A witness is named for as long.
+	// A version that comes lateAfter its saving may be what a claim is about. A witness is named for as long.
 	lateAfter = 20 * time.Second
 	// followsWithin is the longest pause in a backlog.
 	followsWithin = 12 * time.Second
@@ -39,10 +40,6 @@ type lateness struct {
 	far   item.DeviceID // the far end, if it came by a link
 	// When its sender last had nothing more, and was not late itself.
 	endedAt time.Duration
-	// News that is late enough for doubt last came at warnedAt. More may follow, of the owners that its sender has not ruled out since.
-	warnedAt time.Duration
-	via      item.DeviceID
-	owners   owners
 }
 
 // witness is a late version. Whoever lacks it has been behind for as long as it has been on its way.
@@ -65,9 +62,6 @@ func (n *News) metAt(now time.Duration, peer item.DeviceID) time.Duration {
 	}
 	if line := n.lifelines[peer]; line != nil {
 		at = min(at, line.from)
-	}
-	if n.alarm.standing(now) != 0 {
-		return min(at, now-maxClaim) // the alarm may have come by another way
 	}
 	return at
 }
@@ -94,23 +88,9 @@ func (n *News) arrived(now time.Duration, from item.DeviceID, i store.Index, sin
 	} else if t.copy.at = now; since < t.copy.since {
 		t.copy.since = since
 	}
-	if now > a.since+behindAfter && (a.since < t.last.since+alarmStep || now > t.last.at+silentAfter) {
+	if now > a.since+behindAfter && (a.since < t.last.since+claims.RenewEvery || now > t.last.at+silentAfter) {
 		t.last, t.index, t.from, t.far = a, i, from, 0
 	}
-	if now > a.since+doubtAfter {
-		awaited := n.alarm.standing(now)
-		if backlog || !awaited.has(n.Store.Entry(i).OwnerID) {
-			awaited = allOwners
-		}
-		t.warnedAt, t.via, t.owners = now, from, t.doubted(now)|awaited
-	}
-}
-
-func (t *lateness) doubted(now time.Duration) owners {
-	if now >= t.warnedAt+followsWithin {
-		return 0
-	}
-	return t.owners
 }
 
 // waited returns how long an item's version has been in the island, to the nearest second, or 0 if that is not known.
@@ -170,7 +150,7 @@ func readWaited(r *wire.Reader) time.Duration {
 // lateVersion is a witness that was lacking, and since when.
 type lateVersion struct {
 	witness
-	from time.Duration
+	from, namedAt time.Duration
 }
 
 // hearWitness follows the state that it came with. Any of those that a neighbour has named may come first, so a gap keeps the oldest few.
@@ -179,10 +159,6 @@ func (n *News) hearWitness(now time.Duration, from item.DeviceID, x witness) {
 	if g == nil || !n.Proven(from) {
 		return
 	}
-	// A lot may have agreed only because that neighbour lacked the same.
-	if x.waited > quoteAfter && (x.key != g.witness.key || x.version != g.witness.version) {
-		g.agreed = nil
-	}
 	if !n.lacks(x) {
 		return
 	}
@@ -190,8 +166,8 @@ func (n *News) hearWitness(now time.Duration, from item.DeviceID, x witness) {
 	if slices.ContainsFunc(g.late, func(v lateVersion) bool { return v.key == x.key }) {
 		return
 	}
-	if g.agreed = nil; len(g.late) < maxLate {
-		g.late = append(g.late, lateVersion{x, max(now-x.waited, n.metAt(now, from))})
+	if len(g.late) < maxLate {
+		g.late = append(g.late, lateVersion{x, max(now-x.waited, n.metAt(now, from)), now})
 	}
 }
 
@@ -223,16 +199,23 @@ func (n *News) lacks(x witness) bool {
 
 // begun returns when a gap's clock began. A witness sets that back only until it has come: the gap may stay open for fresher news.
 func (n *News) begun(g *gap) time.Duration {
-	from := g.from
-	if line := n.lifelines[g.peer]; line != nil {
-		if from = min(from, line.copyingAt); n.mayDateFromStart(g, line) {
-			from = min(from, line.from)
-		}
-	}
+	from := min(g.from, n.lifelineFrom(g))
 	for _, v := range g.late {
 		if n.lacks(v.witness) {
 			from = min(from, v.from)
 		}
 	}
 	return from
+}
+
+// lifelineFrom returns since when a gap's news may have been waiting at a relay, or wire.Never.
+func (n *News) lifelineFrom(g *gap) time.Duration {
+	line := n.lifelines[g.peer]
+	switch {
+	case line == nil:
+		return wire.Never
+	case n.mayDateFromStart(g, line):
+		return min(line.copyingAt, line.from)
+	}
+	return line.copyingAt
 }

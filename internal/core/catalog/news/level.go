@@ -63,7 +63,7 @@ func newStart(now time.Duration, random *rand.Rand) start {
 func (n *News) Resume(now time.Duration) {
 	n.start, n.lookups = newStart(now, n.Rand), lookups{}
 	clear(n.lifelines)
-	n.resumeOneWay(now)
+	n.claims.Resume(now)
 	for _, g := range n.gaps.list {
 		g.excuse(now) // it was in no island meanwhile
 	}

@@ -9,6 +9,7 @@ import (
 	"sort"
 	"time"
 
+	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/core/peers/link"
 	"example.com/cairn/internal/core/peers/presence"
 	"example.com/cairn/internal/model/identity"
@@ -91,8 +92,7 @@ type News struct {
 	farEnds   []*FarEnd
 	parted    []*FarEnd // whose last connection has lately ended
 	lifelines map[item.DeviceID]*lifeline
-	alarm     alarm
-	oneWay    oneWayAlarm
+	claims    claims.Table
 	lateness  lateness
 	forgotten forgotten
 	calls     calls
@@ -120,22 +120,21 @@ type News struct {
 	feedingAt    time.Duration // when a level neighbour last asked for part of a backlog
 	linkedUntil  time.Duration // see link_word.go
 	recital      recital
-	jam          float64         // as of the last Tick
-	tellings     int             // the same
-	verdict      verdict         // the same
-	doubted      owners          // the same
-	toldDoubted  owners          // in the last state
+	jam          float64       // as of the last Tick
+	tellings     int           // the same
+	verdict      verdict       // the same
+	doubted      claims.Owners // the same
+	tooNewUntil  time.Duration
+	retellings   int             // of the state, that are owed ahead of the next beacon
 	wantsProof   bool            // of the sender of the last state
 	deafAhead    []item.DeviceID // neighbours that have more, and have long heard nobody
-	unasked      owners          // whose news may be on a neighbour that has long heard only others
-	beyondAsking owners          // the same, here or by an alarm
+	beyondAsking []claims.Claim  // that cast doubt, on a subject that hears no question
 }
 
 // New starts with the catalog in the store.
 func New(c Config, now time.Duration) *News {
 	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store), bases: map[int]*basis{}}
-	n.flood, n.gaps, n.alarm = newFlood(), newGaps(), newAlarm()
-	n.oneWay = oneWayAlarm{newAlarm(), ceiling{at: wire.LongAgo}}
+	n.flood, n.gaps, n.claims = newFlood(), newGaps(), claims.Table{Beyond: n.beyond, Rand: c.Rand}
 	n.order.copied = n.order.items() == 0
 	n.compare, n.levelDue = comparison{due: wire.Never, fedAt: wire.LongAgo, farAt: wire.LongAgo}, wire.Never
 	n.start, n.calls.due = newStart(now, c.Rand), wire.Never

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
@@ -118,7 +119,7 @@ func (o *order) raise(i store.Index, old item.Version) {
 		o.digest.toggle(e.Key, old)
 		o.sketches[partOf(e.Key)].count(e.Key, old, minus)
 		o.mass -= uint64(old >> item.VersionRandomBits)
-		o.lots[lotOf(e.OwnerID)] ^= item.VersionHash(e.Key, old)
+		o.lots[claims.LotOf(e.OwnerID)] ^= item.VersionHash(e.Key, old)
 	} else {
 		o.listed++
 	}
@@ -126,7 +127,7 @@ func (o *order) raise(i store.Index, old item.Version) {
 	o.digest.toggle(e.Key, e.Version)
 	o.sketches[partOf(e.Key)].count(e.Key, e.Version, plus)
 	o.mass += uint64(e.Version >> item.VersionRandomBits)
-	o.lots[lotOf(e.OwnerID)] ^= item.VersionHash(e.Key, e.Version)
+	o.lots[claims.LotOf(e.OwnerID)] ^= item.VersionHash(e.Key, e.Version)
 	o.tags[i], o.stale = tag(topOf(hashOf(e.Key, e.Version)))<<tagFlags|counted|moved, true
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 )
@@ -11,9 +12,10 @@ import (
 // A digest shows that two catalogs differ, but not where. So owners fall into lots, and devices with an old gap
 // trade a tally: a short check of each lot. A lot that is as it has once been here is in no doubt, and its clock begins again.
 const (
-	lots = 32
+	lots = claims.LotCount
 	// The lots are followed back through all remembered changes. One that differs then passes in one look of a million. The next tally has another salt.
 	lotCheckBytes = 4
+	tallyBytes    = 2 + 8 + lots*lotCheckBytes
 	// tallyEvery leaves most calls short.
 	tallyEvery = 5 * time.Second
 	// A device cannot know who hears it without being heard, so one beacon in so many has a tally unasked.
@@ -25,9 +27,7 @@ type owners uint32
 
 const allOwners owners = 1<<lots - 1
 
-func lotOf(owner item.DeviceID) int { return int(item.Scramble(uint64(owner)) % lots) }
-
-func (o owners) has(owner item.DeviceID) bool { return o>>lotOf(owner)&1 != 0 }
+func (o owners) has(owner item.DeviceID) bool { return o>>claims.LotOf(owner)&1 != 0 }
 
 func (o owners) count() int { return bits.OnesCount32(uint32(o)) }
 
@@ -72,7 +72,7 @@ func (n *News) includedOf(theirs *tally) (included owners) {
 	for back := 0; back < len(n.changes) && included != allOwners; back++ {
 		c := n.changeBack(back)
 		e := n.Store.Entry(c.index)
-		lot := lotOf(e.OwnerID)
+		lot := claims.LotOf(e.OwnerID)
 		if included.has(e.OwnerID) {
 			continue
 		}

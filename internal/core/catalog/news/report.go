@@ -6,6 +6,7 @@ import (
 
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -90,20 +91,20 @@ func (n *News) SendLevel(now time.Duration) {
 		rides(hasCaughtUp, n.lateness.endedAt > n.lateness.last.at && !n.expectsLateNews(now))
 	}
 	rides(isStarting, !n.start.level)
-	if n.toldDoubted = n.doubtedNow(now); rides(hasDoubt, n.toldDoubted != 0) {
-		n.toldDoubted.write(&riders)
+	if rides(hasDoubt, !n.doubted.IsEmpty()) {
+		owners(n.doubted.Lots()).write(&riders)
 	}
-	raised, cleared := n.alarm.toTell(now, n.mendedAt)
-	if rides(hasAlarm, raised != 0) {
-		n.alarm.write(now, &riders, raised)
+	told := n.claims.Tell(now, claimsRoom)
+	fields := claimsField(now, told)
+	room := riderRoom - len(fields)
+	alike, everywhere := alarmsOf(told)
+	if rides(hasAlarm, alike.lots != 0) {
+		alike.write(now, &riders)
 	}
-	if cleared &^= n.toldDoubted; rides(hasAllClear, cleared != 0) {
-		n.alarm.write(now, &riders, cleared)
+	if rides(hasOneWayWord, everywhere.lots != 0) {
+		everywhere.writeWithCeiling(now, &riders)
 	}
-	if rides(hasOneWayWord, n.hasOneWayWord(now)) {
-		n.writeOneWayWord(now, &riders)
-	}
-	if quotes := n.quotes(now); rides(hasQuotes, len(quotes) > 0) {
+	if quotes := n.quotesFor(now, told, room-len(riders)-tallyBytes); rides(hasQuotes, len(quotes) > 0) {
 		writeQuotes(now, &riders, quotes)
 	}
 	trades := n.owesTally(now)
@@ -115,9 +116,6 @@ func (n *News) SendLevel(now time.Duration) {
 	alarming := late.waited > doubtAfter-2*tallyEvery && n.jam == 0
 	if rides(hasTally, trades || alarming || n.tallies.beacons >= beaconsPerTally) {
 		n.writeTally(&riders)
-	}
-	if due := n.dueAcquittals(now, riderRoom-len(riders)); rides(hasAcquittals, len(due) > 0) {
-		writeAcquittals(now, &riders, due)
 	}
 	if sum := n.Items.DisplacedSum(); rides(hasDisplaced, sum != 0) {
 		riders.Fixed(uint64(sum), 4)
@@ -132,25 +130,25 @@ func (n *News) SendLevel(now time.Duration) {
 	if now < n.gaps.quotedAt+silentAfter && n.busy(now) && n.jam == 0 { // those who hear the quote may have had many more changes
 		digestBytes = maxDigestBytes
 	}
-	if (called || trades) && len(riders)+digestBytes+2*massBytes <= riderRoom {
+	if (called || trades) && len(riders)+digestBytes+2*massBytes <= room {
 		if earlier, ok := n.earlierState(now); rides(hasEarlier, ok) {
 			earlier.write(&riders, digestBytes)
 		}
 	}
-	if a, open := n.openTally(now); rides(hasOpenTally, open != 0 && len(hails) == 0 && len(riders)+openTallyBytes(open) <= riderRoom) {
+	if a, open := n.openTally(now); rides(hasOpenTally, open != 0 && len(hails) == 0 && len(riders)+openTallyBytes(open) <= room) {
 		writeOpenTally(&riders, a.last, open)
 	}
-	if looks := n.tallies.secondLooks; rides(hasSecondLooks, len(looks) > 0 && len(riders)+secondLooksBytes(looks) <= riderRoom) {
+	if looks := n.tallies.secondLooks; rides(hasSecondLooks, len(looks) > 0 && len(riders)+secondLooksBytes(looks) <= room) {
 		writeSecondLooks(&riders, looks)
 	}
-	n.tallies.secondLooks, n.oneWay.tellings = nil, max(n.oneWay.tellings-1, 0)
+	n.tallies.secondLooks = nil
 	n.order.write(w, digestBytes)
 	w.Uint(uint64(head))
 	w.Raw(riders)
 	for _, token := range n.start.echoes {
 		w.Fixed(uint64(token), 4)
 	}
-	n.Out.Add(wire.Level, *w)
+	n.Out.AddWith(wire.Level, *w, fields)
 	// A device that is starting will ask for itself, and calls and traded tallies go alone.
 	if len(n.start.echoes) == 0 && len(hails) == 0 && !trades {
 		n.sendReminders(now, now)
@@ -159,23 +157,22 @@ func (n *News) SendLevel(now time.Duration) {
 	if !n.reminders.unheard || now > n.reminders.since+overdueAfter {
 		n.reminders = reminders{}
 	}
-	n.start.echoes, n.levelDue, n.alarm.tellings = n.start.echoes[:0], wire.Never, max(n.alarm.tellings-1, 0)
+	n.start.echoes, n.levelDue, n.retellings = n.start.echoes[:0], wire.Never, max(n.retellings-1, 0)
 	n.planTelling(now)
 	n.sampleAge(now)
 }
 
 // HearLevel takes a neighbour's state, and reports whether this catalog includes all of the neighbour's.
-func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) (includes bool) {
+func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader, fields field.List) (includes bool) {
 	theirs, head := readState(r), int(r.Uint((store.MaxEntries+1)<<headBits-1))
 	var (
-		hails   []hail
-		late    witness
-		raised  renewals
-		quotes  []quote
-		tallied *tally
-		earlier state
-		oneWay  *oneWayWord
-		looks   []secondLook
+		hails             []hail
+		late              witness
+		alike, everywhere alarm
+		quotes            []quote
+		tallied           *tally
+		earlier           state
+		looks             []secondLook
 	)
 	if head&hasHails != 0 {
 		hails = readHails(r)
@@ -190,21 +187,17 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if head&hasWitness != 0 {
 		late = readWitness(r)
 	}
-	if head&isStarting == 0 { // or it has forgotten what it doubted
-		theirs.undoubted = allOwners
-	}
 	if head&hasDoubt != 0 {
-		theirs.undoubted &^= readOwners(r)
+		readOwners(r)
 	}
 	if head&hasAlarm != 0 {
-		raised = *readRenewals(now, r)
+		alike = readAlarm(now, r)
 	}
 	if head&hasAllClear != 0 {
-		theirs.cleared = n.alarm.answeredBy(readRenewals(now, r))
+		readAlarm(now, r)
 	}
 	if head&hasOneWayWord != 0 {
-		oneWay = readOneWayWord(now, r)
-		theirs.clearedOneWay = n.oneWay.answeredBy(oneWay.cleared)
+		everywhere = readAlarmWithCeiling(now, r)
 	}
 	if head&hasQuotes != 0 {
 		quotes = readQuotes(now, r)
@@ -213,9 +206,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		tallied = readTally(r)
 	}
 	if head&hasAcquittals != 0 {
-		if told := readAcquittals(now, r); n.Proven(from) { // a recording's would seem newer than they are
-			theirs.acquittals = told
-		}
+		skipAcquittals(r)
 	}
 	if head&hasDisplaced != 0 {
 		theirs.displaced = uint32(r.Fixed(4))
@@ -263,24 +254,18 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	}
 	n.hearWitness(now, from, late)
 	n.hearTally(now, from, tallied)
-	if g := n.gaps.byPeer[from]; g != nil && n.Proven(from) {
-		if g.alarm, g.doubting = raised.quoted(), head&hasDoubt != 0; late.waited > 0 {
-			g.witness = lateVersion{late, max(now-late.waited, n.metAt(now, from))}
-			n.noteLacked(g.witness)
+	if g := n.gaps.byPeer[from]; g != nil && n.Proven(from) && late.waited > 0 {
+		g.witness = lateVersion{late, max(now-late.waited, n.metAt(now, from)), now}
+		n.noteLacked(g.witness)
+	}
+	list, hasClaims := readClaims(now, fields)
+	warns := hasClaims || head&(hasAlarm|hasQuotes|hasOneWayWord) != 0
+	if n.noteUnproven(now, from, warns || head&hasWitness != 0); warns && n.Proven(from) {
+		teller := n.tellerOf(now, from, &theirs)
+		if !hasClaims {
+			list = n.claimsIn(now, teller, quotes, alike, everywhere)
 		}
-	}
-	n.answerQuotes(now, quotes)
-	n.noteUnproven(now, from, head&(hasAlarm|hasQuotes|hasWitness|hasOneWayWord) != 0)
-	if oneWay != nil && n.Proven(from) {
-		n.hearOneWayWord(now, from, &theirs, oneWay)
-	}
-	switch {
-	case head&(hasAlarm|hasQuotes) == 0 || !n.Proven(from) || n.echoesFarAlarm(now, quotes):
-	case head&hasAlarm != 0 && n.lacksTheSame(now, &theirs):
-		n.hearAlarm(now, from, &raised)
-		n.carryQuotes(now, from, quotes)
-	case head&hasDoubt != 0 || !n.lacksTheSame(now, &theirs):
-		n.hearQuotes(now, from, &theirs, quotes)
+		n.hearClaims(now, teller, warnings{list, quotes})
 	}
 	n.planTelling(now)
 	return includes

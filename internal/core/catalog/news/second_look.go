@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 )
@@ -29,9 +30,9 @@ func (t *tally) id() (id uint64) {
 
 // openTally returns the agreement with one of the neighbours that cannot be asked, and the lots that it leaves open.
 func (n *News) openTally(now time.Duration) (*agreement, owners) {
-	open := func(g *gap) owners { return ^g.agreed.since(min(g.agreed.heardAt, now-quoteAfter)) }
+	open := func(g *gap) owners { return ^g.agreed.since(min(g.agreed.heardAt, now-claims.MakeAfter)) }
 	g := n.drawGap(func(g *gap) bool {
-		return now < g.oneWayUntil && g.agreed != nil && n.jam == 0 && open(g) != 0
+		return g.unheard.holds(now) && now > g.unheard.from+overdueAfter && g.agreed != nil && n.jam == 0 && open(g) != 0
 	})
 	if g == nil {
 		return nil, 0

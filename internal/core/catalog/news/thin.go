@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/core/peers/link"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
@@ -52,17 +53,16 @@ func (n *News) measureLinks(now time.Duration) {
 			n.lifelines[l.ID] = &lifeline{now, now, wire.Never}
 		}
 	}
-	maps.DeleteFunc(n.lifelines, func(_ item.DeviceID, line *lifeline) bool { return now > line.to+alarmLasts })
+	maps.DeleteFunc(n.lifelines, func(_ item.DeviceID, line *lifeline) bool { return now > line.to+claims.Lasts })
 	alone := min(math.Log(untoldShare)/math.Log(1-worst), maxTellings)
 	n.tellings = max(int(math.Round(alone*2/float64(n.rivals()+2))), 1)
-	n.alarm.least, n.oneWay.least = n.tellings, n.tellings
 }
 
 // keepTelling has a device that knows of late news say its state every second, as often as its worst link needs.
 // Each step towards doubt waits for a state to cross, and such a link can lose every beacon for a quarter of the promised minute.
 func (n *News) keepTelling() {
 	if n.tellings > 1 && n.late() {
-		n.alarm.tellings = max(n.alarm.tellings, n.tellings)
+		n.retellings = n.tellings
 	}
 }
 

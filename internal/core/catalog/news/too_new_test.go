@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/model/wire/field"
@@ -29,8 +30,10 @@ func TestOnlyAProvenSenderOfWhatIsTooNewRaisesTheAlarm(t *testing.T) {
 	for _, proven := range []bool{true, false} {
 		d := newAir(t, 1, nil).devices[0]
 		d.HearTooNew(now, proven)
-		if d.alarm.standing(now) != allOwners || d.Alarmed(now) != proven || d.alarm.standing(now+alarmLasts) != 0 {
-			t.Errorf("proven %v: it doubts %x, and passes that on: %v", proven, d.alarm.standing(now), d.Alarmed(now))
+		d.Tick(now)
+		doubted, passed := d.doubted, d.claims.Tell(now, claimsRoom)
+		if d.Tick(now + claims.Lasts); !doubted.IsAll() || (len(passed) > 0) != proven || d.InDoubt() {
+			t.Errorf("proven %v: it doubts %v, and passes on %v", proven, doubted, passed)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package news
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -91,14 +92,14 @@ func (n *News) reviewTrails(now time.Duration) {
 			}
 		}
 		for _, g := range n.gaps.list {
-			if g.counts && (now > g.from+overdueAfter || g.smothered) {
+			if g.counts && (now > g.from+overdueAfter || g.smothered) || g.unheard.holds(now) && now > g.unheard.from+overdueAfter {
 				g.trail.add(g.heardAt, &g.theirs) // a neighbour that is seldom heard may never send another
 				offer(g.trail, g.catchUp)
 			}
 		}
-		for _, h := range n.gaps.hearsays {
-			if h.clearAt < h.heardAt && h.owners != 0 && now > h.since+overdueAfter {
-				offer(h.trail, h.catchUp)
+		for _, peer := range slices.Sorted(maps.Keys(n.gaps.quoted)) {
+			if q := n.gaps.quoted[peer]; n.claims.Names(now, peer) {
+				offer(q.trail, q.catchUp)
 			}
 		}
 		if next == nil {
@@ -119,14 +120,6 @@ func (g *gap) catchUp(n *News, now time.Duration, p pastState) {
 	n.gaps.included[g.peer] = inclusion{p.fingerprint(), p.mass, p.heardAt}
 	g.from = max(g.from, p.heardAt)
 	g.trail.dropUpTo(p.heardAt)
-}
-
-// catchUp has the clock run as if a quote had been explained before the next came.
-func (h *hearsay) catchUp(_ *News, _ time.Duration, p pastState) {
-	if h.clearAt = p.heardAt; p.heardAt >= h.lateAt {
-		h.since = max(h.since, p.heardAt)
-	}
-	h.trail.dropUpTo(p.heardAt)
 }
 
 // includesPast is includes for a state that may lack more changes than its digest reaches. In the order of their saving,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
 )
 
 // MaxPacketBytes is the most that a driver need take as one packet.
@@ -141,7 +142,7 @@ func (u *Uplinks) Hear(now time.Duration, from ID, packet []byte) {
 		m := r.Message(MaxPacketBytes)
 		k, payload := kind(m.Kind), wire.NewReader(m.Payload)
 		if u.begin(l); r.OK() && !m.TooNew() && k.known() {
-			u.take(l, sentAt, k, &payload)
+			u.take(l, sentAt, k, &payload, m.Fields)
 		}
 		if m.TooNew() || payload.TooNew() {
 			r.FailTooNew()
@@ -165,7 +166,7 @@ func (u *Uplinks) Hear(now time.Duration, from ID, packet []byte) {
 	u.judgeRuns()
 }
 
-func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
+func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader, fields field.List) {
 	switch {
 	case k == kindHello && l.backlog == nil:
 		u.hearHello(l, r)
@@ -193,7 +194,7 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
 	}
 	switch k {
 	case kindStanding:
-		u.hearStanding(l, sentAt, r)
+		u.hearStanding(l, sentAt, r, fields)
 	case kindNotices:
 		u.hearNotices(l, sentAt, r)
 	case kindSpans:

@@ -5,17 +5,19 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/core/catalog/news"
 	"example.com/cairn/internal/model/identity"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
 	"example.com/cairn/internal/storage/store"
 )
 
 const (
 	// standingEvery is how often each end says how far behind it is. It does so every alarmEvery while there is more to say.
 	standingEvery, alarmEvery = 4 * time.Second, time.Second
-	// A far end that has been owed news for heedWithin may be in doubt for just that, and its alarm may echo for echoesFor after.
+	// A far end that has been owed news for heedWithin may be in doubt for just that, and its claims may be about that for echoesFor after.
 	heedWithin, echoesFor = 10 * time.Second, 30 * time.Second
 	// nearDoubt is when news is so late that the far end must not learn of it some seconds later still.
 	nearDoubt = 35 * time.Second
@@ -283,7 +285,7 @@ type standing struct {
 	toldAt   time.Duration
 	toldOwed bool // the last one said that the far end was owed news
 	alarmed  bool
-	heedFrom time.Duration // when the far end's alarm can no longer be about news that it was owed
+	heedFrom time.Duration // when the far end's claims can no longer be about news that it was owed
 	surveyAt time.Duration
 	toCome   int // notices, as the far end last said
 }
@@ -305,14 +307,14 @@ func (s *standing) dueAt(l *link) time.Duration {
 	return s.toldAt + standingEvery
 }
 
-// Tick has an alarm told without delay, and so the news that a starting device waits for. It is called about once a second.
+// Tick has a doubt told without delay, and so the news that a starting device waits for. It is called about once a second.
 func (u *Uplinks) Tick(now time.Duration) {
 	u.reviewBase()
 	u.reviewCallers(now)
 	u.tellSpans(now)
 	for l := range u.working {
 		p := l.backlog.oldest()
-		l.standing.alarmed = u.News.Alarmed(now) || u.News.Lacking(now, l.far) || p != nil && p.waited(now) > nearDoubt || now < l.openedAt+levelWithin
+		l.standing.alarmed = u.News.OwesClaims(l.far) || u.News.Lacking(now, l.far) || p != nil && p.waited(now) > nearDoubt || now < l.openedAt+levelWithin
 	}
 }
 
@@ -339,11 +341,32 @@ func (u *Uplinks) tellStanding(l *link, d *draft) {
 	if flags&witnessFlag != 0 {
 		u.News.AppendWitness(&w, oldest.index, oldest.waited(u.now))
 	}
-	u.News.AppendState(u.now, &w, l.far)
-	d.add(kindStanding, w)
+	fields := u.News.AppendState(u.now, &w, l.far)
+	if l.backlog.compared && owed > standingEvery {
+		var owners wire.Writer
+		u.ownersOwed(l.backlog).Write(&owners)
+		fields = fields.With(tagOwed, string(owners))
+	}
+	d.Message(wire.Message{Kind: wire.Kind(kindStanding), Payload: w, Fields: fields})
 }
 
-func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
+// tagOwed is a further field of a standing, with the owners of the news that is owed.
+const tagOwed field.Tag = 41
+
+func (u *Uplinks) ownersOwed(b *backlog) (owners claims.Owners) {
+	for _, q := range b.queues[dueNews:] {
+		for _, p := range q {
+			if owner := u.Store.Entry(p.index).OwnerID; b.placeOf(p.index).lane >= dueNews && !owners.Has(owner) {
+				if owners = owners.Or(claims.Of(owner)).Within(claims.MaxListed); owners.IsAll() {
+					return owners
+				}
+			}
+		}
+	}
+	return owners
+}
+
+func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader, fields field.List) {
 	owed, s := r.Age(time.Millisecond), &l.standing
 	s.toCome = int(r.Uint(math.MaxInt32))
 	flags := r.Uint(owesOwnFlag | witnessFlag | wantsOwnFlag)
@@ -352,7 +375,11 @@ func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	if l.backlog.owedFor(u.now) >= heedWithin {
 		s.heedFrom = u.now + echoesFor
 	}
-	theirs := u.News.HearState(u.now, sentAt, l.far, r, owed, u.now >= s.heedFrom)
+	if value, found := fields.Value(tagOwed); found {
+		owners := wire.NewReader([]byte(value))
+		l.far.Owes(sentAt, claims.ReadOwners(&owners))
+	}
+	theirs := u.News.HearState(u.now, sentAt, l.far, r, fields, owed, u.now >= s.heedFrom)
 	if !r.OK() {
 		return
 	}
