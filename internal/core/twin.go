@@ -11,7 +11,7 @@ func (n *Node) hearTwin(h wire.Header, messages []byte) {
 		switch {
 		case m.TooNew():
 		case kind == wire.Level && (live || n.news.AnswersStart(payload)):
-			n.news.HearLevel(n.now, n.self, &r)
+			n.news.HearLevel(n.now, n.self, &r, m.Fields)
 		case !live:
 		case kind == wire.Notices:
 			n.news.HearNotices(n.now, n.now, n.self, &r)

@@ -67,7 +67,7 @@ func TestADeviceThatIsAlwaysALittleBehindIsNotInDoubt(t *testing.T) {
 
 func TestADeviceThatKeepsUpButForOneVersionDoubtsInTime(t *testing.T) {
 	const lost, savedAfter = 250, 50 * time.Second
-	if after := followLate(t, lost) - savedAfter; after < quoteAfter || after > doubtAfter+2*time.Second {
+	if after := followLate(t, lost) - savedAfter; after < doubtAfter/2 || after > doubtAfter+2*time.Second {
 		t.Errorf("it was in doubt %v after that version was saved", after)
 	}
 }
