@@ -9,7 +9,7 @@ import (
 	"example.com/cairn/internal/model/wire"
 )
 
-// A claim that casts doubt is in every state. Any other is told only when it has changed, or a neighbour knows less of it.
+// A claim that casts doubt is in every state, and so are a device's own. Any other is told only when it has changed, or a neighbour knows less of it.
 
 const (
 	leastTellings = 2
@@ -29,7 +29,7 @@ func (t *Table) settle(now time.Duration, e *entry, from Teller, told *Claim) {
 		} else if !e.IsOpen() && e.changedAt == now {
 			e.owed = 0
 		}
-	case from.Reaches && told.Ended == e.Ended && mine.Equal(told.Lacking) && (!e.IsOpen() || told.Ripe == e.Ripe && told.Renewed+sameRenewal > e.Renewed):
+	case from.Reaches && from.ID != e.Subject && told.Ended == e.Ended && mine.Equal(told.Lacking) && (!e.IsOpen() || told.Ripe == e.Ripe && told.Renewed+sameRenewal > e.Renewed):
 		e.owed = 0
 	}
 }
@@ -46,7 +46,7 @@ func (t *Table) PressingSince(at time.Duration) bool {
 
 // Tell returns the claims that are due by radio, as far as they fit so many bytes, and counts them as told.
 func (t *Table) Tell(now time.Duration, room int) []Claim {
-	told := t.fit(now, room, func(e *entry) bool { return e.owed > 0 || e.ends && e.leads(now) })
+	told := t.fit(now, room, func(e *entry) bool { return e.owed > 0 || e.pressed && e.leads(now) })
 	for _, e := range t.entries {
 		fitted := slices.ContainsFunc(told, func(c Claim) bool { return c.ID == e.ID && c.Subject == e.Subject })
 		if fitted || e.pressing {

@@ -39,13 +39,13 @@ func (n *News) beyond(of item.DeviceID, at time.Duration) claims.Owners {
 	return bound
 }
 
-// pressGaps makes and renews the claims on neighbours that are known to be there. One stands for those whom it hears,
+// pressGaps makes and renews the claims on neighbours. One stands for those whom it hears,
 // since it gets their news, or makes claims on them. All who hear the same ones tend to pick the same.
-func (n *News) pressGaps(now time.Duration, present []*gap) {
-	rank := func(g *gap) int { return 2*b2i(n.claims.Names(now, g.peer)) + b2i(g.richer) }
-	slices.SortFunc(present, func(a, b *gap) int { return cmp.Or(rank(b)-rank(a), cmp.Compare(a.peer, b.peer)) })
+func (n *News) pressGaps(now time.Duration, gaps []*gap) {
+	rank := func(g *gap) int { return 4*b2i(g.present) + 2*b2i(n.claims.Names(now, g.peer)) + b2i(g.richer) }
+	slices.SortFunc(gaps, func(a, b *gap) int { return cmp.Or(rank(b)-rank(a), cmp.Compare(a.peer, b.peer)) })
 	var pressed []*gap
-	for _, g := range present {
+	for _, g := range gaps {
 		since := max(n.begun(g), now-doubtAfter)
 		standsFor := func(p *gap) bool {
 			return p.from <= g.from+claims.RenewEvery && n.begun(p) <= since+claims.RenewEvery &&
@@ -55,8 +55,9 @@ func (n *News) pressGaps(now time.Duration, present []*gap) {
 			continue
 		}
 		pressed = append(pressed, g)
-		n.claims.Press(now, n.evidenceOf(now, g))
-		n.claims.Renew(now, g.peer, min(n.callsLast(now, g), renewalLasts))
+		if n.claims.Press(now, n.evidenceOf(now, g)); g.present {
+			n.claims.Renew(now, g.peer, min(n.callsLast(now, g), renewalLasts))
+		}
 	}
 }
 

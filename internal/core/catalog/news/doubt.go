@@ -12,7 +12,7 @@ import (
 const (
 	behindAfter = 5 * time.Second
 	doubtAfter  = claims.DoubtAfter
-	// lastClaimAfter is when a device makes a claim at the latest, since that has still to cross the island.
+	// lastClaimAfter is when a device renews a claim at the latest, since that has still to cross the island.
 	lastClaimAfter = 50 * time.Second
 
 	// takeOverAt is the oldest that a gap is when it comes back from those who attended to its neighbour.
@@ -39,6 +39,7 @@ type evidence struct {
 	// A credible gap counts unless another neighbour stands for it. Who does keeps changing, so that must not reset its age.
 	counts   bool
 	attended bool // others have been seen to do so since its last state
+	present  bool // it is known to be there still, with its news
 	calls    int  // unanswered
 	sudden   bool // it was already close when it was first sighted, and has not been level with this device since
 	drowned  bool // its frames are known to have been lost to interference
@@ -105,16 +106,16 @@ func (n *News) judge(now time.Duration) {
 	n.reviewFarEnds(now)
 	n.reviewQuotes(now)
 	n.claims.Review(now)
-	var present []*gap
+	var lasting []*gap
 	for _, g := range slices.Clone(n.gaps.list) {
 		if n.takeAnswers(now, g) {
 			continue
 		}
 		if g.counts = n.bearsOnPromise(now, g); g.counts && n.weighGap(now, g, v) {
-			present = append(present, g)
+			lasting = append(lasting, g)
 		}
 	}
-	n.pressGaps(now, present)
+	n.pressGaps(now, lasting)
 	n.weighFarEnds(now, v)
 	// Gaps come and go with their links, so a doubt lasts while any that may hide the same news is overdue.
 	v.doubted = v.doubted.Or(before.And(v.overdue))
@@ -179,9 +180,9 @@ func (n *News) weighGap(now time.Duration, g *gap, v *verdict) bool {
 		v.add(now, g.from, beyond)
 		v.behindFor = max(v.behindFor, now-begun)
 	}
-	// A claim reaches the whole island, so one on a neighbour that may have left waits.
-	present := heard || g.drowned || now > begun+lastClaimAfter
-	return g.live && present && !n.mayBeAnswered(&g.theirs, g.heardAt) && !(g.theirs.copied && n.order.copied)
+	// A ripe claim stops reads in the whole island, so one on a neighbour that may have left waits.
+	g.present = (heard || g.drowned || now > begun+lastClaimAfter) && !n.mayBeAnswered(&g.theirs, g.heardAt)
+	return g.live && !(g.theirs.copied && n.order.copied)
 }
 
 // mayBeAnswered reports whether late news has come since a state was heard, which may be all that it had. Only a new state can tell.
