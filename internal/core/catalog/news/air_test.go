@@ -75,7 +75,7 @@ type air struct {
 	now        time.Duration
 	rand       *rand.Rand
 	devices    []*device
-	loss       float64
+	loss, jam  float64
 	period     time.Duration
 	noisy      bool                                    // bulk is heard in the quiet windows
 	introduces bool                                    // a beacon rides with each call, as on a whole device
@@ -113,7 +113,7 @@ func (a *air) start(listings []store.Listing) *device {
 func (a *air) HushEvery() time.Duration  { return 4 * a.period }
 func (a *air) Hushed(time.Duration) bool { return !a.noisy }
 
-func (a *air) Jam(time.Duration) float64                              { return 0 }
+func (a *air) Jam(time.Duration) float64                              { return a.jam }
 func (a *air) MaySayAt(now time.Duration, _ wire.Topic) time.Duration { return now }
 func (a *air) Said(time.Duration, wire.Topic, int, int)               {}
 
