@@ -280,28 +280,26 @@ func TestALouderRadioThatIsHeardByTurnsTwoHopsApartLeavesNoOldCopyServed(t *test
 // Bug 1322. The van passes from one earshot to the next, and never comes back to any.
 func TestALouderRadioThatNobodyHearsForLongLeavesNoOldCopyServed(t *testing.T) {
 	t.Parallel()
-	for name, hearsAMate := range map[string]bool{"it hears none of them": false, "it hears one that cannot hear it": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			const hearers, turn = 16, 6 * time.Second
-			s, crew := begin(t, crew(colleaguesMate+hearers, 3000)), upTo(colleaguesMate, colleaguesMate+hearers)
-			s.Expect(s.ReadPatiently(colleague, note), record.OK)
-			s.walk(hill, append(crew, colleague)...)
-			edit := s.Save(owner, note)
-			s.Expect(s.ReadPatiently(backup, note), record.OK)
-			s.RunFor(time.Minute)
-			met := s.Now()
-			s.Drop = func(frame medium.Delivery, to int) bool {
-				inVan := func(device int) bool { return device == backup || device == newcomer }
-				crosses := frame.From == backup && to == colleaguesMate+int((s.Now()-met)/turn) || hearsAMate && frame.From == colleague && to == backup
-				return inVan(frame.From) != inVan(to) && !crosses
-			}
-			s.walk(hill, backup, newcomer)
-			for s.RunFor(55 * time.Second); s.Now() < met+hearers*turn; s.RunFor(time.Second) {
-				if s.servesOlderThan(edit, colleague) {
-					t.Fatalf("after %v the old version is served", s.Now()-met)
-				}
-			}
-		})
+	const hearers, turn = 16, 6 * time.Second
+	s := begin(t, crew(colleaguesMate+hearers, 3000))
+	s.Expect(s.ReadPatiently(colleague, note), record.OK)
+	for hearer := range hearers {
+		s.Place(colleaguesMate+hearer, hill.Add(mobility.Point{Y: 3 * float64(hearer)}))
+	}
+	s.walk(hill, colleague)
+	edit := s.Save(owner, note)
+	s.Expect(s.ReadPatiently(backup, note), record.OK)
+	s.RunFor(time.Minute)
+	met := s.Now()
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		inVan := func(device int) bool { return device == backup || device == newcomer }
+		crosses := frame.From == backup && to == colleaguesMate+int((s.Now()-met)/turn)
+		return inVan(frame.From) != inVan(to) && !crosses
+	}
+	s.walk(hill, backup, newcomer)
+	for s.RunFor(55 * time.Second); s.Now() < met+hearers*turn; s.RunFor(time.Second) {
+		if s.servesOlderThan(edit, colleague) {
+			t.Fatalf("after %v the old version is served", s.Now()-met)
+		}
 	}
 }

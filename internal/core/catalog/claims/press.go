@@ -31,7 +31,7 @@ type Late struct{ Since, At time.Duration }
 func (t *Table) Press(now time.Duration, g Gap) {
 	for first := max(g.From, now-DoubtAfter); now > first+MakeAfter; {
 		asOf := min(first+span, g.HeardAt)
-		if e := t.covering(now, g.Peer, first, min(first+time.Second, g.HeardAt-slack), All()); e != nil {
+		if e := t.covering(now, g, first, min(first+time.Second, g.HeardAt-slack), All()); e != nil {
 			asOf = e.AsOf
 		} else if e := t.make(now, g, first, asOf, All()); e != nil {
 			e.whole = true
@@ -63,17 +63,17 @@ func (t *Table) pressLate(now time.Duration, g Gap, late Late, of Owners) {
 	if g.From <= since+slack && t.Beyond(g.Peer, since).Covers(of.And(t.Beyond(g.Peer, late.At))) {
 		return
 	}
-	if t.covering(now, g.Peer, since, late.At-span, of) == nil {
+	if t.covering(now, g, since, late.At-span, of) == nil {
 		t.make(now, g, since, late.At, of)
 	}
 }
 
 // covering returns the furthest claim that dates some owners' news at a peer back to first, and reaches asOf.
-func (t *Table) covering(now time.Duration, peer item.DeviceID, first, asOf time.Duration, of Owners) (best *entry) {
+func (t *Table) covering(now time.Duration, g Gap, first, asOf time.Duration, of Owners) (best *entry) {
 	for _, e := range t.entries {
 		counts := e.stands(now) || e.pressed && e.Lacking.IsEmpty()
-		if e.Subject == peer && counts && e.First <= first+slack && e.AsOf >= asOf && (best == nil || e.AsOf > best.AsOf) &&
-			(e.pressed && e.of.Covers(of) || e.Lacking.Covers(of.And(t.Beyond(peer, e.AsOf)))) {
+		if e.Subject == g.Peer && (e.OneWay || g.Below == nil) && counts && e.First <= first+slack && e.AsOf >= asOf && (best == nil || e.AsOf > best.AsOf) &&
+			(e.pressed && e.of.Covers(of) || e.Lacking.Covers(of.And(t.Beyond(g.Peer, e.AsOf)))) {
 			best = e
 		}
 	}
@@ -96,8 +96,12 @@ func (t *Table) make(now time.Duration, g Gap, first, asOf time.Duration, of Own
 // Renew says that a subject is still in the island. Unless it is said again within lasts, by any device, the claims on it end.
 func (t *Table) Renew(now time.Duration, subject item.DeviceID, lasts time.Duration) {
 	for _, e := range t.entries {
-		if e.Subject == subject && e.leads(now) {
-			t.renew(now, e, now, now >= e.First+DoubtAfter, now+lasts, true)
+		switch ripe := now >= e.First+DoubtAfter; {
+		case e.Subject != subject || !e.leads(now):
+		case e.OneWay:
+			t.renew(now, e, now, ripe, now+Lasts, false)
+		default:
+			t.renew(now, e, now, ripe, now+lasts, true)
 		}
 	}
 }

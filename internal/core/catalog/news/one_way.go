@@ -36,7 +36,7 @@ func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
 			return
 		}
 		near := steady || n.Links.Close(l)
-		if renews = now < g.heardAt+silentAfter && (near || l.Age < judgedAfter && !n.Links.Far(l)); renews {
+		if renews = now < g.heardAt+silentAfter && (near || l.Age < judgedAfter); renews {
 			if now >= s.until {
 				*s = spell{from: g.heardAt - claims.RenewEvery} // it may have come just after the beacon before
 			}
