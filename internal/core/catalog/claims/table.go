@@ -199,6 +199,16 @@ func (t *Table) Review(now time.Duration) {
 	}
 }
 
+// Void empties the claims on a subject.
+func (t *Table) Void(now time.Duration, subject item.DeviceID) {
+	for _, e := range t.entries {
+		if e.Subject == subject && e.stands(now) {
+			e.Lacking, e.words = Owners{}, nil
+			t.changed(now, e, e.Ripe)
+		}
+	}
+}
+
 // Resume follows a pause, which has shown the end of nothing. The claims then stand as if they had just been heard.
 func (t *Table) Resume(now time.Duration) {
 	for _, e := range t.entries {

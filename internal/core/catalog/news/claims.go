@@ -89,6 +89,14 @@ func (n *News) takeAnswers(now time.Duration, g *gap) bool {
 	return false
 }
 
+// noteCopier follows a state that is only a copy of its neighbours'. Its sender's claims on those stand for any on itself.
+func (n *News) noteCopier(now time.Duration, peer item.DeviceID, theirs *state) {
+	if _, known := n.gaps.copiers[peer]; !known || theirs.mass < n.order.mass {
+		n.claims.Void(now, peer)
+	}
+	n.gaps.copiers[peer], n.gaps.copierAt = now, now
+}
+
 // holdClaims follows a state of a device that is filling its catalog. No gap is held to it, so the news that it has got keeps its claims.
 func (n *News) holdClaims(now time.Duration, copier item.DeviceID) {
 	if !n.order.copied && n.claims.Hold(now, copier) {

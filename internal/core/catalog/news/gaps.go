@@ -1,6 +1,7 @@
 package news
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -53,8 +54,9 @@ type gaps struct {
 	due      time.Duration
 	included map[item.DeviceID]inclusion
 	quoted   map[item.DeviceID]*quoted
-	quotedAt time.Duration // when this device last heard its own state quoted
-	copierAt time.Duration // when a neighbour was last heard to be filling an empty catalog
+	copiers  map[item.DeviceID]time.Duration // when each was last heard to be one
+	quotedAt time.Duration                   // when this device last heard its own state quoted
+	copierAt time.Duration                   // when a neighbour was last heard to be filling an empty catalog
 }
 
 // inclusion is a neighbour's last state that this catalog included, so that one which stands still needs no new proof.
@@ -64,7 +66,7 @@ type inclusion struct {
 }
 
 func newGaps() gaps {
-	return gaps{byPeer: map[item.DeviceID]*gap{}, included: map[item.DeviceID]inclusion{}, quoted: map[item.DeviceID]*quoted{}, due: wire.Never, copierAt: wire.LongAgo, quotedAt: wire.LongAgo}
+	return gaps{byPeer: map[item.DeviceID]*gap{}, included: map[item.DeviceID]inclusion{}, copiers: map[item.DeviceID]time.Duration{}, quoted: map[item.DeviceID]*quoted{}, due: wire.Never, copierAt: wire.LongAgo, quotedAt: wire.LongAgo}
 }
 
 // fingerprint is what all digests of one state have in common.
@@ -77,7 +79,7 @@ func (s *state) isEmpty() bool { return s.mass == 0 && s.digest[0] == 0 }
 func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (includes bool) {
 	gs := &n.gaps
 	if theirs.copied {
-		gs.copierAt = now
+		n.noteCopier(now, from, theirs)
 	}
 	if n.awaitsTwinOf(now, from) {
 		return n.includes(theirs)
@@ -106,6 +108,9 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 			return false
 		}
 		g = &gap{peer: from, since: now, askAt: wire.Never, evidence: evidence{from: now, wellFrom: now}}
+		if at, copied := gs.copiers[from]; copied && !theirs.copied {
+			g.from = max(min(at, now-overdueAfter), gs.included[from].at) // its own writes may have been hidden for so long
+		}
 		gs.list, gs.byPeer[from] = append(gs.list, g), g
 	}
 	if l := n.Links.Link(from); l != nil {
@@ -194,6 +199,7 @@ func (n *News) reviewGaps(now time.Duration) {
 	if len(n.gaps.included) > link.MaxLinks {
 		clear(n.gaps.included)
 	}
+	maps.DeleteFunc(n.gaps.copiers, func(_ item.DeviceID, at time.Duration) bool { return now > at+maxClaim })
 }
 
 // hasLeft reports whether a gap's neighbour is gone. Silence shows that only of one that did not count anyway.
