@@ -62,11 +62,12 @@ func catalogOf(items int) (listings []store.Listing) {
 // device is the news with only what it needs around it: a catalog, links and beacons.
 type device struct {
 	*News
-	counter  uint64
-	queue    [][]byte
-	learned  int
-	items    items
-	beaconAt time.Duration
+	counter     uint64
+	queue       [][]byte
+	learned     int
+	items       items
+	beaconAt    time.Duration
+	dropsFields bool
 }
 
 // air carries frames between devices a tick later, with loss but no contention.
@@ -180,6 +181,9 @@ func (d *device) hear(now time.Duration, from item.DeviceID, kind wire.Kind, pay
 }
 
 func (d *device) hearMessage(now time.Duration, from item.DeviceID, m wire.Message) {
+	if d.dropsFields {
+		m.Fields = ""
+	}
 	switch r := wire.NewReader(m.Payload); m.Kind {
 	case wire.Beacon:
 		d.Links.ReadBeacon(now, from, &r)

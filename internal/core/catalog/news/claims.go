@@ -25,12 +25,12 @@ const (
 // beyond bounds the owners in which a device had, at some time or later, news that this catalog lacks.
 func (n *News) beyond(of item.DeviceID, at time.Duration) claims.Owners {
 	q, last := n.gaps.quoted[of], n.gaps.included[of]
-	if of == n.self && n.gaps.byPeer[of] == nil || q != nil && q.levelAt+quoteRounding >= at {
+	isOwn := of == n.self && n.gaps.byPeer[of] == nil && (q == nil || !n.exceeds(&q.quote, n.order.mass))
+	if isOwn || q != nil && q.levelAt+quoteRounding >= at {
 		return claims.Owners{}
 	}
 	bound := n.claims.Bound(of, at).And(n.beyondAfar(of, at))
-	// An earlier state with more mass was a twin's, or that of a disk which has since been lost.
-	if q == nil || q.heardAt > last.at || q.theirs.mass <= last.mass {
+	if q == nil || q.heardAt > last.at || !n.exceeds(&q.quote, last.mass) {
 		bound = bound.And(n.Beyond(of, at))
 	}
 	if n.order.copied && !bound.IsEmpty() {

@@ -118,8 +118,9 @@ func readQuotes(now time.Duration, r *wire.Reader) (quotes []quote) {
 
 func (n *News) hearQuote(now time.Duration, q quote) {
 	if q.peer == n.self {
-		n.gaps.quotedAt = now
-		return
+		if n.gaps.quotedAt = now; !n.exceeds(&q, n.order.mass) {
+			return
+		}
 	}
 	n.noteLacked(q.witness)
 	known := n.gaps.quoted[q.peer]
@@ -133,6 +134,11 @@ func (n *News) hearQuote(now time.Duration, q quote) {
 	known.quote = q
 	known.trail.add(q.heardAt, &q.theirs)
 	n.reviewQuote(known)
+}
+
+// exceeds reports whether a quote has more than a later state that is included. It was then a twin's, or that of a disk which has since been lost.
+func (n *News) exceeds(q *quote, laterMass uint64) bool {
+	return q.theirs.mass > laterMass || n.lacks(q.witness.witness)
 }
 
 func (n *News) reviewQuote(q *quoted) {
