@@ -28,7 +28,11 @@ type Gap struct {
 type Late struct{ Since, At time.Duration }
 
 // Press makes the claims on a gap that no other device has made.
-func (t *Table) Press(now time.Duration, g Gap) {
+// It reports whether they are to be renewed.
+func (t *Table) Press(now time.Duration, g Gap) bool {
+	if t.Jammed && t.isOutranked(now, g) {
+		return false
+	}
 	for first := max(g.From, now-DoubtAfter); now > first+MakeAfter; {
 		asOf := min(first+span, g.HeardAt)
 		if e := t.covering(now, g, first, min(first+time.Second, g.HeardAt-slack), All()); e != nil {
@@ -52,6 +56,26 @@ func (t *Table) Press(now time.Duration, g Gap) {
 			}
 		}
 	}
+	return true
+}
+
+// isOutranked reports whether claims on other subjects cast a gap's doubt no later. Of those that are claimed already, the lowest stays.
+func (t *Table) isOutranked(now time.Duration, g Gap) bool {
+	first, named := max(g.From, now-DoubtAfter), t.Names(now, g.Peer)
+	asOf, below := min(first+span, g.HeardAt), item.MaxVersion
+	if g.Below != nil {
+		below = g.Below(asOf)
+	}
+	left := t.Beyond(g.Peer, asOf)
+	for _, e := range t.entries {
+		timely := e.First <= first+slack && now < e.Renewed+Lasts/2 && (e.Ripe || now < first+DoubtAfter)
+		if (e.Subject < g.Peer || e.Subject > g.Peer && !named) && e.leads(now) && timely && e.Below >= below {
+			if left = left.Without(e.Lacking); left.IsEmpty() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (t *Table) pressLate(now time.Duration, g Gap, late Late, of Owners) {
@@ -59,13 +83,16 @@ func (t *Table) pressLate(now time.Duration, g Gap, late Late, of Owners) {
 	if now <= since+MakeAfter || now < late.At+inFlightFor {
 		return
 	}
-	// The gap's own clock may be as old, and for the same owners.
-	if g.From <= since+slack && t.Beyond(g.Peer, since).Covers(of.And(t.Beyond(g.Peer, late.At))) {
+	if t.covering(now, g, since, late.At-ageUnit, of) != nil {
 		return
 	}
-	if t.covering(now, g, since, late.At-span, of) == nil {
-		t.make(now, g, since, late.At, of)
+	// Where the gap is as old by its own clock, late news may keep coming. One claim then takes in all of a span.
+	if g.From <= since+slack {
+		if late.At = max(late.At, g.HeardAt); t.covering(now, g, since, now-span, of) != nil {
+			return
+		}
 	}
+	t.make(now, g, since, late.At, of)
 }
 
 // covering returns the furthest claim that dates some owners' news at a peer back to first, and reaches asOf.
@@ -122,7 +149,7 @@ func (t *Table) Hold(now time.Duration, teller item.DeviceID) (any bool) {
 		if !e.leads(now) {
 			continue
 		}
-		if any = any || e.teller == teller && now > e.First+MakeAfter+span; slices.ContainsFunc(e.words, func(w word) bool { return w.teller == teller && !w.ended }) {
+		if any = any || e.teller == teller && now > e.First+MakeAfter+span; slices.ContainsFunc(e.words, func(w word) bool { return w.teller == teller }) {
 			t.renew(now, e, now, now >= e.First+DoubtAfter, now+Lasts, false)
 		}
 	}

@@ -24,8 +24,12 @@ type Table struct {
 	Rand   *rand.Rand
 	// Tellings is how often a change has to be told to cross the worst link.
 	Tellings int
+	// Jammed says that talk fills the air. One claim then stands for all that cast the same doubt.
+	Jammed bool
 
 	entries []*entry
+	toldAt  time.Duration // by radio,
+	doubted Owners        // and the doubt that claims then cast
 }
 
 // entry is a claim, and what does not travel with it.
@@ -40,10 +44,10 @@ type entry struct {
 	words   []word
 	heir    *entry // a later one that casts all its doubt
 
-	changedAt time.Duration
-	toldOf    time.Duration // the last renewal that counted as a change
-	owed      int           // tellings by radio
-	pressing  bool          // which should not wait for a beacon
+	changedAt, airedAt time.Duration
+	toldOf             time.Duration // the last renewal that counted as a change
+	owed               int           // tellings by radio
+	pressing           bool          // which should not wait for a beacon
 }
 
 // word is a teller's that it lacks less. That holds here for the owners in which the teller then had nothing more.
@@ -51,7 +55,6 @@ type word struct {
 	teller  item.DeviceID
 	at      time.Duration
 	lacking Owners
-	ended   bool
 }
 
 func (e *entry) stands(now time.Duration) bool { return now < e.until && e.IsOpen() }
@@ -80,7 +83,7 @@ func (t *Table) add(now time.Duration, c Claim, until time.Duration) *entry {
 			return &entry{Claim: c}
 		}
 	}
-	e := &entry{Claim: c, until: until}
+	e := &entry{Claim: c, until: until, airedAt: now}
 	t.entries = append(t.entries, e)
 	t.changed(now, e, c.Ripe)
 	return e
@@ -124,9 +127,12 @@ func (t *Table) Hear(now time.Duration, from Teller, told Claim) {
 	if told.IsOpen() {
 		t.renew(now, e, told.Renewed, told.Ripe && (alike || now >= e.First+DoubtAfter), now+Lasts, false)
 	}
-	ended := told.Ended && told.Renewed+sameRenewal > e.Renewed
-	if e.stands(now) && (ended || !told.Lacking.Covers(e.Lacking)) {
-		e.note(word{from.ID, from.At, told.Lacking, ended})
+	switch {
+	case !e.stands(now):
+	case told.Ended && told.Renewed+sameRenewal > e.Renewed && (told.Lacking.Covers(e.Lacking) || told.Lacking.IsEmpty()):
+		t.end(now, e)
+	case !told.Lacking.Covers(e.Lacking):
+		e.note(word{from.ID, from.At, told.Lacking})
 		t.narrow(now, e)
 	}
 	t.settle(now, e, from, &told)
@@ -135,7 +141,7 @@ func (t *Table) Hear(now time.Duration, from Teller, told Claim) {
 // note keeps the earlier of two like words, since a device that is always a little behind can never use the latest.
 func (e *entry) note(w word) {
 	known := slices.ContainsFunc(e.words, func(old word) bool {
-		return old.teller == w.teller && (old.ended || !w.ended) && w.lacking.Covers(old.lacking)
+		return old.teller == w.teller && w.lacking.Covers(old.lacking)
 	})
 	if !known {
 		e.words = append(e.words[max(len(e.words)+1-maxWords, 0):], w)
@@ -150,7 +156,6 @@ func (t *Table) renew(now time.Duration, e *entry, at time.Duration, ripe bool, 
 	}
 	revived := e.Ended || now >= e.until
 	e.Renewed, e.Ripe, e.Ended, e.until, e.ends = max(e.Renewed, at), e.Ripe || ripe, false, until, ends
-	e.words = slices.DeleteFunc(e.words, func(w word) bool { return w.ended })
 	if e.leads(now) && (e.Ripe || revived || e.Renewed >= e.toldOf+2*sameRenewal) {
 		t.changed(now, e, e.Ripe)
 	}
@@ -161,20 +166,24 @@ func (t *Table) narrow(now time.Duration, e *entry) {
 	if !e.stands(now) || e.Subject == Nobody {
 		return
 	}
-	lacking, ended := e.Lacking.And(t.Beyond(e.Subject, e.AsOf)), false
+	lacking := e.Lacking.And(t.Beyond(e.Subject, e.AsOf))
 	for _, w := range e.words {
-		beyond := t.Beyond(w.teller, w.at)
-		lacking, ended = lacking.And(w.lacking.Or(beyond)), ended || w.ended && w.lacking.Or(beyond.Not()).Covers(lacking)
+		lacking = lacking.And(w.lacking.Or(t.Beyond(w.teller, w.at)))
 	}
 	if h := e.heir; h != nil {
-		lacking, ended = lacking.And(h.Lacking), ended || h.Ended && h.Renewed >= e.Renewed
+		lacking, e.Ended = lacking.And(h.Lacking), h.Ended && h.Renewed >= e.Renewed
 	}
-	e.words = slices.DeleteFunc(e.words, func(w word) bool { return !w.ended && w.lacking.Covers(lacking) })
-	if ended || !lacking.Equal(e.Lacking) {
-		if e.Lacking, e.Ended = lacking, ended; e.heir == nil {
+	e.words = slices.DeleteFunc(e.words, func(w word) bool { return w.lacking.Covers(lacking) })
+	if !lacking.Equal(e.Lacking) {
+		if e.Lacking = lacking; e.heir == nil {
 			t.changed(now, e, e.Ripe)
 		}
 	}
+}
+
+func (t *Table) end(now time.Duration, e *entry) {
+	e.Ended, e.words = true, nil
+	t.changed(now, e, e.Ripe)
 }
 
 // Review narrows, ends and forgets claims. It is called about once a second, before the gaps are pressed.
@@ -182,8 +191,7 @@ func (t *Table) Review(now time.Duration) {
 	t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool { return now > max(e.until, e.Renewed+maxRenewalAge+RenewEvery) })
 	for _, e := range slices.Backward(t.entries) { // heirs come later
 		if t.narrow(now, e); now >= e.until && e.ends && e.IsOpen() {
-			e.Ended = true
-			t.changed(now, e, e.Ripe)
+			t.end(now, e)
 		}
 	}
 	for _, e := range t.entries {
@@ -199,12 +207,12 @@ func (t *Table) Review(now time.Duration) {
 	}
 }
 
-// Void empties the claims on a subject.
-func (t *Table) Void(now time.Duration, subject item.DeviceID) {
+// End ends the claims on a subject, since others now stand for them.
+func (t *Table) End(now time.Duration, subject item.DeviceID) {
 	for _, e := range t.entries {
-		if e.Subject == subject && e.stands(now) {
-			e.Lacking, e.words = Owners{}, nil
-			t.changed(now, e, e.Ripe)
+		if e.Subject == subject && now < e.until && !e.Ended {
+			e.Renewed = now // so that it outranks all that are about
+			t.end(now, e)
 		}
 	}
 }

@@ -64,8 +64,9 @@ func (r *row) run(span time.Duration) {
 			d.Review(r.now)
 			for _, g := range d.gaps {
 				g.HeardAt = r.now
-				d.Press(r.now, g)
-				d.Renew(r.now, g.Peer, 6*time.Second)
+				if d.Press(r.now, g) {
+					d.Renew(r.now, g.Peer, 6*time.Second)
+				}
 			}
 			told := carry(r.now, d.Tell(r.now, 500))
 			for _, to := range r.devices[max(at-1, 0):min(at+2, len(r.devices))] {
@@ -193,13 +194,27 @@ func TestNoDoubtIsLostForWantOfRoom(t *testing.T) {
 		}
 		var w wire.Writer
 		var told Owners
-		for _, c := range d.Tell(start, 500) {
+		for _, c := range d.TellSince(start, start, 500) {
 			c.Write(start, &w)
 			told = told.Or(c.Lacking)
 		}
 		if !d.doubted(start).Covers(all) || !told.Covers(all) || len(w) > 500 || len(d.entries) > maxClaims+1 {
 			t.Errorf("of %d subjects, it keeps %d claims, and tells %v in %d bytes", subjects, len(d.entries), told, len(w))
 		}
+	}
+}
+
+func TestAJamKeepsTheClaimsOnOneSubject(t *testing.T) {
+	r := newRow(5)
+	for at, d := range r.devices {
+		d.Jammed, d.gaps = true, []Gap{{Peer: holder + 9 - item.DeviceID(at), From: start}}
+		delete(d.beyond, holder)
+	}
+	r.run(DoubtAfter + RenewEvery)
+	r.expect(t, time.Minute, All(), All(), All(), All(), All())
+	open := r.devices[0].Open(r.now)
+	if slices.ContainsFunc(open, func(c Claim) bool { return c.Subject != open[0].Subject }) {
+		t.Errorf("these stand: %v", open)
 	}
 }
 

@@ -9,10 +9,10 @@ import (
 	"example.com/cairn/internal/model/wire"
 )
 
-// A claim that casts doubt is in every state, and so are a device's own. Any other is told only when it has changed, or a neighbour knows less of it.
+// A claim that casts doubt is in every state, and so are a device's own, as far as there is room. Any other is told only when it has changed, or a neighbour knows less of it.
 
 const (
-	leastTellings = 2
+	leastTellings, fewClaims = 2, 3
 	// MaxListed is how many owners a claim names one by one as it travels.
 	MaxListed = 48
 )
@@ -29,14 +29,33 @@ func (t *Table) settle(now time.Duration, e *entry, from Teller, told *Claim) {
 		} else if !e.IsOpen() && e.changedAt == now {
 			e.owed = 0
 		}
-	case from.Reaches && from.ID != e.Subject && told.Ended == e.Ended && mine.Equal(told.Lacking) && (!e.IsOpen() || told.Ripe == e.Ripe && told.Renewed+sameRenewal > e.Renewed):
-		e.owed = 0
+	case (from.Reaches || t.Jammed) && from.ID != e.Subject && told.Ended == e.Ended && mine.Equal(told.Lacking) && (!e.IsOpen() || told.Ripe == e.Ripe && told.Renewed+sameRenewal > e.Renewed):
+		e.owed, e.airedAt = 0, now
 	}
 }
 
-// Pressing reports whether something has to be told that should not wait for a beacon.
-func (t *Table) Pressing() bool {
-	return slices.ContainsFunc(t.entries, func(e *entry) bool { return e.pressing && e.owed > 0 })
+// Pressing reports whether something has to be told that should not wait for a beacon. A new doubt never waits, but many renewals share a state.
+func (t *Table) Pressing(now time.Duration) bool {
+	if !slices.ContainsFunc(t.entries, func(e *entry) bool { return e.pressing && e.owed > 0 }) {
+		return false
+	}
+	doubted, casting := t.doubt(now)
+	switch {
+	case !t.doubted.Covers(doubted):
+		return true
+	case t.Jammed:
+		return now >= t.toldAt+2*RenewEvery
+	}
+	return casting <= fewClaims || now >= t.toldAt+RenewEvery/2
+}
+
+func (t *Table) doubt(now time.Duration) (doubted Owners, casting int) {
+	for _, e := range t.entries {
+		if e.Ripe && e.leads(now) {
+			doubted, casting = doubted.Or(e.Lacking), casting+1
+		}
+	}
+	return doubted, casting
 }
 
 // PressingSince is Pressing for a link that was last told at a time.
@@ -46,9 +65,14 @@ func (t *Table) PressingSince(at time.Duration) bool {
 
 // Tell returns the claims that are due by radio, as far as they fit so many bytes, and counts them as told.
 func (t *Table) Tell(now time.Duration, room int) []Claim {
-	told := t.fit(now, room, func(e *entry) bool { return e.owed > 0 || e.pressed && e.leads(now) })
+	told := t.fit(now, now-Lasts/2, room, func(e *entry) bool { return e.owed > 0 || e.pressed && e.leads(now) })
+	t.toldAt = now
+	t.doubted, _ = t.doubt(now)
 	for _, e := range t.entries {
 		fitted := slices.ContainsFunc(told, func(c Claim) bool { return c.ID == e.ID && c.Subject == e.Subject })
+		if fitted {
+			e.airedAt = now
+		}
 		if fitted || e.pressing {
 			e.owed = max(e.owed-1, 0)
 		}
@@ -58,11 +82,12 @@ func (t *Table) Tell(now time.Duration, room int) []Claim {
 
 // TellSince is Tell for a link, which loses nothing, and was last told at a time.
 func (t *Table) TellSince(now, at time.Duration, room int) []Claim {
-	return t.fit(now, room, func(e *entry) bool { return e.changedAt >= at })
+	return t.fit(now, wire.Never, room, func(e *entry) bool { return e.changedAt >= at })
 }
 
-// fit names owners by their lots if that is what it takes. Doubt that does not fit even so is told as doubt of all.
-func (t *Table) fit(now time.Duration, room int, due func(*entry) bool) (told []Claim) {
+// fit names owners by their lots if that is what it takes, and then lets claims take turns.
+// A doubt that has had none since a time is told as doubt of all.
+func (t *Table) fit(now, since time.Duration, room int, due func(*entry) bool) (told []Claim) {
 	var list []*entry
 	casting := 0
 	for _, e := range t.entries {
@@ -81,7 +106,7 @@ func (t *Table) fit(now time.Duration, room int, due func(*entry) bool) (told []
 		}
 		return 2
 	}
-	slices.SortStableFunc(list, func(a, b *entry) int { return cmp.Or(rank(a)-rank(b), b.owed-a.owed) })
+	slices.SortStableFunc(list, func(a, b *entry) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(a.airedAt, b.airedAt)) })
 	var w wire.Writer
 	for at, e := range list {
 		c := e.Claim
@@ -91,7 +116,7 @@ func (t *Table) fit(now time.Duration, room int, due func(*entry) bool) (told []
 		before := len(w)
 		if c.Write(now, &w); len(w) <= room-leastBytes && (at < casting || c.Lacking.Equal(e.Lacking.Within(MaxListed))) {
 			told = append(told, c)
-		} else if w = w[:before]; at < casting {
+		} else if w = w[:before]; at < casting && e.airedAt < since {
 			latest := slices.MaxFunc(list[at:casting], func(a, b *entry) int { return cmp.Compare(a.Renewed, b.Renewed) })
 			return append(told, Alarm(latest.Renewed, allLots, item.MaxVersion))
 		}

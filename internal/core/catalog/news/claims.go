@@ -16,7 +16,7 @@ import (
 const (
 	// tagClaims is a further field of a state, by radio or by link.
 	tagClaims field.Tag = 40
-	// claimsRoom leaves a state room for calls, a tally and a quote.
+	// claimsRoom leaves a state room for calls, a tally and a quote. A full jam leaves them a fifth.
 	claimsRoom = 500
 	// A device stands by its last renewal for so long. By then another's has come, if the subject is still there.
 	renewalLasts = claims.RenewEvery * 3 / 2
@@ -55,7 +55,7 @@ func (n *News) pressGaps(now time.Duration, gaps []*gap) {
 			continue
 		}
 		pressed = append(pressed, g)
-		if n.claims.Press(now, n.evidenceOf(now, g)); g.present {
+		if n.claims.Press(now, n.evidenceOf(now, g)) && g.present {
 			n.claims.Renew(now, g.peer, min(n.callsLast(now, g), renewalLasts))
 		}
 	}
@@ -67,7 +67,7 @@ func (n *News) evidenceOf(now time.Duration, g *gap) claims.Gap {
 	if n.order.copied {
 		since = min(since, n.metAt(now, g.peer)) // it keeps no gap to one that has copied less
 	}
-	if since < g.from {
+	if since < g.from-claims.RenewEvery {
 		e.Late = append(e.Late, claims.Late{Since: since, At: max(min(g.heardAt, now-claims.RenewEvery), g.since)})
 	}
 	for _, v := range g.late {
@@ -92,14 +92,17 @@ func (n *News) takeAnswers(now time.Duration, g *gap) bool {
 // noteCopier follows a state that is only a copy of its neighbours'. Its sender's claims on those stand for any on itself.
 func (n *News) noteCopier(now time.Duration, peer item.DeviceID, theirs *state) {
 	if _, known := n.gaps.copiers[peer]; !known || theirs.mass < n.order.mass {
-		n.claims.Void(now, peer)
+		n.claims.End(now, peer)
+		if g := n.gaps.byPeer[peer]; g != nil {
+			g.from = now
+		}
 	}
 	n.gaps.copiers[peer], n.gaps.copierAt = now, now
 }
 
 // holdClaims follows a state of a device that is filling its catalog. No gap is held to it, so the news that it has got keeps its claims.
 func (n *News) holdClaims(now time.Duration, copier item.DeviceID) {
-	if !n.order.copied && n.claims.Hold(now, copier) {
+	if n.claims.Hold(now, copier) && !n.order.copied {
 		n.probe(now, copier)
 	}
 }
@@ -153,13 +156,13 @@ func (n *News) lacksTheSame(now time.Duration, theirs *state) bool {
 }
 
 // owesClaims reports whether a doubt or its end has yet to be passed on. In a crowd, some beacon is always about to do so.
-func (n *News) owesClaims() bool {
-	return (n.retellings > 0 || n.claims.Pressing()) && !n.Links.Crowded()
+func (n *News) owesClaims(now time.Duration) bool {
+	return (n.retellings > 0 || n.claims.Pressing(now)) && !n.Links.Crowded()
 }
 
 // planTelling has the state told ahead of the next beacon if so.
 func (n *News) planTelling(now time.Duration) {
-	if n.owesClaims() {
+	if n.owesClaims(now) {
 		n.levelDue = min(n.levelDue, now+n.hop()+n.turn(0, 0.5))
 	}
 }

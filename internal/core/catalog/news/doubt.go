@@ -102,7 +102,7 @@ func (n *News) judge(now time.Duration) {
 	v, before := &n.verdict, n.verdict.doubted
 	*v = verdict{behindFor: n.lateness.age(now)}
 	v.add(now, now-n.start.lateBy(now), ofAnyOwner)
-	n.claims.Tellings, n.deafAhead = n.tellings, n.deafAhead[:0]
+	n.claims.Tellings, n.claims.Jammed, n.deafAhead = n.tellings, n.jam > 0, n.deafAhead[:0]
 	n.reviewFarEnds(now)
 	n.reviewQuotes(now)
 	n.claims.Review(now)

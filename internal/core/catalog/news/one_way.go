@@ -53,7 +53,7 @@ func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
 		a.clear(n.includedOf(a.last))
 	}
 	if pressing {
-		n.claims.Press(now, claims.Gap{Peer: g.peer, From: max(s.from, n.gaps.included[g.peer].at), HeardAt: g.heardAt, Below: g.agreed.highestSince})
+		renews = n.claims.Press(now, claims.Gap{Peer: g.peer, From: max(s.from, n.gaps.included[g.peer].at), HeardAt: g.heardAt, Below: g.agreed.highestSince}) && renews
 	}
 	if renews {
 		n.claims.RenewOneWay(now, g.peer, g.agreed.highestSince)

@@ -51,7 +51,7 @@ func (n *News) ask(now time.Duration, kind wire.Kind, w *wire.Writer, answerByte
 
 // tellState sends the state ahead of the next beacon, within the share for that. A doubt must cross the island whatever the jam.
 func (n *News) tellState(now time.Duration) {
-	if n.levelDue = n.Air.MaySayAt(now, wire.OfStates); n.levelDue == now || n.owesClaims() {
+	if n.levelDue = n.Air.MaySayAt(now, wire.OfStates); n.levelDue == now || n.owesClaims(now) {
 		n.SendLevel(now)
 		n.Air.Said(now, wire.OfStates, 1, stateBytes)
 	}
