@@ -44,7 +44,7 @@ func (t *Table) Pressing(now time.Duration) bool {
 	case !t.doubted.Covers(doubted):
 		return true
 	case t.Jammed:
-		return now >= t.toldAt+2*RenewEvery
+		return now >= t.toldAt+Lasts/2
 	}
 	return casting <= fewClaims || now >= t.toldAt+RenewEvery/2
 }

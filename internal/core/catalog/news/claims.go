@@ -16,8 +16,8 @@ import (
 const (
 	// tagClaims is a further field of a state, by radio or by link.
 	tagClaims field.Tag = 40
-	// claimsRoom leaves a state room for calls, a tally and a quote. A full jam leaves them a fifth.
-	claimsRoom = 500
+	// claimsRoom leaves a state room for calls, a tally and a quote. In a jam they take turns.
+	claimsRoom, jammedRoom = 500, 64
 	// A device stands by its last renewal for so long. By then another's has come, if the subject is still there.
 	renewalLasts = claims.RenewEvery * 3 / 2
 )
@@ -111,6 +111,13 @@ func (n *News) holdClaims(now time.Duration, copier item.DeviceID) {
 type warnings struct {
 	claims []claims.Claim
 	quotes []quote
+}
+
+func (n *News) roomForClaims() int {
+	if n.jam > 0 {
+		return jammedRoom
+	}
+	return claimsRoom
 }
 
 func claimsField(now time.Duration, list []claims.Claim) (fields field.List) {

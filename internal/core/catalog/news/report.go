@@ -94,7 +94,7 @@ func (n *News) SendLevel(now time.Duration) {
 	if rides(hasDoubt, !n.doubted.IsEmpty()) {
 		owners(n.doubted.Lots()).write(&riders)
 	}
-	told := n.claims.Tell(now, int(claimsRoom*(1-0.8*n.jam)))
+	told := n.claims.Tell(now, n.roomForClaims())
 	fields := claimsField(now, told)
 	room := riderRoom - len(fields)
 	alike, everywhere := alarmsOf(told)
