@@ -139,7 +139,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, f
 	if settled, late := head&1 != 0, head&32 != 0; owed == 0 && settled && !late && n.lateness.far == f.peer {
 		n.lateness.endedAt = now
 	}
-	teller := claims.Teller{ID: f.peer, At: sentAt, Alike: alike, MetAt: f.metAt, Hears: true}
+	teller := claims.Teller{ID: f.peer, At: sentAt, Alike: alike, MetAt: f.metAt, Hears: true, Partial: f.HasShare}
 	list, hasClaims := readClaims(sentAt, fields)
 	if !hasClaims {
 		list = n.claimsIn(now, teller, quotes, raised, everywhere)
