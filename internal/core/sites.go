@@ -57,9 +57,16 @@ func (n *Node) isYoung(i store.Index, age time.Duration) bool {
 	return n.store.Guess(i) == store.Measured && n.now <= e.SavedAt-n.store.Blur(i, e.Version)+age
 }
 
-// staysUnsettled leaves a deletion to be asked about when it is read, once it has been reported as withheld.
+// staysUnsettled is true of a retired copy too, since a deletion must erase that.
+// A deletion is left to be asked about when it is read, once it has been reported as withheld.
 func (n *Node) staysUnsettled(i store.Index) bool {
-	return n.sites.Unanswered(i) && (n.store.Entry(i).Deleted && n.isYoung(i, vouchedFor) || !n.store.Entry(i).Deleted && n.holdsCurrent(i))
+	if !n.sites.Unanswered(i) {
+		return false
+	} else if n.store.Entry(i).Deleted {
+		return n.isYoung(i, vouchedFor)
+	}
+	_, holds := n.store.Held(i)
+	return holds
 }
 
 func (n *Node) watchAbroad(touched []store.Index) {

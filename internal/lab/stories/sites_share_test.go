@@ -353,3 +353,24 @@ func TestAVanThatHasItsShareClearsNoDoubtBetweenTwoBases(t *testing.T) {
 	s.expectNoOldVersion(eastReader, edit)
 	s.End()
 }
+
+// The edit has used up the promise, and is too large for the van to ask for.
+func TestADeletionErasesARetiredCopyAtAnotherSite(t *testing.T) {
+	t.Parallel()
+	sc := namedSites(simtest.Together, 200_000)
+	sc.Specials = append(sc.Specials, scenario.Special{Device: eastVan, CopyBudgetBytes: 20_000})
+	s := beginFed(t, sc)
+	drive := func(to int) {
+		s.walk(mobility.Point{X: 10_000}, eastReader)
+		s.RunFor(time.Minute)
+		s.walk(siteAt(to), eastReader)
+	}
+	drive(0)
+	s.Expect(s.ReadPatiently(eastReader, 0), record.OK)
+	drive(1)
+	s.awaitNews(20*time.Second, eastReader, s.Save(owner, 0))
+	s.RunFor(30 * time.Second)
+	s.awaitNews(time.Minute, eastReader, s.Expect(s.Delete(owner, owner, 0), record.Saved))
+	s.RunFor(time.Minute)
+	s.End()
+}

@@ -1,0 +1,58 @@
+# News stays at its site
+
+This builds rules 7 to 10 of [news-by-owner.md](news-by-owner.md), in a simpler form. **M** marks what was measured, in one run each in virtual time. **E** marks arithmetic.
+
+## The problem
+
+Every site flooded every other site's writes. In the scale study's `site` rig that cost 17 points of miss at 90 far writes a second, and at 270 nearly all reads were refused.
+A site cannot simply be told less. A device that holds another site's item must still hear of its successor, and a courier can bring an old copy to a site that has never heard of the item.
+
+## What was built
+
+| Part | The plan | Built | Why |
+| --- | --- | --- | --- |
+| An owner's home | a second signature of the incident | the end of its name, `ada@north` | Every device needs every owner's home, and a notice has only the name. The certificate already covers it |
+| What turns it on | naming sites | a base named `NAME@all` | `@` was allowed in names before, so it alone must change nothing |
+| What a site is told | a second catalog for each site | a filter on the link's queue, with two bits for each site and item | The queue's age already says how far the link is behind. A catalog would cost the base its memory again for each site |
+| Word of the link | lapses 30 s after it was said | lapses a minute after its beat last rose here | An age grows with each hop, and a word that lapses too soon serves old copies |
+| A question | one step | hop by hop towards the freshest beat; anybody's answer will do | |
+| An asker that is ahead of the base | the base takes its version | the base promises whatever is above it | A question has no name or age to take |
+| Claims | bundled every 4 s | renamed one by one | See below |
+| Listings | not designed | a question about a selection, answered by its notices and their sum | |
+
+**The changed rules were not tried in the model.** The model has no queues, hops or names, which is what they are about. They were tried on the product instead, by `cairn lab search --sites`.
+
+A version under 55 s old needs no answer, as in doubt. A want on the link counts as a question, so the van has the answer before the body.
+A read that lacks the body asks only once that is in sight. A follow-up also goes to the home of its record.
+
+### Claims across such a link
+
+A van that says "I lack nothing of this claim" means nothing of its share. For anybody who is owed everything that is false.
+So the base tells a van its claims under other numbers, and turns the answers back. The van makes its own claims on the base under another name, which the base drops.
+The base leaves out the claims that the van has told it, since a site judges those better. A claim that another base has renamed goes on as an alarm, or a ring of two bases would rename it for ever.
+
+## What it gains
+
+FIGURES
+
+## What broke
+
+| | How it was found | Now |
+| --- | --- | --- |
+| With two bases that only a site joins, a site refused its own items for ever. The far base had never heard of them, and so could not answer | the search | it promises what is above the asker's version |
+| A deletion was withheld after a start, got a measured age, and was served before that was reported | the search | what was found withheld stays so until it is looked at again |
+| A torn copy was withheld, and then offered anew | the search | it is read first, as in doubt |
+| A body came before its answer, and the cache had no room for it | the search | the read keeps it |
+| The base corrected the old versions with which a van surveys guessed ages, and so told it of far edits | a story | it corrects only the share |
+| After a restart, every range of keys differs between a van and its base | on paper | the site's own items are compared in one half of the keys |
+
+Two stories first passed with their rule taken out. In one the answer came before the courier's body, and in the other the van asked about a copy of its own. Both now fail without the rule.
+
+## What is not done
+
+- **Far reads miss as often as before.** Vans push nothing. In the full `region`, a site that knew the other sites' reads could cover a tenth of its far reads with 44 KB, a quarter with 335 KB, and half with 3.9 MB in 5,800 items (E, from the operations of seed 771).
+  Every crew would need its own copy, and the edits of all of them would be flooded again. So pushing is worth trying for the first quarter, and cannot halve the miss by itself.
+- **Memory is not saved where couriers go**, since catalogs merge whole on the radio. A van with such names lists them to the base after a restart of either: about 15 bytes each, or 40 s of a 512 kbit/s link for 160,000 (E). That is long enough to cause doubt.
+- Word of another site's feed makes a site ask about its own items. If that feed is gone, as with a courier who arrives within a minute, they are refused for the rest of that minute, unless they are young.
+  Obeying only the feed that has been here longest would end that, but it is not exact where that feed's way carries words and no news.
+- An earlier release cannot obey the word, so it stops its site. Only the general test of messages that must be understood covers that.
