@@ -69,6 +69,7 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 		n.inventory.Update(i)
 		n.exchange.Arrived(now, i)
 		n.uplinks.Arrived(key)
+		n.askToPassOn(i)
 	}
 	return true
 }

@@ -96,7 +96,7 @@ func (n *Node) tickSites() {
 		if !stays || n.isYoung(i, vouchedFor+pausedAfter) {
 			n.holdings.touch(i)
 		}
-		if a.among.Put(int(i), stays); stays {
+		if a.among.Put(int(i), stays); stays && !n.store.Entry(i).Deleted {
 			a.Ask(n.now, n.store.Owner(i), n.store.Entry(i).Key, false)
 		}
 		return !stays
@@ -109,6 +109,13 @@ func (n *Node) tickSites() {
 		if worst != ReachAsking {
 			a.followAt = n.now + followEvery
 		}
+	}
+}
+
+// askToPassOn follows a body that has come. It may be for others and not be stored, and they get it only once it is answered for.
+func (n *Node) askToPassOn(i store.Index) {
+	if n.sites.Unanswered(i) {
+		n.sites.Ask(n.now, n.store.Owner(i), n.store.Entry(i).Key, n.uplinks.Awaits(i))
 	}
 }
 
@@ -136,7 +143,7 @@ func (n *Node) askAbroad(w *waiter, i store.Index, known bool, passing *item.Sea
 		w.disk.passing, awaits = passing, true
 	case n.holdsCurrent(i) || w.disk.passing != nil && w.disk.passing.Version == n.store.Entry(i).Version || n.store.Entry(i).Deleted || n.store.Entry(i).Version < w.Min:
 		awaits = true
-	case !n.isInSight(i):
+	case w.Wait == 0 || !n.isInSight(i):
 		return false
 	}
 	n.sites.Ask(n.now, w.Owner, w.key, true)

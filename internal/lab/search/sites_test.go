@@ -13,4 +13,5 @@ func TestSeedsWithSitesBreakNoPromise(t *testing.T) {
 		search.Seeds = 300
 	}
 	expectNoFailure(t, search)
+	expectNoFailure(t, Search{First: 1063, Seeds: 1, Sites: true, Wide: true}) // a base passes on a body that it does not keep
 }

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
 )
 
 // theBase joins the west and the east, and tells each only its share of the news.
@@ -354,12 +356,10 @@ func TestAVanThatHasItsShareClearsNoDoubtBetweenTwoBases(t *testing.T) {
 	s.End()
 }
 
-// The edit has used up the promise, and is too large for the van to ask for.
+// The edit has used up the promise, and no want for it gets to the van, as on busy air.
 func TestADeletionErasesARetiredCopyAtAnotherSite(t *testing.T) {
 	t.Parallel()
-	sc := namedSites(simtest.Together, 200_000)
-	sc.Specials = append(sc.Specials, scenario.Special{Device: eastVan, CopyBudgetBytes: 20_000})
-	s := beginFed(t, sc)
+	s := beginFed(t, namedSites(simtest.Together, 20_000))
 	drive := func(to int) {
 		s.walk(mobility.Point{X: 10_000}, eastReader)
 		s.RunFor(time.Minute)
@@ -367,6 +367,7 @@ func TestADeletionErasesARetiredCopyAtAnotherSite(t *testing.T) {
 	}
 	drive(0)
 	s.Expect(s.ReadPatiently(eastReader, 0), record.OK)
+	s.Drop = func(frame medium.Delivery, to int) bool { return to == eastVan && s.carriesKind(frame, wire.Wants) }
 	drive(1)
 	s.awaitNews(20*time.Second, eastReader, s.Save(owner, 0))
 	s.RunFor(30 * time.Second)
