@@ -17,7 +17,6 @@ A site cannot simply be told less. A device that holds another site's item must 
 | Word of the link | lapses 30 s after it was said | lapses a minute after its beat last rose here | An age grows with each hop, and a word that lapses too soon serves old copies |
 | A question | one step | hop by hop towards the freshest beat; anybody's answer will do | |
 | An asker that is ahead of the base | the base takes its version | the base promises whatever is above it | A question has no name or age to take |
-| Claims | bundled every 4 s | renamed one by one | See below |
 | Listings | not designed | a question about a selection, answered by its notices and their sum | |
 
 **The changed rules were not tried in the model.** The model has no queues, hops or names, which is what they are about. They were tried on the product instead, by `cairn lab search --sites`.
@@ -25,15 +24,14 @@ A site cannot simply be told less. A device that holds another site's item must 
 A version under 55 s old needs no answer, as in doubt. A want on the link counts as a question, so the van has the answer before the body.
 A read that lacks the body asks only once that is in sight. A follow-up also goes to the home of its record.
 
-### Claims across such a link
-
-A van that says "I lack nothing of this claim" means nothing of its share. For anybody who is owed everything that is false.
-So the base tells a van its claims under other numbers, and turns the answers back. The van makes its own claims on the base under another name, which the base drops.
-The base leaves out the claims that the van has told it, since a site judges those better. A claim that another base has renamed goes on as an alarm, or a ring of two bases would rename it for ever.
-
 ## What it gains
 
-FIGURES
+| `region --crews 24 --seconds 180 --seed 9001`, from 60 s (M) | Miss | Of far reads | `catching-up` | News, % of the airtime |
+| --- | --- | --- | --- | --- |
+| With no home sites | 16.3 | 77.3 | 0.03 | 2.6 |
+| With them | 16.0 | 78.5 | 0.03 | 3.1 |
+
+At that size there are under 4 writes a second, and the questions take a little more air than the notices that they save.
 
 ## What broke
 
@@ -43,10 +41,12 @@ FIGURES
 | A deletion was withheld after a start, got a measured age, and was served before that was reported | the search | what was found withheld stays so until it is looked at again |
 | A torn copy was withheld, and then offered anew | the search | it is read first, as in doubt |
 | A body came before its answer, and the cache had no room for it | the search | the read keeps it |
+| A base fetched a body for a van, did not keep it, and so never asked the other base whether it could pass it on | the search, with `--wide` | whoever receives a body asks |
+| A retired copy was not asked about, so a deletion would not have erased it where its want does not get to a van | on paper; it is now a story | any copy is |
 | The base corrected the old versions with which a van surveys guessed ages, and so told it of far edits | a story | it corrects only the share |
 | After a restart, every range of keys differs between a van and its base | on paper | the site's own items are compared in one half of the keys |
 
-Two stories first passed with their rule taken out. In one the answer came before the courier's body, and in the other the van asked about a copy of its own. Both now fail without the rule.
+Four stories first passed with their rule taken out, since something else had asked the base: the van about its own copy, a spot check, a look at a keep. Or the answer came before the courier's body. Each now fails without its rule.
 
 ## What is not done
 
