@@ -20,9 +20,9 @@ When 32 devices came back together, they refused every read and saved no write u
 1. **One checker** gives a level device's version. Greetings, questions and answers tell their sender's cheapest way to a level device. A checker that is starting itself asks its own, and answers only on word that was asked for after the question came. So the asker's token still dates that word, and no age travels.
 2. **A write needs that word and the displaced versions**, whether or not the level device is in doubt. Its answer has `Cairn-Joining`.
 3. **Beside more than six other starts**, only the checker answers, and one of each set of level neighbours that has no link to it. The asker then tells the version three times, and whoever has a higher one objects. With fewer, every neighbour that may have news must answer, as before.
-4. **A start behind other starts stays a start** while they lead to a level device. It used to call itself level after 40 s, in doubt of everything, and write without its news.
+4. **A start stays a start** until it has matched a level device, if it knows a way to one. It used to call itself level after 40 s, in doubt of everything, and write without its news.
 
-All four are further fields of `Hello`, `Lookup` and `Found`. The release before ignores them, and its sure answers still count.
+What they add on the air are further fields of `Hello`, `Lookup` and `Found`. The release before ignores them, and its sure answers still count.
 
 ## The options
 
@@ -30,7 +30,7 @@ All four are further fields of `Hello`, `Lookup` and `Found`. The release before
 | --- | --- |
 | A write waits for its owner's whole page, as planned | The order of writes reads only the item's own entry, and a name's spelling is settled before the write waits. A base's page can have thousands of items |
 | A lookup asks about all held items of a page | Most reads are of items that are not held, so each still needs its own question |
-| Greetings make claims, and being level follows from them | Claims had not landed. So nothing was deleted, and `news` is about 450 lines longer |
+| Greetings make claims, and being level follows from them | Claims had not landed. So nothing was deleted, and `news` is about 550 lines longer |
 | Every start answers every lookup, but in batches | With 20 neighbours and a fifth of the frames lost, four rounds are complete only seven times in ten (arithmetic) |
 | The checker names the neighbours whose states it includes | Built: the first row below. In a busy flood it seldom includes all within 8 s, and it does not hear those on the asker's other side |
 
@@ -44,6 +44,19 @@ The rig is `shift` with empty disks and 60,000 or 70,000 items, in which 32 star
 | Rules 1, 2 and 4, with all level neighbours asked | 49% | 63% |
 | Rule 3, and questions repeated after four hops' time instead of a quarter of a round | 21% | 89% |
 | The same, if those who start ask for no backlog at all | 1.4% | 99% |
+
+On `mid` (150,000 items), from 15 to 70 s after the start (M). The full `shift4` and `fresh4` were not played.
+
+| Those who come back | Old disks: reads refused; writes saved | Empty disks |
+| --- | --- | --- |
+| Before | 100%; none of 65 | not played; all were refused in `fresh4` |
+| With these rules alone | 81%; 53 of 65. The crews at work refuse 64% themselves | 18%; 56 of 65, with the fix of [bug 1831](bugs/1831-starts-level-on-each-others-word.md) |
+| With claims and the backlog's stream too, before those had landed | 4.6%; all | 10.9%; 60 of 65 |
+
+So the bar of 5% is missed with empty disks. A further 28 to 33% of their reads miss as `channel-busy`, against 10% at work: their caches are empty, and they fetch nothing ahead until they are level.
+
+Nearly all of those refusals are on devices that need a checker between them and a level one, in a full jam. In a third the word had lapsed, in a quarter none had come, and in a quarter a second group of level neighbours had not answered. Asking at full pace for twice as long, and telling more ways, gave 11.9%, and was not kept.
+A question for each read is the wrong tool for such air. Once a page has come, one broadcast of a level device's heads could confirm all its items for all who hear it. That is not built.
 
 **Wrong guesses.** We took the other starts for the only crowd, but waiting for level neighbours at the edge of range caused four refusals in ten. And one objection was not enough: at 10% loss, one seed in 15 served the older version. Each telling now gets its own.
 
