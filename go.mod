@@ -3,6 +3,7 @@ module example.com/cairn
 go 1.26.8
 
 require (
+	github.com/andybalholm/brotli v1.3.0
 	github.com/beevik/etree v1.8.1
 	github.com/chromedp/cdproto v0.160.1
 	github.com/chromedp/chromedp v0.24.0

@@ -15,6 +15,8 @@ type transferHost struct{ *Node }
 
 func (n transferHost) Aired(now time.Duration, a transfer.Airing) { n.exchange.Aired(now, a) }
 
+func (n transferHost) AllUnpackText(now time.Duration) bool { return n.presence.AllUnpackText(now) }
+
 func (n transferHost) Unsolved(rider store.Index) { n.inventory.Disown(rider) }
 
 func (n transferHost) Wants(ref transfer.Ref, forMe bool, grade air.Grade) bool {

@@ -1,6 +1,7 @@
 package item
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -97,11 +98,27 @@ func (s *Sealed) Packed() *Sealed {
 	return s.storedAs(pack.Pack(s.Stored))
 }
 
+// Repacked undoes WithoutTextForm.
+func (s *Sealed) Repacked() *Sealed {
+	if s.IsLarge() || pack.IsText(s.Stored, s.Size) {
+		return s
+	}
+	return s.storedAs(pack.Pack(s.Body()))
+}
+
+// WithoutTextForm returns a verified version in a form that every release can unpack.
+func (s *Sealed) WithoutTextForm() *Sealed {
+	if s.IsLarge() || !pack.IsText(s.Stored, s.Size) {
+		return s
+	}
+	return s.storedAs(pack.Zstd(s.Body()))
+}
+
 // Plain returns a verified version with its true body, as exports have it.
 func (s *Sealed) Plain() *Sealed { return s.storedAs(s.Body()) }
 
 func (s *Sealed) storedAs(stored []byte) *Sealed {
-	if len(stored) == len(s.Stored) {
+	if bytes.Equal(stored, s.Stored) {
 		return s
 	}
 	b := slices.Concat(s.Head(), stored)

@@ -11,7 +11,10 @@ import (
 )
 
 // Release counts Cairn's releases. Devices tell it so that people know which to upgrade.
-const Release = 6
+const Release = 7
+
+// TextRelease is the first that unpacks the text form of a body.
+const TextRelease = 7
 
 const (
 	// frameFormat parts builds that cannot share the air. A fleet is not upgraded in one moment, so

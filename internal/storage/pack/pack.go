@@ -1,5 +1,6 @@
-// Package pack gives a body the form in which it is stored and sent: one zstd frame if that is shorter, and
-// otherwise the body itself. Its true size, which its owner has signed, tells the two apart.
+// Package pack gives a body the form in which it is stored and sent: the body itself, one zstd frame,
+// or the text form, which stores coordinates, times and UUIDs as numbers. The true size, which its owner has signed, tells
+// the first from the others, and the first byte tells those apart. Each form needs nothing but itself, and must stay readable for ever.
 //
 // The functions are pure, and safe for concurrent use. Their coders take megabytes, so they are shared, and freed when idle.
 package pack
@@ -38,6 +39,28 @@ var decoders = sync.Pool{New: func() any {
 // Pack returns a body's stored form, which is the body itself unless it is shorter. The same body gives the same bytes,
 // so the pieces that different holders send add up. It gives up within microseconds on photos, archives and the like.
 func Pack(body []byte) []byte {
+	stored := Zstd(body)
+	if len(body) < minBytes || !isText(body) {
+		return stored
+	}
+	// The text form takes three times as long to unpack, so it must save a sixteenth.
+	// It is unpacked here once, since a mistake in it would lose a version.
+	if text := packText(body); len(text) < len(stored)-len(stored)/16 {
+		if back, err := Unpack(text, len(body)); err == nil && bytes.Equal(back, body) {
+			return text
+		}
+	}
+	return stored
+}
+
+// IsText reports whether a stored form is the text form, which releases before wire.TextRelease cannot unpack.
+func IsText(stored []byte, size int) bool {
+	_, _, _, ok := cutText(stored, size)
+	return ok && len(stored) < size
+}
+
+// Zstd is Pack without the text form.
+func Zstd(body []byte) []byte {
 	if len(body) < minBytes || looksRandom(body) {
 		return body
 	}
@@ -55,7 +78,7 @@ func Fits(stored []byte, size int) bool {
 		return len(stored) == size
 	}
 	var h zstd.Header
-	return h.Decode(stored) == nil && h.HasFCS && h.FrameContentSize == uint64(size)
+	return IsText(stored, size) || h.Decode(stored) == nil && h.HasFCS && h.FrameContentSize == uint64(size)
 }
 
 // Unpack undoes Pack. Whatever stored holds, it makes no more than size bytes.
@@ -65,6 +88,9 @@ func Unpack(stored []byte, size int) ([]byte, error) {
 	}
 	if len(stored) == size {
 		return stored, nil
+	}
+	if IsText(stored, size) {
+		return unpackText(stored, size)
 	}
 	d := decoders.Get().(*zstd.Decoder)
 	defer decoders.Put(d)

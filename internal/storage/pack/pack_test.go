@@ -58,6 +58,7 @@ func TestUnpackingIsBoundedByTheSize(t *testing.T) {
 
 func FuzzUnpack(f *testing.F) {
 	f.Add(Pack(text[:2000]), uint16(2000))
+	f.Add(Pack(survey(5)), uint16(len(survey(5))))
 	f.Fuzz(func(t *testing.T, stored []byte, size uint16) {
 		if body, err := Unpack(stored, int(size)); err == nil && len(body) != int(size) || err != nil && body != nil {
 			t.Fatalf("%d bytes of %d, error %v", len(body), size, err)

@@ -13,8 +13,8 @@ import (
 
 const (
 	formatName = disk.LabelFile
-	// Each format adds kinds of log record and of commit, which a program for the one before would take for damage.
-	formatVersion = 4
+	// Each format adds kinds of log record, of commit or of packed body, which a program for the one before would take for damage.
+	formatVersion = 5
 	formatLine    = "cairn data format %d\n"
 	headerLines   = formatLine + "incident %s\ndevice %q\ndisk %d\ncreated %d\n"
 )

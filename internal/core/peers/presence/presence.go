@@ -53,19 +53,20 @@ type direct struct {
 type Table struct {
 	Own Sighting // what this device tells of itself
 
-	self     item.DeviceID
-	name     string
-	disk     Disk
-	rand     *rand.Rand
-	byID     map[item.DeviceID]*device
-	list     []*device
-	ledgers  map[item.DeviceID]*ledger // of each owner in the catalog
-	afar     map[item.DeviceID]farWord
-	beacons  int
-	told     item.Place // its own, in the latest beacon that had one
-	twin     twin
-	overlaps []Overlap
-	proofs   proofs
+	self        item.DeviceID
+	name        string
+	disk        Disk
+	rand        *rand.Rand
+	byID        map[item.DeviceID]*device
+	list        []*device
+	ledgers     map[item.DeviceID]*ledger // of each owner in the catalog
+	afar        map[item.DeviceID]farWord
+	beacons     int
+	noTextUntil time.Duration // a device that cannot unpack the text form may be listening
+	told        item.Place    // its own, in the latest beacon that had one
+	twin        twin
+	overlaps    []Overlap
+	proofs      proofs
 }
 
 // New returns an empty table for the named device and its disk.

@@ -22,30 +22,29 @@ func releaseField(release uint16) field.List {
 	return field.List("").With(tagRelease, string(w))
 }
 
-// OwnFields returns what this device says of itself in further fields.
-func OwnFields() field.List { return releaseField(wire.Release) }
+// noTextFor outlasts the pauses between a faint neighbour's beacons.
+const noTextFor = time.Minute
 
-// BeaconFields returns those of the beacon that has just been written. They go as seldom as the name does.
-func (t *Table) BeaconFields() field.List {
-	if !t.introduces() {
-		return ""
-	}
-	return OwnFields()
-}
+// OwnFields returns what this device says of itself in further fields. Every beacon has them, since one without stands for an earlier release.
+func OwnFields() field.List { return releaseField(wire.Release) }
 
 // HearFields takes what one run of a device has said of itself.
 func (t *Table) HearFields(id item.DeviceID, session uint32, fields field.List) {
-	if fields != "" {
-		t.device(id).takeFields(session, fields)
+	if d := t.device(id); d.takeFields(session, fields) < wire.TextRelease {
+		t.noTextUntil = max(t.noTextUntil, d.heardAt+noTextFor)
 	}
 }
 
-func (d *device) takeFields(session uint32, fields field.List) {
+// AllUnpackText reports whether every neighbour and far end that has lately been heard has said that it unpacks the text form of bodies.
+func (t *Table) AllUnpackText(now time.Duration) bool { return now >= t.noTextUntil }
+
+func (d *device) takeFields(session uint32, fields field.List) (release uint16) {
 	value, _ := fields.Value(tagRelease)
 	r := wire.NewReader([]byte(value))
-	if release := uint16(r.Uint(math.MaxUint16)); release != 0 && session == d.session {
+	if release = uint16(r.Uint(math.MaxUint16)); release != 0 && session == d.session {
 		d.release, d.releaseIn = release, session
 	}
+	return release
 }
 
 // releaseNow returns the release of the device's present run, or 0 if that is unknown. Any restart may be an upgrade.

@@ -92,8 +92,16 @@ func (t *Transfers) complete(now time.Duration, whole *partial, data []byte) {
 		return
 	}
 	if s, _ := item.Parse(data); t.verify(whole.Ref, s) {
-		t.deliver(now, s)
+		t.deliver(now, t.repack(s))
 	}
+}
+
+// repack undoes what a sender has done for an earlier release. The version's news, if that has come, tells whether it is worth the time.
+func (t *Transfers) repack(s *item.Sealed) *item.Sealed {
+	if i, version := t.known(s.Key()); version == s.Version && len(s.Stored) <= t.Store.Entry(i).Stored() {
+		return s
+	}
+	return s.Repacked()
 }
 
 // applyDeltas brings this device's older body up to date, if the chain starts at or before it.

@@ -165,7 +165,8 @@ func (t *Transfers) solve(now time.Duration, terms []term, shapes uint64, check 
 
 type loaded struct {
 	blob
-	at time.Duration
+	at        time.Duration
+	mayBeText bool
 }
 
 // unload frees the blobs that have not been used lately.
@@ -175,8 +176,9 @@ func (t *Transfers) unload(now time.Duration) {
 
 // loadBlob returns a version as it goes on the air, if it is here.
 func (t *Transfers) loadBlob(now time.Duration, ref Ref) (blob, bool) {
+	mayBeText := t.Host.AllUnpackText(now)
 	for at := range t.loaded {
-		if l := &t.loaded[at]; l.Ref == ref {
+		if l := &t.loaded[at]; l.Ref == ref && l.mayBeText == mayBeText {
 			l.at = now
 			return l.blob, true
 		}
@@ -185,12 +187,15 @@ func (t *Transfers) loadBlob(now time.Duration, ref Ref) (blob, bool) {
 	if s == nil {
 		return blob{}, false
 	}
-	b := newBlob(ref, whole, s.Packed().Bytes) // an earlier release stored it unpacked
+	if s = s.Packed(); !mayBeText { // an earlier release stored it unpacked
+		s = s.WithoutTextForm()
+	}
+	b := newBlob(ref, whole, s.Bytes)
 	slices.SortStableFunc(t.loaded, func(a, b loaded) int { return cmp.Compare(b.at, a.at) })
 	count, bytes := 1, b.bytes
 	t.loaded = append(slices.DeleteFunc(t.loaded, func(l loaded) bool {
 		count, bytes = count+1, bytes+l.bytes
 		return count > maxLoaded || bytes > maxLoadedBytes
-	}), loaded{b, now})
+	}), loaded{b, now, mayBeText})
 	return b, true
 }

@@ -46,6 +46,8 @@ type Host interface {
 	Arrived(now time.Duration, s *item.Sealed) bool
 	// DeltaArrived says that deltas to this version can now be passed on.
 	DeltaArrived(now time.Duration, ref Ref)
+	// AllUnpackText reports whether all who may be listening can unpack the text form of bodies.
+	AllUnpackText(now time.Duration) bool
 	// Unsolved says that a sum meant for this device relied on an item that it does not hold.
 	Unsolved(rider store.Index)
 }
