@@ -17,12 +17,20 @@ A site cannot simply be told less. A device that holds another site's item must 
 | Word of the link | lapses 30 s after it was said | lapses a minute after its beat last rose here | An age grows with each hop, and a word that lapses too soon serves old copies |
 | A question | one step | hop by hop towards the freshest beat; anybody's answer will do | |
 | An asker that is ahead of the base | the base takes its version | the base promises whatever is above it | A question has no name or age to take |
+| Claims | bundled every 4 s | renamed one by one | They then shrink and end as any other. Their number still grows with the incident |
 | Listings | not designed | a question about a selection, answered by its notices and their sum | |
 
 **The changed rules were not tried in the model.** The model has no queues, hops or names, which is what they are about. They were tried on the product instead, by `cairn lab search --sites`.
 
 A version under 55 s old needs no answer, as in doubt. A want on the link counts as a question, so the van has the answer before the body.
 A read that lacks the body asks only once that is in sight. A follow-up also goes to the home of its record.
+
+### Claims across such a link
+
+A van that says "I lack nothing of this claim" means nothing of its share. For anybody who is owed everything that is false.
+So the base tells a van its claims under other numbers, and turns the answers back. The van makes its own claims on the base under another name, which the base drops.
+The base leaves out the claims that the van has told it, since a site judges those better. A claim that another base has renamed goes on as an alarm, or a ring of two bases would rename it for ever.
+A first rule had the base ignore a van's answers to claims that it had not brought. That still let a courier carry such an answer to another site. Turning all claims into alarms would be exact too, but an alarm only lapses, and takes no answer back.
 
 ## What it gains
 

@@ -149,6 +149,7 @@ func TestAnAnsweredCopyIsRefusedWhileItsSuccessorIsStuckOnTheWayToTheBase(t *tes
 		sc.Items[n].Name, sc.Items[n].Exists = fmt.Sprintf("%03d%s", n, strings.Repeat("x", 250)), false
 	}
 	sc.Links[0] = slowest(westVan, theBase)
+	sc.Items = append(sc.Items, scenario.Item{Owner: eastVan, Name: "roster", Bytes: 200, Exists: true})
 	s := beginFed(t, sc)
 	s.Expect(s.ReadPatiently(eastReader, hazard), record.OK)
 	s.Play(westVan, scenario.Unlink)
@@ -156,7 +157,14 @@ func TestAnAnsweredCopyIsRefusedWhileItsSuccessorIsStuckOnTheWayToTheBase(t *tes
 	edit := s.Save(owner, hazard)
 	s.RunFor(time.Minute)
 	s.Play(westVan, scenario.Relink)
-	s.expectNoOldVersion(eastReader, edit)
+	s.RunFor(time.Minute)
+	if reason := s.Await(s.Read(eastReader, eastReader, hazard)).ReadResult.Reason; reason != core.CatchingUp {
+		t.Fatalf("a read of the answered copy gave the reason %q", reason)
+	}
+	s.Get(eastReader, manyNames) // the doubt is of the west's owner alone
+	s.Within(3*time.Minute, "the east has the edit", func() bool { return s.listedAt(eastReader, hazard) >= edit.Version })
+	s.Within(15*time.Second, "its doubt has ended", func() bool { return !s.Status(eastReader).Behind })
+	s.expectLatest(edit, eastReader)
 	s.End()
 }
 

@@ -35,6 +35,16 @@ const Nobody item.DeviceID = 0
 // ID tells the claims on one subject apart.
 type ID uint32
 
+const renamedBit ID = 1
+
+// Renamed returns the ID under which a claim goes to those who are owed only some of its news. Each such audience has a salt.
+func (id ID) Renamed(salt uint32) ID {
+	return ID(item.Scramble(uint64(id)<<32|uint64(salt))) | renamedBit
+}
+
+// IsRenamed reports whether Renamed has made it. That means nothing for a claim on Nobody.
+func (id ID) IsRenamed() bool { return id&renamedBit != 0 }
+
 // Claim says that a device's catalog had news which has not got here.
 type Claim struct {
 	Subject item.DeviceID

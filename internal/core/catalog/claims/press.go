@@ -112,7 +112,7 @@ func (t *Table) make(now time.Duration, g Gap, first, asOf time.Duration, of Own
 	if c.Lacking.IsEmpty() {
 		return nil
 	}
-	if c.ID, c.OneWay = ID(t.Rand.Uint32()), g.Below != nil; c.OneWay {
+	if c.ID, c.OneWay = ID(t.Rand.Uint32())&^renamedBit, g.Below != nil; c.OneWay {
 		c.Below = g.Below(asOf)
 	}
 	e := t.add(now, c, now+Lasts)

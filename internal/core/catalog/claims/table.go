@@ -41,7 +41,6 @@ type entry struct {
 	pressed bool          // this device has made it,
 	of      Owners        // of these owners
 	teller  item.DeviceID // the last to tell it as open
-	bringer item.DeviceID // the first
 	words   []word
 	heir    *entry // a later one that casts all its doubt
 
@@ -100,8 +99,6 @@ type Teller struct {
 	MetAt time.Duration
 	// Reaches says that its frames reach all whom this device's would, and Hears that an answer may be of use to it.
 	Reaches, Hears bool
-	// Partial says that it is owed only some of the news. That it lacks none answers only the claims that it has brought.
-	Partial bool
 }
 
 // Raise takes an alarm from this device itself.
@@ -118,7 +115,6 @@ func (t *Table) Hear(now time.Duration, from Teller, told Claim) {
 				told.Ripe = false
 			}
 			e := t.add(now, told, now+Lasts)
-			e.bringer = from.ID
 			t.narrow(now, e)
 			t.settle(now, e, from, &told)
 		}
@@ -135,7 +131,7 @@ func (t *Table) Hear(now time.Duration, from Teller, told Claim) {
 	case !e.stands(now):
 	case told.Ended && told.Renewed+sameRenewal > e.Renewed && (told.Lacking.Covers(e.Lacking) || told.Lacking.IsEmpty()):
 		t.end(now, e)
-	case !told.Lacking.Covers(e.Lacking) && (!from.Partial || from.ID == e.bringer):
+	case !told.Lacking.Covers(e.Lacking):
 		e.note(word{from.ID, from.At, told.Lacking})
 		t.narrow(now, e)
 	}

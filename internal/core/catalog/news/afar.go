@@ -18,9 +18,9 @@ import (
 func (n *News) beyondAfar(peer item.DeviceID, at time.Duration) claims.Owners {
 	bound := claims.All()
 	for _, f := range n.farEnds {
-		if f.peer == peer && f.levelAt >= at {
+		if f.subject() == peer && f.levelAt >= at {
 			return claims.Owners{}
-		} else if f.peer == peer {
+		} else if f.subject() == peer {
 			bound = bound.And(f.owed.At(at))
 		}
 	}
@@ -32,7 +32,7 @@ func (n *News) reviewFarEnds(now time.Duration) {
 		if f.theirsAt > f.levelAt && n.includes(&f.theirs) {
 			f.levelAt = f.theirsAt
 		}
-		if f.levelAt = max(f.levelAt, n.claims.ClearedAt(f.peer)); !n.lacks(f.late.witness) {
+		if f.levelAt = max(f.levelAt, n.claims.ClearedAt(f.subject())); !n.lacks(f.late.witness) {
 			f.late = lateVersion{}
 		}
 	}
@@ -44,15 +44,15 @@ func (n *News) weighFarEnds(now time.Duration, v *verdict) {
 		if behind == 0 {
 			continue
 		}
-		g := claims.Gap{Peer: f.peer, From: max(f.levelAt, f.metAt) + now - heardAt, HeardAt: heardAt}
+		g := claims.Gap{Peer: f.subject(), From: max(f.levelAt, f.metAt) + now - heardAt, HeardAt: heardAt}
 		if f.late.version > 0 {
 			g.Late = []claims.Late{{Since: now - behind, At: f.late.namedAt}}
 		}
-		v.add(now, g.From, func(at time.Duration) claims.Owners { return n.beyond(f.peer, at) })
+		v.add(now, g.From, func(at time.Duration) claims.Owners { return n.beyond(f.subject(), at) })
 		// The clock of one that has parted stands still.
 		if v.behindFor = max(v.behindFor, behind); behind > doubtAfter || now < heardAt+claims.RenewEvery {
 			n.claims.Press(now, g)
-			n.claims.Renew(now, f.peer, renewalLasts)
+			n.claims.Renew(now, f.subject(), renewalLasts)
 		}
 	}
 }
@@ -66,7 +66,9 @@ func (n *News) claimsFor(now time.Duration, to *FarEnd) []claims.Claim {
 		return nil
 	}
 	list := n.claims.TellSince(now, to.toldAt, claimsRoom)
-	to.toldAt = now
+	if to.toldAt = now; to.gives {
+		return n.claimsForShare(now, to, list)
+	}
 	return list
 }
 
@@ -139,18 +141,17 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, f
 	if settled, late := head&1 != 0, head&32 != 0; owed == 0 && settled && !late && n.lateness.far == f.peer {
 		n.lateness.endedAt = now
 	}
-	teller := claims.Teller{ID: f.peer, At: sentAt, Alike: alike, MetAt: f.metAt, Hears: true, Partial: f.HasShare}
+	teller := claims.Teller{ID: f.subject(), At: sentAt, Alike: alike, MetAt: f.metAt, Hears: true}
 	list, hasClaims := readClaims(sentAt, fields)
 	if !hasClaims {
 		list = n.claimsIn(now, teller, quotes, raised, everywhere)
 	}
-	n.hearFarClaims(now, f, teller, warnings{list, quotes})
+	if f.gives {
+		list = n.claimsFromShare(f, list)
+	}
+	n.hearClaims(now, teller, warnings{list, quotes})
 	n.planTelling(now)
 	return FarState{Settled: head&1 != 0, Surer: head>>6 < n.ages.count}
-}
-
-func (n *News) hearFarClaims(now time.Duration, _ *FarEnd, from claims.Teller, t warnings) {
-	n.hearClaims(now, from, t)
 }
 
 // Unfamiliar reports whether other devices may not know an item's name.

@@ -23,9 +23,8 @@ const (
 type FarEnd struct {
 	// OwesOwn says that by its last word it may know of versions of this device's own items that have not come.
 	OwesOwn bool
-	// HasShare says that this device tells it only its site's share of the news.
-	HasShare bool
 
+	share
 	peer    item.DeviceID
 	metAt   time.Duration
 	levelAt time.Duration // this catalog has every edit that it had then

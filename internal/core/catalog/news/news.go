@@ -90,7 +90,8 @@ type News struct {
 	bases     map[int]*basis // by their words
 	gaps      gaps
 	farEnds   []*FarEnd
-	parted    []*FarEnd // whose last connection has lately ended
+	renamed   map[claimKey]renaming // see share.go
+	parted    []*FarEnd             // whose last connection has lately ended
 	lifelines map[item.DeviceID]*lifeline
 	claims    claims.Table
 	lateness  lateness

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core/catalog/revoke"
+	"example.com/cairn/internal/core/catalog/sites"
 	"example.com/cairn/internal/core/peers/presence"
+	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/model/wire/field"
 )
@@ -176,6 +178,7 @@ func (u *Uplinks) takeBacklog(l *link, token uint64) *backlog {
 func (u *Uplinks) begin(l *link) bool {
 	if l.far == nil && l.backlog != nil && l.timed() && !u.Guard.Forgot() && !u.awaitsList(l) {
 		l.far, l.standing = u.News.Meet(l.id, l.inReachSince(), l.openedAt), standing{toldAt: wire.LongAgo}
+		l.far.Share(sites.Between(u.Identity.Device, l.Peer.Device), item.HomeOf(l.Peer.Device) != "")
 		if b := l.backlog; !b.compared && b.compare.rows == nil {
 			u.beginComparison(l)
 		}

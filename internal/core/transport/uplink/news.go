@@ -379,7 +379,6 @@ func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader, fi
 		owners := wire.NewReader([]byte(value))
 		l.far.Owes(sentAt, claims.ReadOwners(&owners))
 	}
-	l.far.HasShare = item.SiteOf(u.Identity.Device) == item.AllSites && item.HomeOf(l.Peer.Device) != ""
 	theirs := u.News.HearState(u.now, sentAt, l.far, r, fields, owed, u.now >= s.heedFrom)
 	if !r.OK() {
 		return
