@@ -92,7 +92,7 @@ func TestDoubtSparesWhatIsNotInDoubt(t *testing.T) {
 	}
 	s.walk(hill, 4)
 	s.Drop = func(frame medium.Delivery, to int) bool {
-		return (to == colleague || to == newcomer) && (s.bringsNews(frame) || frame.From <= backup && s.mayHaveTally(frame))
+		return (to == colleague || to == newcomer) && (s.bringsNews(frame) || frame.From <= backup && s.mayNarrowDoubt(frame))
 	}
 	s.Save(owner, note)
 	s.RunFor(time.Minute)

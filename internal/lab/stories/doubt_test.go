@@ -43,7 +43,12 @@ func TestADeviceThatNoNewsReachesWithholdsItsCopies(t *testing.T) {
 	s.EndTogether()
 }
 
-// mayHaveTally reports whether a frame has a state that is long enough for one. A device that gets none doubts every owner.
+// mayNarrowDoubt reports whether a frame may have a tally or heads. A device that gets neither doubts every owner.
+func (s story) mayNarrowDoubt(frame medium.Delivery) bool {
+	return s.mayHaveTally(frame) || s.hasMessage(frame, wire.Pages, func([]byte) bool { return true })
+}
+
+// mayHaveTally reports whether a frame has a state that is long enough for one.
 func (s story) mayHaveTally(frame medium.Delivery) bool {
 	const tallyBytes = 96
 	_, messages := s.open(frame.Bytes)

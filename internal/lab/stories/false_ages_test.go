@@ -158,7 +158,7 @@ func TestDoubtSparesWhatAnOwnerVouchedForBeforeItLostItsDisk(t *testing.T) {
 	s.Get(colleague, note)
 	s.Get(colleague, neighbours)
 	s.Drop = func(frame medium.Delivery, to int) bool {
-		return (to == colleague || to == newcomer) && frame.From != colleague && (s.bringsNews(frame) || frame.From <= backup && s.mayHaveTally(frame))
+		return (to == colleague || to == newcomer) && frame.From != colleague && (s.bringsNews(frame) || frame.From <= backup && s.mayNarrowDoubt(frame))
 	}
 	s.Save(owner, note)
 	s.RunFor(time.Minute)

@@ -83,6 +83,8 @@ type air struct {
 	frames     int                                     // allowed in each step
 	blocked    func(from, to int, kind wire.Kind) bool // blocking beacons cuts the link
 	bytes      map[wire.Kind]int                       // sent
+	opBytes    [256]int                                // the same, of kind Pages
+	lostOps    []byte
 }
 
 func newAir(t testing.TB, seed uint64, catalogs ...[]store.Listing) *air {
@@ -161,7 +163,9 @@ func (a *air) carry(from int, packed []byte) {
 	sender := a.devices[from]
 	sender.counter++
 	for kind, payload := range wire.Messages(packed) {
-		a.bytes[kind] += len(payload)
+		if a.bytes[kind] += len(payload); kind == wire.Pages {
+			a.opBytes[payload[0]] += len(payload)
+		}
 	}
 	for to, d := range a.devices {
 		if to == from || a.rand.Float64() < a.loss || a.blocked(from, to, wire.Beacon) {
@@ -169,7 +173,7 @@ func (a *air) carry(from int, packed []byte) {
 		}
 		d.Links.Heard(a.now, sender.self, sender.counter)
 		for m := range wire.AllMessages(packed) {
-			if !a.blocked(from, to, m.Kind) {
+			if !a.blocked(from, to, m.Kind) && (m.Kind != wire.Pages || !slices.Contains(a.lostOps, m.Payload[0])) {
 				d.hearMessage(a.now, sender.self, m)
 			}
 		}

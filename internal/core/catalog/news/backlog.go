@@ -32,6 +32,9 @@ func (n *News) awaitsBacklog(now time.Duration, g *gap) bool {
 // backlogSince returns since when a backlog has been due to or from this device, or wire.Never. Both ends ask
 // for room on the air, since the senders that drown a question drown its asker's need too.
 func (n *News) backlogSince(now time.Duration) time.Duration {
+	if p := &n.pages.proof; len(p.listing) > 0 {
+		return p.beganAt - behindAfter
+	}
 	for _, g := range n.gaps.list {
 		if g.counts && n.awaitsBacklog(now, g) {
 			return g.since

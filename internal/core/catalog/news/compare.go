@@ -156,7 +156,7 @@ func (n *News) askForNames(now time.Duration) {
 func (n *News) beginQuestion(to item.DeviceID) *wire.Writer {
 	w := n.writer()
 	w.Fixed(uint64(to), 4)
-	w.Uint(uint64(n.order.items()<<3 | b2i(!n.start.level)<<2 | b2i(n.drowning())<<1 | b2i(n.order.copied)))
+	w.Uint(uint64(n.order.items()<<3 | b2i(!n.start.level)<<2 | b2i(n.drowning())<<1 | b2i(n.order.wasEmpty)))
 	return w
 }
 
@@ -218,7 +218,7 @@ func (c *comparison) beginFilters(now time.Duration) {
 
 // askBack turns to a neighbour whose own question has shown that it has much that this device lacks.
 func (n *News) askBack(now time.Duration, peer item.DeviceID) {
-	if c := &n.compare; c.due == wire.Never || c.method != byFilter {
+	if c := &n.compare; !n.fills() && (c.due == wire.Never || c.method != byFilter) {
 		c.peer, c.pass, c.lacked = peer, pass{}, nil
 		c.beginFilters(now)
 	}

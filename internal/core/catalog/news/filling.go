@@ -24,10 +24,12 @@ func (n *News) LongFill(now time.Duration) bool {
 }
 
 // HoldBacklog sends no more of a backlog until a time. Fresh news still goes.
-func (n *News) HoldBacklog(until time.Duration) { n.flood.backlogDue = max(n.flood.backlogDue, until) }
+func (n *News) HoldBacklog(until time.Duration) {
+	n.flood.backlogDue, n.pages.stream.heldUntil = max(n.flood.backlogDue, until), max(n.pages.stream.heldUntil, until)
+}
 
-// noteFilter follows each filter that is sent or heard.
-func (n *News) noteFilter(now time.Duration, starting bool) {
+// noteBacklog follows each filter, sheet or piece that is sent or heard.
+func (n *News) noteBacklog(now time.Duration, starting bool) {
 	if starting {
 		n.filling.note(now)
 	} else {

@@ -65,7 +65,7 @@ func (n *News) sendFilter(now time.Duration, to item.DeviceID, high bound, probe
 	w.Uint(uint64(len(items)<<1 | b2i(probe)))
 	w.Fixed(uint64(f.salt), 4)
 	w.Raw(f.bits)
-	n.noteFilter(now, !n.start.level)
+	n.noteBacklog(now, !n.start.level)
 	n.ask(now, wire.Filter, w, 0)
 	return low
 }
@@ -81,13 +81,16 @@ func (n *News) hearFilter(now time.Duration, from item.DeviceID, r *wire.Reader)
 	if !r.OK() || len(f.bits) == 0 {
 		return
 	}
-	if n.noteFilter(now, q.starting); !n.takeQuestion(now, q) {
+	if n.noteBacklog(now, q.starting); !n.takeQuestion(now, q) {
 		return
 	}
 	if probe && n.order.copied {
 		n.passProbe(now, from)
 	}
 	items := n.order.between(low, high)
+	if n.offersStream(now, from, offer{stretch{low, high}, len(items)}, unmatched) {
+		return
+	}
 	var lacked []store.Index
 	for at, i := range slices.Backward(items) {
 		s := n.order.slot(i)

@@ -221,6 +221,10 @@ func (n *News) stepGaps(now time.Duration) {
 	if now < gs.due || n.compare.due != wire.Never {
 		return
 	}
+	if n.fills() {
+		gs.due = now + n.turn(0.2, 1)
+		return
+	}
 	var best *gap
 	for _, g := range slices.Clone(gs.list) {
 		switch {

@@ -116,7 +116,7 @@ func (n *News) askForHeads(now time.Duration) {
 	}
 	t.askAt = now + time.Second
 	for _, g := range n.gaps.list {
-		if !g.counts || g.agreed == nil || now < n.begun(g)+headsAfter || now > g.heardAt+silentAfter || n.jam > 0 {
+		if !g.counts || g.theirs.copied || n.fills() || now < n.begun(g)+headsAfter || now > g.heardAt+silentAfter || n.jam > 0 {
 			continue
 		}
 		if open := ^(g.agreed.since(now-headsLast) | g.heads.since(g.run, now-headsLast)); open != 0 {

@@ -117,7 +117,7 @@ func (n *News) stepStart(now time.Duration) {
 		n.Items.ForgoDisplaced(func(id item.DeviceID) bool { return n.mayBeOutOfReach(now, id) })
 	}
 	told := !n.Items.AwaitsDisplaced() && !n.awaitsLevelDevice(now)
-	if s.matched > s.target && now >= s.gatherUntil && !n.awaitsOthers(now) && told {
+	if s.matched > s.target && now >= s.gatherUntil && !n.awaitsOthers(now) && told && !n.fills() {
 		n.becomeLevel(now)
 		return
 	}

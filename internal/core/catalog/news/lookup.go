@@ -157,7 +157,7 @@ func (n *News) stepLookups(now time.Duration) time.Duration {
 		ls.own = nil
 	}
 	ls.own = slices.DeleteFunc(ls.own, func(l *lookup) bool { return now > l.usedAt+lookupLife })
-	if len(ls.own) > 0 && n.start.hasGathered(now, n.order.copied) {
+	if len(ls.own) > 0 && n.start.hasGathered(now, n.order.wasEmpty) {
 		due = n.stepOwnLookups(now)
 	}
 	return min(due, n.answerLookups(now))

@@ -136,7 +136,7 @@ type News struct {
 func New(c Config, now time.Duration) *News {
 	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store), bases: map[int]*basis{}}
 	n.flood, n.gaps, n.claims = newFlood(), newGaps(), claims.Table{Beyond: n.beyond, Rand: c.Rand}
-	n.order.copied = n.order.items() == 0
+	n.order.copied, n.order.wasEmpty, n.pages = n.order.items() == 0, n.order.items() == 0, newPages()
 	n.compare, n.levelDue = comparison{due: wire.Never, fedAt: wire.LongAgo, farAt: wire.LongAgo}, wire.Never
 	n.start, n.calls.due = newStart(now, c.Rand), wire.Never
 	n.lateness = lateness{arrivals: map[store.Index]arrival{}, copy: arrival{wire.LongAgo, wire.Never}, last: arrival{wire.LongAgo, wire.LongAgo}}
@@ -163,6 +163,7 @@ func (n *News) AnnounceGuessed(now time.Duration, l store.Listing, guess store.G
 		q := n.flood.add(i, now, false)
 		q.forced, q.tellings = true, max(firstTellings, n.tellings)
 		n.recital.noteSaved(now, i)
+		n.pages.proof.await(n.order.slot(i), now)
 	} else if err == nil && guess == store.Measured && n.isGuessed(i) && n.order.version(i) == l.Version {
 		n.Store.SetMeasured(i, l.SavedAt)
 		n.ages.note(i, false)
@@ -205,6 +206,7 @@ func (n *News) rose(now, since time.Duration, i store.Index, old item.Version, g
 		n.mendedAt = now
 	}
 	n.order.raise(i, old)
+	n.pages.noteRise(i, old)
 	n.insist(now, i)
 	n.Learned(now, since, i)
 }

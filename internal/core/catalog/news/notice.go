@@ -53,34 +53,43 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 	n.writeWaited(w, last, now, i, f, n.lateness.waited(now, i))
 }
 
+// columns are where the fields of notices go. In a message they are all one. A block keeps them apart, since like fields pack better.
+type columns[T wire.Writer | wire.Reader] struct{ head, texts, name, place, version, hallmark, age *T }
+
+func oneColumn[T wire.Writer | wire.Reader](c *T) columns[T] { return columns[T]{c, c, c, c, c, c, c} }
+
 // writeWaited is writeNotice for a version that has been in the island for so many whole seconds.
 func (n *News) writeWaited(w *wire.Writer, last *notice, now time.Duration, i store.Index, f form, waited time.Duration) {
+	n.writeColumns(oneColumn(w), last, now, i, f, waited)
+}
+
+func (n *News) writeColumns(w columns[wire.Writer], last *notice, now time.Duration, i store.Index, f form, waited time.Duration) {
 	e, proof := n.Store.Entry(i), n.Store.Proof(i)
 	if e.Packed > 0 { // a signed notice has no size, so this costs the others nothing
-		writeHead(w, e.Packed, signed)
+		writeHead(w.head, e.Packed, signed)
 	}
 	if proof != nil {
-		writeHead(w, 0, signed)
-		w.Bytes(proof)
-		writeAge(w, last, now-e.SavedAt, remarks{n.Store.Guess(i), waited, n.Store.Blur(i, e.Version)})
+		writeHead(w.head, 0, signed)
+		w.name.Bytes(proof)
+		writeAge(w.age, last, now-e.SavedAt, remarks{n.Store.Guess(i), waited, n.Store.Blur(i, e.Version)})
 		return
 	}
-	if writeHead(w, e.Size, f); f == described {
-		writeText(w, &last.Owner, n.Store.Owner(i))
-		writeText(w, &last.Name, n.Store.Name(i))
+	if writeHead(w.head, e.Size, f); f == described {
+		writeText(w.texts, &last.Owner, n.Store.Owner(i))
+		writeText(w.name, &last.Name, n.Store.Name(i))
 	} else {
-		w.Fixed(uint64(e.Key), 8)
+		w.name.Fixed(uint64(e.Key), 8)
 	}
 	if f == bare {
-		w.Fixed(uint64(n.Store.LabelCheck(i)), 4)
+		w.place.Fixed(uint64(n.Store.LabelCheck(i)), 4)
 	} else {
-		writeText(w, &last.Type, n.Store.Type(i))
-		writePlace(w, &last.Place, n.Store.Place(i))
+		writeText(w.texts, &last.Type, n.Store.Type(i))
+		writePlace(w.place, &last.Place, n.Store.Place(i))
 	}
-	w.Int(int64(e.Version - last.Version))
+	w.version.Int(int64(e.Version - last.Version))
 	last.Version = e.Version
-	w.Fixed(uint64(e.Hallmark), item.HallmarkBytes)
-	writeAge(w, last, now-e.SavedAt, remarks{n.Store.Guess(i), waited, n.Store.Blur(i, e.Version)})
+	w.hallmark.Fixed(uint64(e.Hallmark), item.HallmarkBytes)
+	writeAge(w.age, last, now-e.SavedAt, remarks{n.Store.Guess(i), waited, n.Store.Blur(i, e.Version)})
 }
 
 // writeHead never begins with a zero, so further fields can stand in front of a notice.
@@ -125,7 +134,13 @@ func readAge(r *wire.Reader, last *notice) time.Duration {
 }
 
 // readNotice takes the notice after the last one.
-func readNotice(r *wire.Reader, last *notice, now time.Duration) (v notice) {
+func readNotice(r *wire.Reader, last *notice, now time.Duration) notice {
+	return readColumns(oneColumn(r), last, now)
+}
+
+// readColumns fails the column of heads for a notice that is wrong as a whole.
+func readColumns(c columns[wire.Reader], last *notice, now time.Duration) (v notice) {
+	r := c.head
 	r.Further()
 	if v.Size, v.form = readHead(r); v.form == signed && v.Size > 0 {
 		v.Packed = v.Size
@@ -133,27 +148,27 @@ func readNotice(r *wire.Reader, last *notice, now time.Duration) (v notice) {
 	}
 	switch v.form {
 	case signed:
-		if c, _, err := item.ParseHead(r.Bytes(item.MaxHeadBytes)); err == nil {
-			v.Proof, v.key, v.Version = c, c.Key(), c.Version
+		if commit, _, err := item.ParseHead(c.name.Bytes(item.MaxHeadBytes)); err == nil {
+			v.Proof, v.key, v.Version = commit, commit.Key(), commit.Version
 		} else if errors.Is(err, item.ErrTooNew) {
 			r.FailTooNew()
 		}
 	case described:
-		v.Owner, v.Name = readText(r, &last.Owner, item.MaxOwnerBytes), readText(r, &last.Name, item.MaxNameBytes)
+		v.Owner, v.Name = readText(c.texts, &last.Owner, item.MaxOwnerBytes), readText(c.name, &last.Name, item.MaxNameBytes)
 		v.key = item.KeyOf(v.Owner, v.Name)
 	default:
-		v.key = item.Key(r.Fixed(8))
+		v.key = item.Key(c.name.Fixed(8))
 	}
 	if v.form == bare {
-		v.labelCheck = uint32(r.Fixed(4))
+		v.labelCheck = uint32(c.place.Fixed(4))
 	} else if v.form != signed {
-		v.Type, v.Place = readText(r, &last.Type, item.MaxTypeBytes), readPlace(r, &last.Place)
+		v.Type, v.Place = readText(c.texts, &last.Type, item.MaxTypeBytes), readPlace(c.place, &last.Place)
 	}
 	if v.form != signed {
-		last.Version += item.Version(r.Int())
-		v.Version, v.Hallmark = last.Version, item.Hallmark(r.Fixed(item.HallmarkBytes))
+		last.Version += item.Version(c.version.Int())
+		v.Version, v.Hallmark = last.Version, item.Hallmark(c.hallmark.Fixed(item.HallmarkBytes))
 	}
-	age := readAge(r, last)
+	age := readAge(c.age, last)
 	if v.SavedAt, v.remarks = now-transit-age, last.remarks; v.Version == 0 || v.Version > item.MaxUnsignedVersion && v.form != signed {
 		r.Fail()
 	}

@@ -56,6 +56,7 @@ type order struct {
 	sketches [maxParts]sketch
 	lots     lotSums
 	highest  item.Version
+	wasEmpty bool // at the start, and the device is not yet level
 	catalog  *store.Store
 	sorted   []store.Index // as of when the order was last needed
 	tags     []tag         // by index

@@ -66,7 +66,7 @@ func (n *News) reciteWithState(now time.Duration) {
 	if n.verdict.behindFor < lateAfter {
 		return
 	}
-	n.refillRecital(now, reciteEvery, func(b store.Body) bool { return b.Role == store.Pinned || n.order.copied })
+	n.refillRecital(now, reciteEvery, func(b store.Body) bool { return b.Role == store.Pinned || n.order.wasEmpty })
 	for ; len(r.left) > 0 && n.Air.MaySayAt(now, wire.OfReminders) == now && told < backlogNotices; told++ {
 		n.volunteer(now, r.left[len(r.left)-1], now)
 		r.left = r.left[:len(r.left)-1]

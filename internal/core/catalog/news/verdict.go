@@ -1,0 +1,135 @@
+package news
+
+import (
+	"time"
+
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
+)
+
+// This is the side of a proof that judges sheets. proof.go has the other.
+
+// sheetVerdict says that a device has all of a sheet but some entries, and the IDs of the others add up to a sum.
+type sheetVerdict struct {
+	lacked []byte // places in the sheet
+	rest   uint64
+}
+
+// verdicts are those that a device can give without a list.
+type verdicts struct {
+	bySum map[uint64]sheetVerdict
+	owed  []uint64
+	due   time.Duration
+	ends  item.DeviceID // the question of this device
+}
+
+// standing is the mass of the catalog that answers for what this device confirms, or 0 if there is none.
+func (n *News) standing() uint64 {
+	switch p := &n.pages.proof; {
+	case !p.active():
+		return n.order.mass * uint64(b2i(!n.order.copied))
+	case len(p.open) > 0 || p.standing == noStanding:
+		return 0
+	default:
+		return p.standing
+	}
+}
+
+func (n *News) hearSums(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	v, to := &n.pages.verdicts, item.DeviceID(r.Fixed(4))
+	if to == n.pages.proof.peer {
+		n.yieldProof(now, to)
+	}
+	if to != n.self || !r.OK() || len(v.owed) > maxVerdicts {
+		return
+	}
+	if n.standing() == 0 {
+		n.passOfferOn(now)
+		return
+	}
+	for r.Len() >= 8 {
+		v.owed = append(v.owed, r.Fixed(8))
+	}
+	v.due, v.ends = now, from
+}
+
+func (n *News) hearSheet(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	to, sum, keyBytes := item.DeviceID(r.Fixed(4)), r.Fixed(8), int(r.Byte())
+	if keyBytes == shortKey {
+		if p := &n.pages.proof; len(p.listing) > 0 && from < n.self {
+			p.listing, p.listedAt = nil, wire.LongAgo // two have begun at once
+		}
+		n.yieldProof(now, to)
+		n.noteBacklog(now, false)
+		n.pages.fill.aliveAt = now
+	}
+	if keyBytes != shortKey && (keyBytes != fullKey || to != n.self) || n.standing() == 0 {
+		return
+	}
+	var found sheetVerdict
+	for place, version := 0, item.Version(0); r.More(); place++ {
+		version += item.Version(r.Uint(uint64(item.MaxVersion - version)))
+		i, known := n.findListed(r.Fixed(keyBytes), keyBytes)
+		has := known && n.order.version(i) >= version
+		if has && !n.pages.proof.isUnconfirmed(i) {
+			found.rest ^= item.VersionHash(n.Store.Entry(i).Key, version)
+			continue
+		}
+		if found.lacked = append(found.lacked, byte(place)); place >= maxListed {
+			r.Fail()
+		} else if has && keyBytes == fullKey {
+			n.pages.proof.await(n.order.slot(i), now-listAfter) // so as to have an answer the next time
+		}
+	}
+	if v := &n.pages.verdicts; r.OK() {
+		if v.keep(sum, found); to == n.self && len(v.owed) < maxVerdicts {
+			v.owed, v.due = append(v.owed, sum), min(v.due, now+n.patience()/4*time.Duration(b2i(keyBytes == shortKey)))
+		}
+	}
+}
+
+func (n *News) findListed(key uint64, keyBytes int) (store.Index, bool) {
+	if keyBytes == fullKey {
+		return n.Store.Find(item.Key(key))
+	}
+	return n.Store.FindPrefix(uint32(key), 8*shortKey)
+}
+
+func (v *verdicts) keep(sum uint64, found sheetVerdict) {
+	if v.bySum == nil || len(v.bySum) >= maxVerdicts {
+		v.bySum = map[uint64]sheetVerdict{}
+	}
+	v.bySum[sum] = found
+}
+
+// sendVerdicts returns when more will be due. The last of an answer names its asker, who then lists the sheets that are left.
+func (n *News) sendVerdicts(now time.Duration, frames int) time.Duration {
+	v := &n.pages.verdicts
+	for ; frames > 0 && now >= v.due; frames-- {
+		var body wire.Writer
+		for ; len(v.owed) > 0 && len(body) < sheetBytes-300; v.owed = v.owed[1:] {
+			found, known := v.bySum[v.owed[0]]
+			if !known {
+				continue
+			}
+			body.Fixed(v.owed[0], 8)
+			whole := len(found.lacked) == 0 && found.rest == v.owed[0]
+			if body.Byte(byte(b2i(whole))); !whole {
+				body.Bytes(found.lacked)
+				body.Fixed(found.rest, 8)
+			}
+		}
+		w, ends := n.beginPages(opVerdicts), item.DeviceID(0)
+		if len(v.owed) == 0 {
+			ends, v.ends, v.due = v.ends, 0, wire.Never
+		}
+		w.Fixed(n.standing(), massBytes)
+		w.Fixed(uint64(ends), 4)
+		w.Raw(body)
+		if n.Out.Add(wire.Pages, *w); len(body) > 0 {
+			n.repeatOffer(now)
+		}
+	}
+	return v.due
+}
