@@ -76,6 +76,10 @@ func (p *proof) goesFirst(now time.Duration) bool {
 	return len(p.open) > 0 && now < p.beganAt+proofFirstFor
 }
 
+func (p *proof) isOpen(sum uint64) bool {
+	return slices.ContainsFunc(p.open, func(s sheet) bool { return s.sum == sum })
+}
+
 func (p *proof) isUnconfirmed(i store.Index) bool { return p.unconfirmed[i] }
 
 // noteRise follows each change of the catalog.

@@ -1,6 +1,8 @@
 package news
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/model/item"
@@ -21,6 +23,7 @@ type verdicts struct {
 	bySum map[uint64]sheetVerdict
 	owed  []uint64
 	due   time.Duration
+	allAt time.Duration // when all may next be told
 	ends  item.DeviceID // the question of this device
 }
 
@@ -38,7 +41,11 @@ func (n *News) standing() uint64 {
 
 func (n *News) hearSums(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	v, to := &n.pages.verdicts, item.DeviceID(r.Fixed(4))
-	if to == n.pages.proof.peer {
+	var sums []uint64
+	for r.Len() >= 8 {
+		sums = append(sums, r.Fixed(8))
+	}
+	if p := &n.pages.proof; to == p.peer && len(sums) > 1 && p.isOpen(sums[1]) {
 		n.yieldProof(now, to)
 	}
 	if to != n.self || !r.OK() || len(v.owed) > maxVerdicts {
@@ -48,19 +55,22 @@ func (n *News) hearSums(now time.Duration, from item.DeviceID, r *wire.Reader) {
 		n.passOfferOn(now)
 		return
 	}
-	for r.Len() >= 8 {
-		v.owed = append(v.owed, r.Fixed(8))
+	// One that has missed so many has missed more, and its mates others. All of a catalog's take only about ten frames.
+	if len(sums) > sumsPerQuestion && now >= v.allAt {
+		sums, v.allAt = slices.Sorted(maps.Keys(v.bySum)), now+2*n.patience()
 	}
-	v.due, v.ends = now, from
+	v.owed, v.due, v.ends = append(v.owed, sums...), now, from
 }
 
 func (n *News) hearSheet(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	to, sum, keyBytes := item.DeviceID(r.Fixed(4)), r.Fixed(8), int(r.Byte())
 	if keyBytes == shortKey {
-		if p := &n.pages.proof; len(p.listing) > 0 && from < n.self {
-			p.listing, p.listedAt = nil, wire.LongAgo // two have begun at once
+		if p := &n.pages.proof; p.isOpen(sum) {
+			if len(p.listing) > 0 && from < n.self {
+				p.listing, p.listedAt = nil, wire.LongAgo // two have begun at once
+			}
+			n.yieldProof(now, to)
 		}
-		n.yieldProof(now, to)
 		n.noteBacklog(now, false)
 		n.pages.fill.aliveAt = now
 	}
