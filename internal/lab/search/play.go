@@ -242,6 +242,7 @@ type Search struct {
 	Chain   bool   // each plan gets a chain of linked sites
 	Shift   bool   // some devices of each plan have been off for hours
 	Sites   bool   // each plan gets sites whose news stays there
+	Mesh    bool   // the radios are a routed mesh
 	Dir     string // for the records of a single seed, or empty
 	// Progress, if set, is called after each seed, one call at a time. The failure may be nil.
 	Progress func(played int, failure *Failure)
@@ -267,6 +268,9 @@ func (s Search) Replay(seed uint64) string {
 	}
 	if s.Shift {
 		command += " --shift"
+	}
+	if s.Mesh {
+		command += " --mesh"
 	}
 	return command
 }
@@ -295,6 +299,9 @@ func (s Search) Run(ctx context.Context) Totals {
 			}
 			if s.Shift {
 				plan = plan.withShift()
+			}
+			if s.Mesh {
+				plan.Radio.UnicastBitsPerS = 50_000_000
 			}
 			r, err := plan.Play(s.Dir)
 			mutex.Lock()

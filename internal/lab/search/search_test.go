@@ -115,6 +115,15 @@ func TestSeedsOfShiftsBreakNoPromise(t *testing.T) {
 	searchWidely(t, search)
 }
 
+func TestSeedsOverAMeshBreakNoPromise(t *testing.T) {
+	longtest.Slow(t)
+	search := Search{First: 1, Seeds: 10, Mesh: true}
+	if longtest.Wanted() {
+		search.Seeds = 50
+	}
+	searchWidely(t, search)
+}
+
 func TestSeedsOfHoldersBreakNoPromise(t *testing.T) {
 	longtest.Slow(t)
 	search := Search{First: 1, Seeds: 10, Holders: true}

@@ -95,12 +95,11 @@ func (t token) append(text []byte) []byte {
 	if t.kind == upperUUID {
 		alphabet = "0123456789ABCDEF"
 	}
-	for i := range 32 {
+	for i, high, low := 0, t.high, t.low; i < 32; i, high, low = i+1, high<<4|low>>60, low<<4 {
 		if i == 8 || i == 12 || i == 16 || i == 20 {
 			text = append(text, '-')
 		}
-		text = append(text, alphabet[t.high>>60])
-		t.high, t.low = t.high<<4|t.low>>60, t.low<<4
+		text = append(text, alphabet[high>>60])
 	}
 	return text
 }
