@@ -47,6 +47,16 @@ func (t *Table[T]) Get(i int) (value T) {
 	return value
 }
 
+// Find is Get without a copy, and returns nil for a number that is absent. The pointer holds until the next At or Delete.
+func (t *Table[T]) Find(i int) *T {
+	if i>>6 < len(t.runs) {
+		if r := &t.runs[i>>6]; r.present&bit(i) != 0 {
+			return &r.values[r.place(i)]
+		}
+	}
+	return nil
+}
+
 // At finds or adds a number's value. The pointer holds until the next At or Delete.
 func (t *Table[T]) At(i int) *T {
 	t.runs = reaching(t.runs, i>>6)

@@ -47,7 +47,7 @@ func (d *delivery) count(gap int32) {
 
 // Quality returns the chance that a frame from the device gets across now, or 0 if it is no neighbour.
 func (t *Table) Quality(id item.DeviceID) float64 {
-	if l := t.byID[id]; l != nil {
+	if l := t.byID.Get(id); l != nil {
 		return l.Quality()
 	}
 	return 0

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 )
 
@@ -72,7 +73,7 @@ type Table struct {
 
 	self       item.DeviceID
 	rng        *rand.Rand
-	byID       map[item.DeviceID]*Link
+	byID       sparse.ByID[item.DeviceID, Link]
 	slots      []*Link // nil where free
 	neighbours []*Link
 	lastTick   time.Duration
@@ -90,13 +91,13 @@ type Table struct {
 
 // New returns an empty table for the device self.
 func New(self item.DeviceID, rng *rand.Rand) *Table {
-	return &Table{self: self, rng: rng, byID: map[item.DeviceID]*Link{}, curve: newCurve(), par: 1}
+	return &Table{self: self, rng: rng, curve: newCurve(), par: 1}
 }
 
 // Heard notes a frame. A sender's counter rises by one a frame and jumps when it restarts.
 // It returns how many frames of that sender have been lost since its last.
 func (t *Table) Heard(now time.Duration, from item.DeviceID, counter uint64) (lost int) {
-	l := t.byID[from]
+	l := t.byID.Get(from)
 	if l == nil {
 		if l = t.add(from); l == nil {
 			return 0
@@ -138,11 +139,11 @@ func (t *Table) add(id item.DeviceID) *Link {
 		if slot = slices.IndexFunc(t.slots, func(l *Link) bool { return !l.up }); slot < 0 {
 			return nil
 		}
-		delete(t.byID, t.slots[slot].ID)
+		t.byID.Delete(t.slots[slot].ID)
 	}
 	l := &Link{ID: id, Slot: slot, interval: assumedInterval, UpShare: 1}
 	t.slots[slot] = l
-	t.byID[id] = l
+	t.byID.Put(id, l)
 	return l
 }
 
@@ -181,7 +182,7 @@ func (t *Table) Tick(now time.Duration) {
 		}
 		t.remember(l, seconds)
 		if !l.up && now-l.lastHeard > forgetAfter {
-			delete(t.byID, l.ID)
+			t.byID.Delete(l.ID)
 			t.slots[slot] = nil
 		}
 	}
@@ -201,7 +202,7 @@ func (l *Link) Interval() time.Duration { return l.interval }
 
 // Link returns the link to a neighbour, or nil if that device has not been heard lately.
 func (t *Table) Link(id item.DeviceID) *Link {
-	if l := t.byID[id]; l != nil && l.up {
+	if l := t.byID.Get(id); l != nil && l.up {
 		return l
 	}
 	return nil

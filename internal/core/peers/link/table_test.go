@@ -173,14 +173,14 @@ func TestTableIsBoundedAndMakesRoom(t *testing.T) {
 				table.Heard(now, item.DeviceID(10+round*10_000+i), uint64(second))
 			}
 			table.Tick(now)
-			if second == 9 && (len(table.Neighbours()) != MaxLinks || len(table.byID) != MaxLinks || table.Good().Count() != maxGood) {
-				t.Fatalf("round %d: %d neighbours, %d known, %d good", round, len(table.Neighbours()), len(table.byID), table.Good().Count())
+			if second == 9 && (len(table.Neighbours()) != MaxLinks || table.byID.Len() != MaxLinks || table.Good().Count() != maxGood) {
+				t.Fatalf("round %d: %d neighbours, %d known, %d good", round, len(table.Neighbours()), table.byID.Len(), table.Good().Count())
 			}
 		}
 	}
 	table.Tick(time.Hour)
-	if len(table.byID) != 0 || !table.Good().Empty() {
-		t.Errorf("%d devices are never forgotten", len(table.byID))
+	if table.byID.Len() != 0 || !table.Good().Empty() {
+		t.Errorf("%d devices are never forgotten", table.byID.Len())
 	}
 }
 

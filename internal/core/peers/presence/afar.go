@@ -136,7 +136,7 @@ const nearFor = time.Minute
 
 // Near reports whether word of a device comes by radio.
 func (t *Table) Near(id item.DeviceID) bool {
-	d, f := t.byID[id], t.farWord(id)
+	d, f := t.byID.Get(id), t.farWord(id)
 	return id == t.self || d != nil && d.heardAt > wire.LongAgo && (d.heardAt != f.heardAt || d.heardAt < f.nearAt+nearFor)
 }
 

@@ -55,7 +55,7 @@ func (d *device) lostLately(now time.Duration) bool { return d.lostAt > now-loss
 
 // Starts returns the count of a device's present session, or 0, and about when it was last found with an empty or old disk.
 func (t *Table) Starts(id item.DeviceID) (count uint16, lostAt time.Duration) {
-	if d := t.byID[id]; d != nil {
+	if d := t.byID.Get(id); d != nil {
 		return d.startsNow(), d.lostAt
 	}
 	return 0, wire.LongAgo

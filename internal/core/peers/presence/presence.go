@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 )
 
@@ -57,7 +58,7 @@ type Table struct {
 	name        string
 	disk        Disk
 	rand        *rand.Rand
-	byID        map[item.DeviceID]*device
+	byID        sparse.ByID[item.DeviceID, device]
 	list        []*device
 	ledgers     map[item.DeviceID]*ledger // of each owner in the catalog
 	afar        map[item.DeviceID]farWord
@@ -72,14 +73,14 @@ type Table struct {
 // New returns an empty table for the named device and its disk.
 func New(name string, disk Disk, random *rand.Rand) *Table {
 	return &Table{
-		self: item.IDOf(name), name: name, disk: disk, rand: random, byID: map[item.DeviceID]*device{}, ledgers: map[item.DeviceID]*ledger{},
+		self: item.IDOf(name), name: name, disk: disk, rand: random, ledgers: map[item.DeviceID]*ledger{},
 		proofs: proofs{challengeAt: wire.Never},
 		twin:   twin{challengedAt: wire.LongAgo, answeredAt: wire.LongAgo, provedAt: wire.LongAgo},
 	}
 }
 
 func (t *Table) device(id item.DeviceID) *device {
-	d := t.byID[id]
+	d := t.byID.Get(id)
 	if d != nil {
 		return d
 	}
@@ -93,11 +94,11 @@ func (t *Table) device(id item.DeviceID) *device {
 				d = other
 			}
 		}
-		delete(t.byID, d.id)
+		t.byID.Delete(d.id)
 	}
 	const ago = wire.LongAgo
 	*d = device{id: id, heardAt: ago, check: noCheck, airedAt: ago, lostAt: ago, airedLoss: ago}
-	t.byID[id] = d
+	t.byID.Put(id, d)
 	return d
 }
 
@@ -112,7 +113,7 @@ func (t *Table) sender(id item.DeviceID) *device {
 
 // Word returns the latest news of a device, direct or passed on. disk is 0 until its beacon has been heard.
 func (t *Table) Word(id item.DeviceID) (last time.Duration, disk, session uint32, ok bool) {
-	if d := t.byID[id]; d != nil && d.heardAt > wire.LongAgo {
+	if d := t.byID.Get(id); d != nil && d.heardAt > wire.LongAgo {
 		return d.heardAt, d.disk, d.session, true
 	}
 	return 0, 0, 0, false
@@ -120,7 +121,7 @@ func (t *Table) Word(id item.DeviceID) (last time.Duration, disk, session uint32
 
 // Name returns a device's name, or "" if it has not been heard yet.
 func (t *Table) Name(id item.DeviceID) string {
-	if d := t.byID[id]; d != nil && d.direct != nil {
+	if d := t.byID.Get(id); d != nil && d.direct != nil {
 		return d.name
 	}
 	return ""

@@ -94,7 +94,7 @@ func (t *Table) ownSighting() Sighting {
 
 // Sighting returns what has been heard of another device.
 func (t *Table) Sighting(id item.DeviceID) Sighting {
-	if d := t.byID[id]; d != nil {
+	if d := t.byID.Get(id); d != nil {
 		return d.sighting
 	}
 	return Sighting{}

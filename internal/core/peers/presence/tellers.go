@@ -29,7 +29,7 @@ func (d *device) noteTeller(t teller) {
 
 // Tellers lists who has had the freshest word of a device, the best first. Word ages at every hop, so they lie on the way to it.
 func (t *Table) Tellers(id item.DeviceID) (ids []item.DeviceID) {
-	if d := t.byID[id]; d != nil {
+	if d := t.byID.Get(id); d != nil {
 		for _, teller := range d.tellers {
 			if teller.id != 0 {
 				ids = append(ids, teller.id)

@@ -118,7 +118,7 @@ func (t *Table) Listed(owner item.DeviceID, version item.Version, sum uint32) {
 		l.stragglers, l.straggled = appendLatest(l.stragglers, version, maxStragglers), l.straggled+1
 	}
 	l.states = appendLatest(l.states, state{sum, extent{l.straggled, item.MaxVersion + 1}}, maxStates)
-	if d := t.byID[owner]; d != nil {
+	if d := t.byID.Get(owner); d != nil {
 		t.match(d)
 	}
 }
@@ -206,7 +206,7 @@ func (t *Table) match(d *device) {
 
 // CheckedAt returns when this device last had all the news of another, or wire.LongAgo.
 func (t *Table) CheckedAt(id item.DeviceID) time.Duration {
-	if d := t.byID[id]; d != nil {
+	if d := t.byID.Get(id); d != nil {
 		return d.check.at
 	}
 	return wire.LongAgo
