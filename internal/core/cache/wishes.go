@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"math"
 	"slices"
 
 	"example.com/cairn/internal/core/transport/transfer"
@@ -94,33 +95,43 @@ func (c *Cache) wishesRunOut() bool {
 	return held.Version >= c.store.Entry(middle).Version
 }
 
+// wishRank returns an item's gain per byte, less for a poor prospect, or 0 if that is plainly no more than a bar.
+func (c *Cache) wishRank(i store.Index, bar float32) float32 {
+	e := c.store.Entry(i)
+	held, holds := c.store.Held(i)
+	if held.Version >= e.Version || e.Deleted || c.store.IsChunk(i) {
+		return 0
+	}
+	// Most items have no worth but the policy's gain, which is far quicker to find than all of Worth.
+	bytes, most := float32(transfer.WholeBytes(e)), float32(math.MaxFloat32)
+	if !holds && !c.Kept(i) && c.Duty(i) == NoDuty && e.OwnerID != c.view.Self {
+		gain := c.policy.Gain(i, false)
+		if most = gain / bytes; gain < c.cutoff*bytes || most <= bar {
+			return 0
+		}
+	}
+	prospect := c.Prospect(i)
+	if most*prospect <= bar {
+		return 0
+	}
+	_, group, own := c.Worth(i)
+	return (group + own) / bytes * prospect
+}
+
 func (c *Cache) rankWishes() {
-	best := c.scratch[:0]
+	best, bar := c.scratch[:0], c.cutoff
 	for i := range store.Index(c.store.Len()) {
-		e := c.store.Entry(i)
-		bytes := float32(transfer.WholeBytes(e))
-		held, holds := c.store.Held(i)
-		if held.Version >= e.Version || e.Deleted || c.store.IsChunk(i) {
-			continue
-		}
-		if !holds && c.policy.Gain(i, false) < c.cutoff*bytes && !c.Kept(i) && c.Duty(i) == NoDuty && e.OwnerID != c.view.Self {
-			continue
-		}
-		prospect := c.Prospect(i)
-		if prospect == 0 {
-			continue
-		}
-		if _, group, own := c.Worth(i); (group+own)/bytes*prospect > c.cutoff {
-			rank := (group + own) / bytes * prospect
+		if rank := c.wishRank(i, bar); rank > bar {
 			best = append(best, ranked{i, rank})
+		}
+		if len(best) == 2*maxWishes { // what follows must now beat the first that is no wish
+			slices.SortFunc(best, byFallingRank)
+			best, bar = best[:maxWishes+1], best[maxWishes].rank
 		}
 	}
 	slices.SortFunc(best, byFallingRank)
 	if c.scratch, c.cutoff = best, c.cutoff/2; len(best) > maxWishes {
 		best, c.cutoff = best[:maxWishes], best[maxWishes].rank*0.7
-	}
-	if cap(c.scratch) > 8*maxWishes {
-		c.scratch = nil
 	}
 	for _, i := range c.wishes {
 		c.wished.Put(int(i), false)

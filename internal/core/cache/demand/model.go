@@ -66,11 +66,20 @@ const (
 // entry is what is known of one item.
 type entry struct {
 	// Counts are kept in units that shrink over time, which decays all without touching any.
-	count   [tallies]float32
+	count   *[tallies]float32
 	cluster [views]uint16
 }
 
-func (m *Model) entry(i int) entry { return entry{m.counts.Get(i), m.clusters[i]} }
+// unread are the counts of an item that has none.
+var unread [tallies]float32
+
+// entry copies no counts: reading such a copy back took most of the time of a ranking.
+func (m *Model) entry(i int) (e entry) {
+	if e.count, e.cluster = m.counts.Find(i), m.clusters[i]; e.count == nil {
+		e.count = &unread
+	}
+	return e
+}
 
 // Model holds the estimates of one device. It is not safe for concurrent use.
 type Model struct {
@@ -126,7 +135,8 @@ func (m *Model) Add(i int, name string, place item.Place) {
 
 // Observe notes one read of item i.
 func (m *Model) Observe(i int, who Who) {
-	e, count := m.entry(i), m.counts.At(i)
+	count := m.counts.At(i)
+	e := m.entry(i)
 	if who == Own {
 		m.learn(&e)
 		count[own] += m.unit[own]
