@@ -38,20 +38,25 @@ func setOf(b []byte, limit uint64) iter.Seq[uint32] {
 		if len(b) == 0 || b[0] >= 32 {
 			return
 		}
-		low, number := int(b[0]), uint64(0)
-		bit := func(at int) uint64 { return uint64(b[at/8] >> (at % 8) & 1) }
-		for at := 8; at+low < 8*len(b); at++ {
-			if bit(at) == 0 {
-				number += 1 << low
+		low, rest := uint(b[0]), b[1:]
+		var number, ahead uint64 // ahead has the next bits, the first lowest
+		var count uint
+		for {
+			for ; count <= 56 && len(rest) > 0; rest, count = rest[1:], count+8 {
+				ahead |= uint64(rest[0]) << count
+			}
+			high := min(uint(bits.TrailingZeros64(ahead)), count)
+			number, ahead, count = number+uint64(high)<<low, ahead>>high, count-high
+			if count <= low { // the gap goes on in later bytes, or is the unfinished one
+				if len(rest) == 0 {
+					return
+				}
 				continue
 			}
-			for place := range low {
-				number += bit(at+1+place) << place
-			}
-			if number >= limit || !yield(uint32(number)) {
+			if number += ahead >> 1 & (1<<low - 1); number >= limit || !yield(uint32(number)) {
 				return
 			}
-			at, number = at+low, number+1
+			number, ahead, count = number+1, ahead>>(low+1), count-low-1
 		}
 	}
 }

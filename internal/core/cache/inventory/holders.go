@@ -40,7 +40,7 @@ func (t *Table) Complete() bool { return t.complete }
 // Covers reports whether every member has also told whether it holds this item. Only then does silence mean that none does.
 func (t *Table) Covers(i store.Index) bool {
 	return t.complete && !t.Store.IsChunk(i) && i < t.covered[pageOf(t.Store.Entry(i).Key)] &&
-		!slices.ContainsFunc(t.neighbours, func(n *Neighbour) bool { return slices.Contains(n.edited, i) && t.Member(n.id) })
+		!(t.edited.has(i) && slices.ContainsFunc(t.neighbours, func(n *Neighbour) bool { return slices.Contains(n.edited, i) && t.Member(n.id) }))
 }
 
 // Near reports whether some neighbour with a usable link held an item a moment ago.

@@ -9,6 +9,7 @@ import (
 
 	"example.com/cairn/internal/core/peers/link"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -71,6 +72,8 @@ type Table struct {
 	nextPage   int
 	credit     int // bytes of pages that may be sent
 	neighbours []*Neighbour
+	byID       sparse.ByID[item.DeviceID, Neighbour]
+	edited     bitset // has all that any neighbour has as edited
 	commons    []*common
 	complete   bool
 	covered    [pages]store.Index // the least among the members
@@ -114,6 +117,7 @@ func (t *Table) Superseded(i store.Index) {
 	for _, n := range t.neighbours {
 		if n.holds.has(i) && len(n.edited) < maxEdited {
 			n.edited = append(n.edited, i)
+			t.edited.set(i, true)
 		} else if n.holds.has(i) {
 			n.covered[pageOf(t.Store.Entry(i).Key)] = 0
 		}
@@ -178,7 +182,9 @@ func (t *Table) HearChanges(from item.DeviceID, r *wire.Reader) {
 	for n := t.Of(from); n != nil && r.More(); {
 		change := r.Fixed(4)
 		if i, known := t.Store.FindPrefix(uint32(change>>1), 31); known && r.OK() {
-			n.edited = slices.DeleteFunc(n.edited, func(other store.Index) bool { return other == i })
+			if t.edited.has(i) {
+				n.edited = slices.DeleteFunc(n.edited, func(other store.Index) bool { return other == i })
+			}
 			if n.holds.set(i, change&1 != 0); change&1 != 0 {
 				t.near.set(i, true)
 			}
@@ -218,14 +224,7 @@ func (t *Table) checkDisk(n *Neighbour) {
 }
 
 // Of returns a neighbour's inventory, or nil if it has told none.
-func (t *Table) Of(id item.DeviceID) *Neighbour {
-	for _, n := range t.neighbours {
-		if n.id == id {
-			return n
-		}
-	}
-	return nil
-}
+func (t *Table) Of(id item.DeviceID) *Neighbour { return t.byID.Get(id) }
 
 // Words is the length of a bitset of the whole catalog.
 func (t *Table) Words() int { return t.Store.Len()/64 + 1 }
@@ -239,6 +238,7 @@ func (t *Table) admit(id item.DeviceID) *Neighbour {
 	}
 	n := &Neighbour{id: id, holds: make(bitset, t.Words())}
 	t.neighbours, t.fresh = append(t.neighbours, n), 2*pages
+	t.byID.Put(id, n)
 	return n
 }
 
@@ -250,6 +250,14 @@ func (t *Table) Tick() {
 		return l == nil || crowded && l.Quality() < worstLink
 	})
 	t.neighbours = slices.Delete(t.neighbours, min(len(t.neighbours), t.capacity()), len(t.neighbours)) // the catalog may have grown
+	t.byID.Clear()
+	clear(t.edited)
+	for _, n := range t.neighbours {
+		t.byID.Put(n.id, n)
+		for _, i := range n.edited {
+			t.edited.set(i, true)
+		}
+	}
 	t.reviewGroups()
 	for number := range t.covered {
 		t.covered[number] = store.MaxEntries

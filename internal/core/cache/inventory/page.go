@@ -111,7 +111,8 @@ func (t *Table) takePage(n *Neighbour, number int, all bool, list []byte) {
 	n.known, n.presumed, n.covered[number] = n.known|1<<number, n.presumed&^(1<<number), store.Index(t.Store.Len())
 	items := t.ordered(number)
 	for at := range setOf(list, uint64(len(items))) {
-		n.holds.set(items[at], true)
+		i := uint32(items[at])
+		n.holds[i/64] |= 1 << (i % 64)
 	}
 	if n.like != nil {
 		t.takeForGroup(n, number)
