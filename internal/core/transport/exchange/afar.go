@@ -52,10 +52,7 @@ func (x *Exchange) Lacks(now time.Duration, pressing bool, far func(store.Index)
 // Seek fetches an item for a far end, whose read waits until the deadline if that has not passed. The reads of whole sites
 // come this way, so they are not held to one device's share. What nobody waits for leaves the prompt frames to them.
 func (x *Exchange) Seek(now time.Duration, i store.Index, deadline time.Duration) {
-	e := x.table.entry(i)
-	if !e.pursued {
-		e.pursued, e.pursuedAt, e.inVain = true, now, 0
-	}
+	e := x.pursue(now, i)
 	if now < deadline {
 		x.await(now, e, waitReads/2, deadline)
 	} else if x.Host.Urgent(i) {
@@ -74,8 +71,7 @@ func (x *Exchange) stocked(i store.Index) bool { return x.Stocked != nil && x.St
 
 // leftToBase reports whether an item gets no want on the air. What anybody waits for is sought both ways, in case the cable has just been pulled.
 func (x *Exchange) leftToBase(now time.Duration, e *entry) bool {
-	awaited := now < e.deadline || slices.ContainsFunc(e.wants, func(w want) bool { return w.waits(now) })
-	return !awaited && x.stocked(e.index) && !x.Host.Urgent(e.index)
+	return x.stocked(e.index) && !e.awaited(now) && !x.Host.Urgent(e.index)
 }
 
 func (x *Exchange) comesFromAfar(i store.Index) bool { return x.Afar != nil && x.Afar(i) }

@@ -127,7 +127,7 @@ func (x *Exchange) covers(a transfer.Airing, id item.DeviceID) bool {
 	if x.Plain {
 		return a.For(id)
 	}
-	l := x.audience.byID[id]
+	l := x.audience.byID.Get(id)
 	return x.reaches(a.From, id) || l != nil && slices.ContainsFunc(x.audience.crew(l.group).listeners, func(l listener) bool { return a.For(l.id) })
 }
 

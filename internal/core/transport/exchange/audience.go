@@ -3,6 +3,7 @@ package exchange
 import (
 	"cmp"
 	"iter"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"example.com/cairn/internal/core/peers/group"
 	"example.com/cairn/internal/core/peers/link"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -57,7 +59,7 @@ func (c *crew) holds(i store.Index) bool {
 type audience struct {
 	listeners      []listener
 	crews          []crew
-	byID           map[item.DeviceID]*listener
+	byID           sparse.ByID[item.DeviceID, listener]
 	group          uint32 // this device's
 	members        int    // of it, this device included
 	strangers      link.Mask
@@ -92,14 +94,12 @@ func (x *Exchange) survey(now time.Duration) {
 	slices.SortFunc(a.listeners, func(p, q listener) int {
 		return cmp.Or(cmp.Compare(p.group, q.group), cmp.Compare(q.quality, p.quality), cmp.Compare(p.id, q.id))
 	})
-	if clear(a.byID); a.byID == nil {
-		a.byID = map[item.DeviceID]*listener{}
-	}
+	a.byID.Clear()
 	first := 0
 	a.oneVoice, a.surveyedAt = len(a.listeners) > group.MaxMembers*2, now
 	for at := range a.listeners {
 		l := &a.listeners[at]
-		if a.byID[l.id] = l; at+1 == len(a.listeners) || a.listeners[at+1].group != l.group {
+		if a.byID.Put(l.id, l); at+1 == len(a.listeners) || a.listeners[at+1].group != l.group {
 			a.crews, first = append(a.crews, crew{l.group, a.listeners[first : at+1]}), at+1
 		}
 	}
@@ -128,13 +128,13 @@ func (a *audience) crew(group uint32) *crew {
 }
 
 func (a *audience) member(id item.DeviceID) bool {
-	l := a.byID[id]
+	l := a.byID.Get(id)
 	return l != nil && l.group == a.group
 }
 
 // Overlap says how far a neighbour's listeners are this device's. At 1 the two speak in turn.
 func (x *Exchange) Overlap(id item.DeviceID) float32 {
-	l := x.audience.byID[id]
+	l := x.audience.byID.Get(id)
 	if x.audience.oneVoice {
 		return 1
 	} else if l == nil {
@@ -165,8 +165,9 @@ func (x *Exchange) source(now time.Duration, i store.Index) (s source) {
 	if i = x.Store.ItemOf(i); !x.Inventory.Near(i) { // only whole versions are told of
 		return s
 	}
-	for at := range x.audience.listeners {
-		if l := &x.audience.listeners[at]; l.holds(i) {
+	for some := range slices.Chunk(x.audience.listeners, 64) {
+		for holders := holdersAmong(some, i); holders != 0; holders &= holders - 1 {
+			l := &some[bits.TrailingZeros64(holders)]
 			s.holders, s.inGroup = s.holders+1, s.inGroup || l.group == x.audience.group
 			if s.best == nil || l.quality > s.best.quality {
 				s.best = l
@@ -174,6 +175,14 @@ func (x *Exchange) source(now time.Duration, i store.Index) (s source) {
 		}
 	}
 	return s
+}
+
+// holdersAmong has a bit for each of up to 64 listeners. It does not branch on their answers, so the processor fetches all at once.
+func holdersAmong(listeners []listener, i store.Index) (holders uint64) {
+	for at := range listeners {
+		holders |= listeners[at].inventory.Word(int(i/64)) >> (uint(i) % 64) & 1 << (uint(at) % 64)
+	}
+	return holders
 }
 
 // Copies yields the other members that have said that they hold an item's current version, the best link first.

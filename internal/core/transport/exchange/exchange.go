@@ -86,6 +86,7 @@ type Exchange struct {
 	fresh        map[store.Index]time.Duration // until when each counts as just saved
 	recall       recall
 	pulls        []*pull
+	pursuesOwn   bool          // some entry that is pursued may be of an own item
 	insistedAt   time.Duration // when a note that was read again was last let starve
 	placedPieces int           // heard, from the grade of an owner's lost item up
 	pullBeat     wire.Beat

@@ -24,7 +24,7 @@ const (
 // HearWants takes a neighbour's list. Its times count from toldAt, when it would have come had it not waited in a radio.
 // Those waits would otherwise add up, and keep a want that is passed on alive for minutes.
 func (x *Exchange) HearWants(now, toldAt time.Duration, from item.DeviceID, r *wire.Reader) {
-	if x.audience.byID[from] == nil && now > x.audience.surveyedAt+time.Duration(len(x.audience.listeners))*time.Millisecond {
+	if x.audience.byID.Get(from) == nil && now > x.audience.surveyedAt+time.Duration(len(x.audience.listeners))*time.Millisecond {
 		x.survey(now)
 	}
 	if frontier := float32(r.Byte()) / math.MaxUint8; x.audience.member(from) {
@@ -70,7 +70,7 @@ func (x *Exchange) admits(now time.Duration, i store.Index, w *want) bool {
 // groupHas takes the word of one member that its group has an item. In its own group that counts only if it is content itself.
 // One that still asks may merely have heard so, and such members would keep the word alive between them.
 func (x *Exchange) groupHas(now time.Duration, e *entry, member item.DeviceID, content bool) {
-	group := x.audience.byID[member]
+	group := x.audience.byID.Get(member)
 	if group == nil {
 		return
 	}
@@ -81,7 +81,7 @@ func (x *Exchange) groupHas(now time.Duration, e *entry, member item.DeviceID, c
 		return
 	}
 	for at := range e.wants {
-		if w, l := &e.wants[at], x.audience.byID[e.wants[at].from]; l != nil && l.group == group.group && w.is(forGroup) && !x.routed(now, w) {
+		if w, l := &e.wants[at], x.audience.byID.Get(e.wants[at].from); l != nil && l.group == group.group && w.is(forGroup) && !x.routed(now, w) {
 			w.once, w.flags = 0, sourced
 		}
 	}

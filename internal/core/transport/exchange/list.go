@@ -46,7 +46,7 @@ type telling struct {
 	listedAt  time.Duration
 	floorAt   time.Duration // when the wants for the floor were last told
 	metAt     time.Duration // when an item last came that had been pursued for longer than a want stands
-	prompts   []*entry
+	prompts   []prompt
 	due       time.Duration // of the next prompt
 	hurryPaid time.Duration // when the share of urgent wants will have made up for those told
 }

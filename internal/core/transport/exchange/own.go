@@ -24,14 +24,21 @@ const (
 
 // Pursue wants an item's current version until it is here.
 func (x *Exchange) Pursue(now time.Duration, i store.Index) {
+	if e := x.pursue(now, i); x.pressing(now, e) {
+		x.prompt(e, now+x.turnToSpeak())
+	}
+}
+
+func (x *Exchange) pursue(now time.Duration, i store.Index) *entry {
 	e := x.table.entry(i)
 	if !e.pursued {
 		e.pursued, e.pursuedAt, e.inVain = true, now, 0 // tries at a lower worth say nothing of this one
 	}
-	if x.pressing(now, e) {
-		x.prompt(e, now+x.turnToSpeak())
-	}
+	x.pursuesOwn = x.pursuesOwn || x.isOwn(i)
+	return e
 }
+
+func (x *Exchange) isOwn(i store.Index) bool { return x.Store.Entry(i).OwnerID == x.Self }
 
 // pressing reports whether an item is asked for at once though no read waits: a hazard, a lost own item, a fresh one, or a body that costs no more than its notice.
 func (x *Exchange) pressing(now time.Duration, e *entry) bool {
@@ -137,7 +144,7 @@ func (x *Exchange) neediest(now time.Duration, e *entry) (best *want, bestWay ui
 		if w.once|w.waiting == 0 || !w.stands(now) || w.is(passed) && w.alone(now) < echo || w.is(sourced) && !(onTheWay && w.waits(now)) {
 			continue
 		}
-		l := x.audience.byID[w.from]
+		l := x.audience.byID.Get(w.from)
 		if l == nil || l.quality < worstLink || l.holds(e.index) || w.base != 0 && x.Transfers.DeltaBytes(x.ref(e.index), w.base) > 0 {
 			continue
 		}

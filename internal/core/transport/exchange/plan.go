@@ -100,7 +100,7 @@ func (x *Exchange) weigh(now time.Duration, e *entry, base transfer.Base, bytes 
 		}
 	}
 	switch {
-	case taken > 0 && p.grade < air.Idle && !p.waited && base == 0 && x.audience.byID[p.to].quality < usableLink:
+	case taken > 0 && p.grade < air.Idle && !p.waited && base == 0 && x.audience.byID.Get(p.to).quality < usableLink:
 		p.grade = 0 // it is not worth the battery
 	case taken > leastVital:
 		p.grade = air.WriteGrade(p.pieces)
@@ -138,7 +138,7 @@ func (x *Exchange) listGains(now time.Duration, e *entry, base transfer.Base, pi
 	groups, wants, strongest := groupRoom[:0], wantRoom[:0], x.strongest(now, e)
 	for at := range e.wants {
 		w := &e.wants[at]
-		l := x.audience.byID[w.from]
+		l := x.audience.byID.Get(w.from)
 		if l == nil || !w.stands(now) || l.holds(e.index) || !x.suits(e, w, base) || x.offRoute(now, e, w) {
 			continue
 		}
@@ -191,7 +191,7 @@ func (x *Exchange) listGains(now time.Duration, e *entry, base transfer.Base, pi
 // strongest returns the most that any want of an item, met or not, is worth over its link.
 func (x *Exchange) strongest(now time.Duration, e *entry) (reads float32) {
 	for at := range e.wants {
-		if l := x.audience.byID[e.wants[at].from]; l != nil && now < e.wants[at].until {
+		if l := x.audience.byID.Get(e.wants[at].from); l != nil && now < e.wants[at].until {
 			reads = max(reads, e.wants[at].alone(now)*l.quality)
 		}
 	}

@@ -11,14 +11,23 @@ import (
 
 // Some wants cannot wait for the next list: those of waiting reads and hazards, and the word that an item has arrived.
 
+// prompt is when to tell an entry's want without waiting for the next list. It is kept apart, so that finding those that are due visits no others.
+type prompt struct {
+	*entry
+	at time.Duration // or 0 if it is over
+}
+
 // prompt has an entry looked at by some time.
 func (x *Exchange) prompt(e *entry, at time.Duration) {
 	t := &x.telling
-	if e.promptAt == 0 {
-		e.promptAt, t.prompts = wire.Never, append(t.prompts, e)
+	if at = max(at, 1); e.prompted {
+		p := &t.prompts[slices.IndexFunc(t.prompts, func(p prompt) bool { return p.entry == e && p.at != 0 })]
+		p.at = min(p.at, at)
+		at = p.at
+	} else {
+		e.prompted, t.prompts = true, append(t.prompts, prompt{e, at})
 	}
-	e.promptAt = max(min(e.promptAt, at), 1)
-	t.due = min(t.due, e.promptAt)
+	t.due = min(t.due, at)
 }
 
 // turnToSpeak spreads out the neighbours who have heard the same frame.
@@ -32,18 +41,16 @@ func (x *Exchange) stepPrompts(now time.Duration) time.Duration {
 		return t.due
 	}
 	t.due = wire.Never
-	prompts := t.prompts
-	t.prompts = nil // looking at one may prompt another
-	prompts = slices.DeleteFunc(prompts, func(e *entry) bool {
-		if now >= e.promptAt {
-			e.promptAt = x.tellNow(now, e)
+	for n := range len(t.prompts) { // looking at one may prompt another
+		if p := t.prompts[n]; now >= p.at {
+			again := x.tellNow(now, p.entry)
+			t.prompts[n].at, p.prompted = again, again != 0
 		}
-		if e.promptAt != 0 {
-			t.due = min(t.due, e.promptAt)
+		if at := t.prompts[n].at; at != 0 {
+			t.due = min(t.due, at)
 		}
-		return e.promptAt == 0
-	})
-	t.prompts = append(prompts, t.prompts...)
+	}
+	t.prompts = slices.DeleteFunc(t.prompts, func(p prompt) bool { return p.at == 0 })
 	x.flush()
 	return t.due
 }

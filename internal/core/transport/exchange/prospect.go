@@ -39,7 +39,7 @@ func (x *Exchange) prospect(now time.Duration, e *entry, w *want, from source) f
 	for at := range e.wants {
 		other := &e.wants[at]
 		// A teller that has the item by now asks for nothing, though the frame that said so may be lost.
-		if l := a.byID[other.from]; l != nil && l.holds(e.index) || !x.speaksFor(now, e, other, w) || from.inGroup && x.repeatsFor(now, e, other) {
+		if l := a.byID.Get(other.from); l != nil && l.holds(e.index) || !x.speaksFor(now, e, other, w) || from.inGroup && x.repeatsFor(now, e, other) {
 			continue
 		}
 		unreached = unreached.Without(x.Links.Covered(other.from))

@@ -41,7 +41,7 @@ func (x *Exchange) HearReceipt(now time.Duration, from item.DeviceID, r *wire.Re
 	if missing > 0 {
 		latest, has = int(r.Fixed(2)), transfer.ReadPieceSet(r)
 	}
-	l := x.audience.byID[from]
+	l := x.audience.byID.Get(from)
 	if !known || !r.OK() || l == nil || x.table.find(i) == nil {
 		return
 	}

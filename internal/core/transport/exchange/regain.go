@@ -20,6 +20,10 @@ const (
 // regain pulls this device's own items from the neighbours that hold them, so that they go after repairs but before all copies.
 func (x *Exchange) regain(now time.Duration) {
 	x.pulls = slices.DeleteFunc(x.pulls, func(p *pull) bool { return p.regain && x.endsRegain(now, p) })
+	x.pursuesOwn = x.pursuesOwn && slices.ContainsFunc(x.table.entries, func(e *entry) bool { return e.pursued && x.isOwn(e.index) })
+	if !x.pursuesOwn {
+		return
+	}
 	var asked time.Duration
 	for _, p := range x.pulls {
 		if i, known := x.Store.Find(p.Key); !known || x.Store.Entry(i).OwnerID == x.Self { // other owners' items may wait long for the air
@@ -53,7 +57,7 @@ func (x *Exchange) regainAir(ref transfer.Ref) time.Duration {
 // the body again. One that has had the air and brought nothing goes to another holder.
 func (x *Exchange) endsRegain(now time.Duration, p *pull) bool {
 	i, _ := x.Store.Find(p.Key)
-	if l := x.audience.byID[p.from]; x.upToDate(i) || x.ref(i) != p.Ref || l == nil || l.quality < usableLink || !l.holds(i) {
+	if l := x.audience.byID.Get(p.from); x.upToDate(i) || x.ref(i) != p.Ref || l == nil || l.quality < usableLink || !l.holds(i) {
 		return true
 	}
 	if progress, _ := x.Transfers.Progress(p.Ref); progress.At > p.since {
@@ -91,7 +95,7 @@ func (x *Exchange) leftToPull(now time.Duration, e *entry, from source) bool {
 
 // lost reports whether an item is this device's own, and is to be got back.
 func (x *Exchange) lost(e *entry) bool {
-	return e.pursued && x.Store.Entry(e.index).OwnerID == x.Self && !x.upToDate(e.index)
+	return e.pursued && x.isOwn(e.index) && !x.upToDate(e.index)
 }
 
 // justLost reports whether such an item is still taken to be on a neighbour, as its backup nearly always is.

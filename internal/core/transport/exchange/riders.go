@@ -113,7 +113,7 @@ func (x *Exchange) endRides(now time.Duration, main store.Index) {
 			e := x.table.entry(r.index)
 			e.airedAt = now
 			for at := range e.wants {
-				if l := x.audience.byID[e.wants[at].from]; l != nil && l.holds(main) && l.quality >= usableLink {
+				if l := x.audience.byID.Get(e.wants[at].from); l != nil && l.holds(main) && l.quality >= usableLink {
 					e.wants[at].spend(now)
 				}
 			}
@@ -182,7 +182,7 @@ func (x *Exchange) perPiece(now time.Duration, i store.Index, e *entry, s *solve
 	if e != nil {
 		for at := range e.wants {
 			if w := &e.wants[at]; w.stands(now) && w.base == 0 && !w.is(passed) {
-				if l := x.audience.byID[w.from]; l == s.listener {
+				if l := x.audience.byID.Get(w.from); l == s.listener {
 					reads = max(reads, w.each.Amount()+w.alone(now)*unfinishedShare)
 				} else if l != nil && l.group == s.group {
 					reads = max(reads, w.each.Amount())

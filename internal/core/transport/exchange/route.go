@@ -45,7 +45,7 @@ func (x *Exchange) nextHop(now time.Duration, e *entry) (next *want) {
 		if !w.waits(now) || now >= w.until {
 			continue
 		}
-		l := x.audience.byID[w.from]
+		l := x.audience.byID.Get(w.from)
 		if l == nil || l.quality < worstLink {
 			continue
 		}
@@ -160,7 +160,7 @@ func (x *Exchange) relay(now time.Duration, e *entry, heard transfer.Airing) boo
 			return false
 		}
 		needs := transfer.Pieces(stream.Bytes())
-		stream.Left = routePieces(needs, x.audience.byID[w.from].quality)
+		stream.Left = routePieces(needs, x.audience.byID.Get(w.from).quality)
 		r = &errand{Ref: heard.Ref, relayed: e, to: w.from, since: now, stream: stream}
 		es.list = append(es.list, r)
 	}
@@ -171,7 +171,7 @@ func (x *Exchange) relay(now time.Duration, e *entry, heard transfer.Airing) boo
 
 // relayReady reports whether a relay has a piece to send. It ends one that is of no more use.
 func (x *Exchange) relayReady(now time.Duration, r *errand) bool {
-	e, l := r.relayed, x.audience.byID[r.to]
+	e, l := r.relayed, x.audience.byID.Get(r.to)
 	if l == nil || l.holds(e.index) || x.Host.Withholds(e.index) {
 		r.until = wire.LongAgo
 		return false

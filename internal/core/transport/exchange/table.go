@@ -18,19 +18,19 @@ const (
 
 // entry is what the exchange knows of one item's current version.
 type entry struct {
-	index   store.Index
-	grade   air.Grade // of this device's plan to send it, when that was last worked out
-	offered bool      // it is among the offers
-	stale   bool      // its grade must be worked out again
-	pursued bool      // this device wants it whatever its wishes
-	found   bool      // a holder was in reach when it was last asked for
-	inVain  uint8     // times that it has been asked for since anything came of that
-	onAir   uint8     // airings under way
+	index    store.Index
+	grade    air.Grade // of this device's plan to send it, when that was last worked out
+	offered  bool      // it is among the offers
+	stale    bool      // its grade must be worked out again
+	pursued  bool      // this device wants it whatever its wishes
+	found    bool      // a holder was in reach when it was last asked for
+	inVain   uint8     // times that it has been asked for since anything came of that
+	prompted bool      // it is among the prompts
+	onAir    uint8     // airings under way
 
 	wants     []want // the neighbours'
 	told      want   // this device's own latest
 	toldAt    time.Duration
-	promptAt  time.Duration // when to tell again without waiting for the next list, or 0
 	pursuedAt time.Duration
 	airedAt   time.Duration
 	pool      *pool
@@ -108,7 +108,7 @@ func (x *Exchange) sweep(now time.Duration) {
 	t.foreign = 0
 	t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool {
 		e.wants = slices.DeleteFunc(e.wants, func(w want) bool { return now >= w.until })
-		if len(e.wants) > 0 || e.pursued || e.inVain > 0 && x.Host.Wished(e.index) || e.offered || e.onAir > 0 || e.promptAt != 0 || now < e.deadline || now < max(e.toldAt+2*wantLife, e.hunger.until, e.airedAt+spreadFor, e.inGroupAt+spreadFor, e.pooledAt+10*wantLife) {
+		if len(e.wants) > 0 || e.pursued || e.inVain > 0 && x.Host.Wished(e.index) || e.offered || e.onAir > 0 || e.prompted || now < e.deadline || now < max(e.toldAt+2*wantLife, e.hunger.until, e.airedAt+spreadFor, e.inGroupAt+spreadFor, e.pooledAt+10*wantLife) {
 			if !e.pursued {
 				t.foreign++
 			}
