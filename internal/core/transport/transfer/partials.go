@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -36,7 +37,7 @@ type partial struct {
 
 type partials struct {
 	list         []*partial
-	keys         map[item.Key]int // how many of the list are of each item
+	marks        []uint16 // the ends of their keys, by which a search passes over the others unvisited
 	bytes, limit int
 	refused      shape
 	refusedAt    time.Duration
@@ -66,10 +67,7 @@ func (t *Transfers) Progress(ref Ref) (Progress, bool) { return t.ProgressOf(ref
 
 // ProgressOf is Progress, with or without the transfers of deltas.
 func (t *Transfers) ProgressOf(ref Ref, deltas bool) (best Progress, ok bool) {
-	if t.partials.keys[ref.Key] == 0 {
-		return best, false
-	}
-	for _, p := range t.partials.list {
+	for p := range t.partials.of(ref.Key) {
 		if p.Ref != ref || p.encoding == deltaChain && !deltas {
 			continue
 		}
@@ -124,14 +122,13 @@ func (ps *partials) enlarge(now time.Duration, p *partial, asked bool) bool {
 	if room <= p.room {
 		return true
 	}
-	ps.remove(func(other *partial) bool { return other == p })
+	ps.drop(p)
 	made := ps.makeRoom(now, room, asked)
 	if made {
 		p.room = room
 	}
 	if p.room > 0 {
-		ps.list, ps.bytes = append(ps.list, p), ps.bytes+p.room
-		ps.keys[p.Key]++
+		ps.list, ps.marks, ps.bytes = append(ps.list, p), append(ps.marks, uint16(p.Key)), ps.bytes+p.room
 	}
 	return made
 }
@@ -159,20 +156,56 @@ func (ps *partials) makeRoom(now time.Duration, bytes int, asked bool) bool {
 		if !asked && (now < worst.askedAt+askedFor || now < worst.at+refusalLife) {
 			return false
 		}
-		ps.remove(func(p *partial) bool { return p == worst })
+		ps.drop(worst)
 	}
 	return true
 }
 
+// of yields an item's, the oldest first.
+func (ps *partials) of(key item.Key) iter.Seq[*partial] {
+	return func(yield func(*partial) bool) {
+		for at, mark := range ps.marks {
+			if mark == uint16(key) && ps.list[at].Key == key && !yield(ps.list[at]) {
+				return
+			}
+		}
+	}
+}
+
+// find returns that of one encoding, or nil. It is most likely among the latest.
+func (ps *partials) find(s shape) *partial {
+	for at, mark := range slices.Backward(ps.marks) {
+		if mark == uint16(s.Key) && ps.list[at].shape == s {
+			return ps.list[at]
+		}
+	}
+	return nil
+}
+
+func (ps *partials) drop(p *partial) {
+	for at, mark := range slices.Backward(ps.marks) {
+		if mark == uint16(p.Key) && ps.list[at] == p {
+			ps.list, ps.marks, ps.bytes = slices.Delete(ps.list, at, at+1), slices.Delete(ps.marks, at, at+1), ps.bytes-p.room
+			return
+		}
+	}
+}
+
+// dropBelow drops those of an item's versions that are lower than one.
+func (ps *partials) dropBelow(key item.Key, version item.Version) {
+	for _, p := range slices.Collect(ps.of(key)) {
+		if p.Version < version {
+			ps.drop(p)
+		}
+	}
+}
+
 func (ps *partials) remove(gone func(*partial) bool) {
-	ps.list = slices.DeleteFunc(ps.list, func(p *partial) bool {
-		if !gone(p) {
-			return false
+	for at := 0; at < len(ps.list); {
+		if p := ps.list[at]; gone(p) {
+			ps.drop(p)
+		} else {
+			at++
 		}
-		ps.bytes -= p.room
-		if ps.keys[p.Key]--; ps.keys[p.Key] == 0 {
-			delete(ps.keys, p.Key)
-		}
-		return true
-	})
+	}
 }

@@ -51,7 +51,7 @@ func (t *Transfers) Unfinished() iter.Seq2[Ref, Progress] {
 
 // Gathered returns the pieces that are here of a version.
 func (t *Transfers) Gathered(ref Ref, shift byte) (s PieceSet) {
-	for _, p := range t.partials.list {
+	for p := range t.partials.of(ref.Key) {
 		if p.Ref == ref && p.encoding != deltaChain {
 			s.tag, s.shift = p.tag, shift
 			for index := range p.decoder.Pieces() {
@@ -65,7 +65,7 @@ func (t *Transfers) Gathered(ref Ref, shift byte) (s PieceSet) {
 
 // Beyond returns a stream of at most so many of the pieces that are here and not in a set, or nil if there are none.
 func (t *Transfers) Beyond(ref Ref, set *PieceSet, most int) *Stream {
-	for _, p := range t.partials.list {
+	for p := range t.partials.of(ref.Key) {
 		if p.Ref != ref || p.tag != set.tag {
 			continue
 		}

@@ -34,7 +34,7 @@ func (t *Transfers) gather(now time.Duration, h pieceHeader, piece []byte) {
 	}
 	p.decoder.Add(h.index, piece)
 	if data := p.decoder.Blob(); data != nil {
-		t.partials.remove(func(other *partial) bool { return other == p })
+		t.partials.drop(p)
 		t.partials.refused, t.partials.refusedAt = h.shape, now
 		t.complete(now, p, data)
 	}
@@ -45,13 +45,7 @@ func (t *Transfers) partialFor(now time.Duration, h pieceHeader) *partial {
 	if h.shape == ps.refused && now < ps.refusedAt+refusalLife && h.to != t.self {
 		return nil
 	}
-	var p *partial
-	for _, known := range slices.Backward(ps.list) {
-		if known.shape == h.shape {
-			p = known
-			break
-		}
-	}
+	p := ps.find(h.shape)
 	if p == nil && t.wants(h) {
 		p = &partial{shape: h.shape, decoder: erasure.NewDecoder(h.bytes, sliceBytes(h.bytes)), askedAt: wire.LongAgo}
 		i, known := t.Store.Find(h.Key)
@@ -142,7 +136,7 @@ func (t *Transfers) verify(ref Ref, s *item.Sealed) bool {
 }
 
 func (t *Transfers) deliver(now time.Duration, s *item.Sealed) {
-	t.partials.remove(func(p *partial) bool { return p.Key == s.Key() && p.Version <= s.Version })
+	t.partials.dropBelow(s.Key(), s.Version+1)
 	t.passing.add(now, s)
 	t.handOver(now, s)
 }
@@ -158,7 +152,7 @@ func (t *Transfers) handOver(now time.Duration, s *item.Sealed) {
 
 // Learned takes the news that a version is saved: older ones are no longer gathered, and it may be here already.
 func (t *Transfers) Learned(now time.Duration, ref Ref, deleted bool) {
-	t.partials.remove(func(p *partial) bool { return p.Key == ref.Key && p.Version < ref.Version })
+	t.partials.dropBelow(ref.Key, ref.Version)
 	if deleted {
 		t.deltas.drop(ref.Key)
 		t.passing.remove(ref.Key)

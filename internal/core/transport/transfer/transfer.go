@@ -99,7 +99,7 @@ type Transfers struct {
 func New(c Config) *Transfers {
 	return &Transfers{
 		Config: c, self: addressOf(item.IDOf(c.Identity.Device)), staged: map[item.Key]*item.Sealed{},
-		partials: partials{limit: c.ScratchBytes * 2 / 3, keys: map[item.Key]int{}},
+		partials: partials{limit: c.ScratchBytes * 2 / 3},
 		deltas:   deltas{limit: c.ScratchBytes / 3, chains: map[item.Key]*chain{}},
 	}
 }
