@@ -104,15 +104,29 @@ func Unpack(stored []byte, size int) ([]byte, error) {
 	return body, nil
 }
 
+// likePairs counts the ordered pairs of places in b that have the same byte.
+func likePairs(b []byte) (pairs int) {
+	var counts [256]uint16
+	for _, c := range b {
+		counts[c]++
+	}
+	for _, n := range counts {
+		pairs += int(n) * int(n)
+	}
+	return pairs
+}
+
 // looksRandom samples b in a few places. A random sample scores about 7.8 bits a byte.
 func looksRandom(b []byte) bool {
 	const samples, sampleBytes, randomBits = 4, 1024, 7.6
+	// The entropy is at least that of the chance that two bytes are alike, which takes no logarithms. So few pairs make it over randomBits.
+	const fewPairs = 5390
 	if len(b) < sampleBytes {
 		return false
 	}
 	for n := range samples {
 		at := (len(b) - sampleBytes) * n / (samples - 1)
-		if float64(compress.ShannonEntropyBits(b[at:at+sampleBytes])) < randomBits*sampleBytes {
+		if sample := b[at : at+sampleBytes]; likePairs(sample) > fewPairs && float64(compress.ShannonEntropyBits(sample)) < randomBits*sampleBytes {
 			return false
 		}
 	}
