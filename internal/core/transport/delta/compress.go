@@ -2,6 +2,7 @@ package delta
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -18,16 +19,14 @@ const (
 	dictionaryID       = 1
 )
 
-func newEncoder(dictionary []byte) *zstd.Encoder {
-	var more []zstd.EOption
-	if len(dictionary) >= minDictionaryBytes {
-		more = append(more, zstd.WithEncoderDictRaw(dictionaryID, dictionary))
-	}
+// An encoder takes megabytes. Made anew for each edit, they had the garbage collector run all the time (bug 1621).
+// One that gains or loses a dictionary makes its tables again, so the two kinds are kept apart.
+var plainEncoders, dictionaryEncoders = sync.Pool{New: newEncoder}, sync.Pool{New: newEncoder}
+
+func newEncoder() any {
 	// The fastest level misses most matches in a dictionary, and higher ones gain nothing.
-	encoder, _ := zstd.NewWriter(nil, append(more,
-		zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true),
-		zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false),
-	)...) // nil if it refuses the dictionary
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true),
+		zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false)) // the options are valid
 	return encoder
 }
 
@@ -36,8 +35,13 @@ func pack(b, dictionary []byte) []byte {
 	if len(b) < minPackBytes {
 		return nil
 	}
-	encoder := newEncoder(dictionary)
-	if encoder == nil {
+	encoders, hasDictionary := &plainEncoders, len(dictionary) >= minDictionaryBytes
+	if hasDictionary {
+		encoders = &dictionaryEncoders
+	}
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
+	if hasDictionary && encoder.ResetWithOptions(nil, zstd.WithEncoderDictRaw(dictionaryID, dictionary)) != nil {
 		return nil
 	}
 	var length wire.Writer

@@ -3,6 +3,7 @@ package delta
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -61,6 +62,25 @@ func TestRandomEditsComeBack(t *testing.T) {
 				t.Fatalf("trial %d: wrong bytes, error %v", trial, err)
 			}
 		}
+	}
+}
+
+// Bug 1621. A new encoder takes 2.7 MB. The race detector has a pool drop a quarter of what it is given.
+func TestEditsShareEncodersAndGetTheSamePatches(t *testing.T) {
+	const edits = 200
+	old, other := random(1, 20_000), random(2, 500)
+	first := Make(old, overwritten(old, 5))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range edits / 2 {
+		Make(other, slices.Concat(other[250:], other[:250]))
+		if again := Make(old, overwritten(old, 5)); !bytes.Equal(again, first) {
+			t.Fatal("the patch depends on the edit before")
+		}
+	}
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / edits; each > 2_400_000 {
+		t.Errorf("an edit leaves %d bytes of garbage", each)
 	}
 }
 
