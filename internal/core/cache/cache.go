@@ -110,9 +110,10 @@ func (c *Cache) need(i store.Index) int64 {
 }
 
 // FixedBytes adds up the backups and kept copies, which make room for no other copy.
-func (c *Cache) FixedBytes() (bytes int64) {
-	for b := range c.store.BodiesAndChunks() {
-		if (b.Role != store.Copy || c.Kept(b.Index)) && !c.own(b.Index) {
+func (c *Cache) FixedBytes() int64 {
+	bytes := c.store.BoundBytes()
+	for i := range c.kept.All {
+		if b, held := c.store.Held(store.Index(i)); held && b.Role == store.Copy && !c.own(b.Index) {
 			bytes += int64(b.Bytes)
 		}
 	}

@@ -21,6 +21,17 @@ func (s *Set) Put(i int, in bool) {
 	}
 }
 
+// All yields the numbers in the set, in order.
+func (s Set) All(yield func(int) bool) {
+	for at, word := range s {
+		for ; word != 0; word &= word - 1 {
+			if !yield(64*at + bits.TrailingZeros64(word)) {
+				return
+			}
+		}
+	}
+}
+
 // Table takes half a byte for each number up to its highest, besides its values. Unlike a map, it is quick to read in order.
 // The zero value is empty.
 type Table[T any] struct{ runs []run[T] }

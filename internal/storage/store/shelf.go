@@ -80,10 +80,11 @@ type slot struct {
 
 // shelf is the table of bodies.
 type shelf struct {
-	slots     []slot
-	free      []slotNumber
-	slotOf    map[bodyID]slotNumber
-	usedBytes int64
+	slots      []slot
+	free       []slotNumber
+	slotOf     map[bodyID]slotNumber
+	usedBytes  int64
+	boundBytes int64 // of those, the bytes of bodies that are no copies
 
 	// missing are pinned bodies that were lost. They stay in the log until they
 	// are made good, so that a restart does not hide the loss.
@@ -131,6 +132,9 @@ func (s *Store) BodiesAndChunks() iter.Seq[Body] {
 // UsedBytes returns the size of all bodies but those of the device's own items.
 func (s *Store) UsedBytes() int64 { return s.usedBytes }
 
+// BoundBytes is UsedBytes without the copies.
+func (s *Store) BoundBytes() int64 { return s.boundBytes }
+
 // Lost returns the pinned and displaced bodies found missing or damaged since it was last
 // called. A pinned one is found again at every Open, until that version or a higher one
 // is held, the item is deleted, or Remove gives it up.
@@ -149,7 +153,7 @@ func (s *Store) shelve(body slot) {
 	n := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
 	*s.slot(n), s.slotOf[body.id()] = body, n
-	s.usedBytes += s.charge(&body.Body)
+	s.charge(&body.Body, 1)
 	if body.Role.servable() {
 		s.edit(body.Index).held = n
 	}
@@ -161,18 +165,20 @@ func (s *Store) unshelve(n slotNumber) slot {
 	*s.slot(n) = slot{}
 	s.free = append(s.free, n)
 	delete(s.slotOf, body.id())
-	s.usedBytes -= s.charge(&body.Body)
+	s.charge(&body.Body, -1)
 	if body.Role.servable() {
 		s.edit(body.Index).held = 0
 	}
 	return body
 }
 
-func (s *Store) charge(b *Body) int64 {
+func (s *Store) charge(b *Body, sign int64) {
 	if s.Entry(b.Index).OwnerID == s.id.DeviceID {
-		return 0
+		return
 	}
-	return int64(b.Bytes)
+	if s.usedBytes += sign * int64(b.Bytes); b.Role != Copy {
+		s.boundBytes += sign * int64(b.Bytes)
+	}
 }
 
 func (s *shelf) markBodyUnlogged(id bodyID) {

@@ -7,7 +7,7 @@ import (
 	"example.com/cairn/internal/core/replica/holding/aim"
 )
 
-// A review looks at every body, and the end of each repair calls for one. With thousands of bodies that would take all
+// A review looks at every body that is not safe, and the end of each repair calls for one. With thousands of bodies that would take all
 // of a processor. So such a device rests after a review, and meanwhile only goes on with the repairs that it has listed.
 
 const (

@@ -2,7 +2,6 @@ package holding
 
 import (
 	"errors"
-	"slices"
 
 	"example.com/cairn/internal/core/replica/holding/life"
 	"example.com/cairn/internal/model/history"
@@ -190,7 +189,8 @@ func (s *Shelf) noticeOf(b store.Body) notice {
 // review makes the displaced bodies known, and drops what has been discarded or has had its time.
 func (s *Shelf) review() {
 	var displaced []store.Body
-	for _, b := range s.Bodies() {
+	bodies := s.inView()
+	for _, b := range bodies {
 		if b.Role != store.Displaced || b.Version >= s.Store.Entry(b.Index).Version {
 			continue
 		}
@@ -204,11 +204,13 @@ func (s *Shelf) review() {
 	}
 	s.askForEvidence(displaced)
 	s.askForLinks()
-	for _, b := range slices.Concat(s.kept, s.replaced) {
-		if b.Role.SetAside() && s.Notices.States[s.idOf(b)] == Discarded {
-			_ = s.discard(s.idOf(b)) // it is gone even so
-		} else if s.StateOf(b.Index, b.Version) == life.Replaced && s.aDayHasPassed(b.Since) {
-			s.Drop(b, life.Erase)
+	for _, list := range [...][]store.Body{bodies, s.replaced} {
+		for _, b := range list {
+			if b.Role.SetAside() && s.Notices.States[s.idOf(b)] == Discarded {
+				_ = s.discard(s.idOf(b)) // it is gone even so
+			} else if b.Role.SetAside() && s.StateOf(b.Index, b.Version) == life.Replaced && s.aDayHasPassed(b.Since) {
+				s.Drop(b, life.Erase)
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package holding
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -39,11 +40,12 @@ type fellowship struct {
 // fellows are kept in the notes, since a restart may come between a parting and a loss.
 type fellows struct {
 	*Device
-	byItem map[store.Index]fellowship
+	byItem  map[store.Index]fellowship
+	changed func(store.Index)
 }
 
 func loadFellows(d *Device) *fellows {
-	fs := &fellows{d, map[store.Index]fellowship{}}
+	fs := &fellows{Device: d, byItem: map[store.Index]fellowship{}}
 	for note, value := range d.Store.Notes(fellowNotes) {
 		id, _ := ParseNoteName(fellowNotes, note)
 		r := wire.NewReader(value)
@@ -121,6 +123,7 @@ func (fs *fellows) set(b store.Body, list []fellow) {
 	if was.version == b.Version && slices.EqualFunc(was.list, list, func(f, g fellow) bool { return f.id == g.id && f.disk == g.disk && f.firm == g.firm }) && len(list) > 0 {
 		return
 	}
+	fs.changed(b.Index)
 	if fs.Store.SetNote(NoteName(fellowNotes, VersionID{key, was.version}), nil); len(list) == 0 {
 		delete(fs.byItem, b.Index)
 		return
@@ -222,12 +225,18 @@ func (fs *fellows) notePartners(b store.Body, pair ...item.DeviceID) {
 // watchFellows acts on lost ones. Whatever has cost a holder here may have cost another elsewhere,
 // so a partner that has not been heard of since is not counted on, and the version is repaired.
 func (s *spread) watchFellows() {
-	for i, known := range s.shelf.fellows.byItem {
+	items := slices.Values(s.shelf.watch.items)
+	if s.shelf.watch.whole {
+		items = maps.Keys(s.shelf.fellows.byItem)
+	}
+	for i := range items {
 		if held, _ := s.Store.Held(i); held.Role != store.Pinned && !s.Store.Writing(i) {
-			s.shelf.fellows.set(store.Body{Index: i, Version: known.version}, nil)
+			if known, has := s.shelf.fellows.byItem[i]; has {
+				s.shelf.fellows.set(store.Body{Index: i, Version: known.version}, nil)
+			}
 		}
 	}
-	for _, b := range s.shelf.Bodies() {
+	for _, b := range s.shelf.inView() {
 		s.shelf.reviewConfirmed(b)
 		list := s.shelf.fellows.all(b)
 		for n := range list {

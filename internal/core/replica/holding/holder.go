@@ -107,7 +107,7 @@ func (h *Holder) review() {
 		h.recheckAt = h.Now
 	}
 	if h.Now >= h.recheckAt {
-		h.recheckAt = h.Now + recheckEvery
+		h.recheckAt = h.Now + h.Shelf.recheckAfter()
 		h.recheck()
 	}
 	h.Shelf.review()

@@ -155,10 +155,10 @@ func (ps *Partners) asked(p *partner) bool {
 	return p.askedAt != wire.LongAgo && ps.ranSince(max(p.askedAt, p.heard)) < presumedLost
 }
 
-// needed returns the partners that the bodies here call for. Those bound their number, so the limit does not apply.
+// needed returns the partners that the bodies in view call for. Those bound their number, so the limit does not apply.
 func (ps *Partners) needed() map[*partner]bool {
 	needed := map[*partner]bool{}
-	for _, b := range ps.shelf.Bodies() {
+	for _, b := range ps.shelf.inView() {
 		if owner := ps.Store.Entry(b.Index).OwnerID; owner != ps.Self {
 			needed[ps.getOrKeep(owner, true)] = true
 		}
@@ -177,9 +177,9 @@ func (ps *Partners) review() {
 	}
 	ps.tellOfHang()
 	ps.shelf.toCompare = nil
-	needed := ps.needed()
+	needed, whole := ps.needed(), ps.shelf.watch.whole
 	for _, p := range ps.list {
-		if !needed[p] && !ps.asked(p) && ps.Now >= p.releasedUntil {
+		if whole && !needed[p] && !ps.asked(p) && ps.Now >= p.releasedUntil {
 			ps.list = Without(ps.list, p)
 			ps.Store.SetNote(partnerNote(p.id), nil)
 			ps.endProof(p)

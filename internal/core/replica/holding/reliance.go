@@ -95,7 +95,7 @@ func (s *Shelf) reviewConfirmed(b store.Body) {
 // and damage that is found now is mended while there is still another copy.
 func (s *Shelf) checkForLowPartners() {
 	left := checkBytesAtOnce
-	for _, b := range s.Bodies() {
+	for _, b := range s.inView() {
 		switch r := s.record(b); {
 		case b.Partner == 0 || b.Partner == s.Self || !s.neighbours.told[b.Partner].low:
 			r.checking = 0

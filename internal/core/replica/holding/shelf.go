@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/core/replica/holding/life"
 	"example.com/cairn/internal/model/history"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -33,10 +34,12 @@ type Shelf struct {
 	receipts        *receipts
 	tally           tally
 	swap            swap
+	watch           watch
 	undone          uint64 // the store's count, when the records were made
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.
 	fresh          bool
+	changed        sparse.Set   // the items whose bodies are not yet listed as they are, while the rest are fresh
 	kept, replaced []store.Body // only earlier releases have made replaced ones
 
 	// For the next review of partners.
@@ -63,6 +66,7 @@ type record struct {
 func newShelf(d *Device, notices *notices) *Shelf {
 	s := &Shelf{Device: d, Notices: notices, witnesses: loadWitnesses(d.Store, d.Host.Flags, d.Rows(maxWitnesses)), Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
 	s.inquiries, s.fellows, s.neighbours = map[item.Key]inquiry{}, loadFellows(d), newNeighbours(s)
+	s.watch.whole, s.fellows.changed = true, s.watch.add
 	s.receipts, s.swap.offeredUntil = loadReceipts(d), d.Now
 	s.loadHandedOver()
 	for _, b := range slices.Concat(s.Bodies(), s.replaced) {
@@ -79,7 +83,8 @@ func newShelf(d *Device, notices *notices) *Shelf {
 	return s
 }
 
-func (s *Shelf) Changed() { s.fresh, s.tally.counted = false, nil }
+// Changed has all bodies listed, counted and reviewed anew.
+func (s *Shelf) Changed() { s.fresh, s.tally.counted, s.watch.whole = false, nil, true }
 
 // wasUndone reports whether a disk error has taken changes back since the last call.
 func (s *Shelf) wasUndone() bool {
@@ -90,7 +95,11 @@ func (s *Shelf) wasUndone() bool {
 
 // Bodies lists all but the replaced, smallest first, which is the order that makes most of them safe soonest.
 func (s *Shelf) Bodies() []store.Body {
-	if s.fresh {
+	changed := s.changed
+	if s.changed = nil; s.fresh && changed == nil {
+		return s.kept
+	} else if s.fresh && s.isLarge() && len(s.replaced) == 0 {
+		s.kept = s.relisted(changed)
 		return s.kept
 	}
 	s.fresh, s.kept, s.replaced = true, make([]store.Body, 0, len(s.kept)+1), nil
@@ -105,7 +114,7 @@ func (s *Shelf) Bodies() []store.Body {
 			s.kept = append(s.kept, b)
 		}
 	}
-	slices.SortStableFunc(s.kept, func(a, b store.Body) int { return cmp.Compare(a.Bytes, b.Bytes) })
+	slices.SortStableFunc(s.kept, bySize)
 	return s.kept
 }
 

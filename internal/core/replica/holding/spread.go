@@ -124,6 +124,7 @@ func (s *spread) review() {
 	s.findStrangers()
 	s.neighbours.watchRoom(s.peers)
 	s.members = slices.DeleteFunc(slices.Clone(s.peers), func(peer Peer) bool { return !s.placer.mayTopUp(peer, aim.Safe) || s.placer.isShort(peer.ID) })
+	s.widenView()
 	s.watchFellows()
 	s.shelf.checkForLowPartners()
 	s.surveys.forgetOld()
@@ -135,6 +136,7 @@ func (s *spread) review() {
 	s.bursts = s.placer.writes() >= convoyFollowers
 	s.reconsider(channel)
 	jobs := s.jobs()
+	s.narrowView(jobs, channel)
 	s.measureBacklog(jobs)
 	s.settled = s.neighbours.isLow() && s.isSettled(jobs)
 	if jobs = slices.DeleteFunc(jobs, func(j job) bool { return s.waits(j, channel) }); len(jobs) > 0 {

@@ -40,7 +40,11 @@ func (t *tally) add(c tallied, sign int) {
 }
 
 // itemChanged is Changed for one item's bodies.
-func (s *Shelf) itemChanged(i store.Index) { s.fresh, s.tally.stale = false, append(s.tally.stale, i) }
+func (s *Shelf) itemChanged(i store.Index) {
+	s.changed.Put(int(i), true)
+	s.watch.add(i)
+	s.tally.stale = append(s.tally.stale, i)
+}
 
 // markThird says whether a version is pinned here as a third.
 func (s *Shelf) markThird(id VersionID, on bool) {
@@ -64,10 +68,8 @@ func (s *Shelf) sums() *tally {
 			t.add(c, -1)
 		}
 		delete(t.counted, i)
-		for _, r := range s.Records[i] {
-			if b, _ := s.Store.Body(i, r.version); b.Role != store.Copy && b.Role != store.Replaced && !s.Store.IsChunk(i) {
-				s.count(s.weighed(b))
-			}
+		for _, b := range s.bodiesOf([]store.Index{i}) {
+			s.count(b)
 		}
 	}
 	t.stale = t.stale[:0]

@@ -40,7 +40,7 @@ func (s *spread) jobs() []job {
 			s.listed = append(s.listed, job{b, need})
 		}
 	}
-	for _, b := range s.shelf.Bodies() {
+	for _, b := range s.shelf.inView() {
 		if s.isRepaired(b) {
 			consider(b)
 		}
@@ -166,6 +166,9 @@ func (s *spread) isExposed(b store.Body) bool {
 
 // weigh works out what would be lost with the crew, and what would race if this device or a partner lost its disk.
 func (s *spread) weigh() {
+	if !s.shelf.watch.whole {
+		return
+	}
 	s.neighbours.atHome = Amount{}
 	exposed := 0
 	for _, b := range s.shelf.Bodies() {
