@@ -29,7 +29,7 @@ func (h *Holder) reviewOrCarryOn() {
 // carryOn begins the next of the repairs that the last review has listed, if they are still needed.
 func (s *spread) carryOn() {
 	for n, j := range s.upcoming {
-		if s.upcoming[n] = (job{Body: s.shelf.Find(s.idOf(j.Body))}); s.isRepaired(s.upcoming[n].Body) {
+		if s.upcoming[n] = (job{Body: s.shelf.afresh(j.Body)}); s.isRepaired(s.upcoming[n].Body) {
 			s.upcoming[n].Need = s.need(s.upcoming[n].Body)
 		}
 	}

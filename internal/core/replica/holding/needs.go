@@ -44,8 +44,8 @@ func (h *Holder) Placings() iter.Seq[Placing] {
 			}
 		}
 		for _, p := range h.spread.underWay {
-			placing := Placing{Key: p.Staged.Key(), Bytes: p.Size, Queued: h.Placer.WaitsForAir(p), By: wire.Never}
-			if b := h.Shelf.Find(h.idOf(p.body)); b.Partner == 0 {
+			placing := Placing{Key: p.stagedKey, Bytes: p.Size, Queued: h.Placer.WaitsForAir(p), By: wire.Never}
+			if b := h.Shelf.afresh(p.body); b.Partner == 0 {
 				placing.Since, placing.By = b.Since, b.Since+RepairWithin
 			} else if p.Motive == forDisplaced { // its owner may be waiting to put it back on top
 				placing.Write, placing.Since, placing.By = true, p.Began, p.Began+WriteWithin

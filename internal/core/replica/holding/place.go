@@ -92,11 +92,12 @@ type Placement struct {
 	far       item.DeviceID               // a far end that is to pass a displaced body on to its owner, or 0
 	need      aim.Need                    // of a saved version, at the last review
 
-	token  uint64
-	Began  time.Duration
-	body   store.Body   // set with staged
-	Staged *item.Sealed // nil while a write is unsigned
-	head   []byte       // the real commit, if a parcel is staged
+	token     uint64
+	Began     time.Duration
+	body      store.Body   // set with staged
+	stagedKey item.Key     // of Staged, which takes a hash to work out
+	Staged    *item.Sealed // nil while a write is unsigned
+	head      []byte       // the real commit, if a parcel is staged
 
 	turn           // the peer of the moment
 	countedOn bool // the one that has stored it knows that it is
@@ -154,7 +155,7 @@ func (pl *Placer) Stage(p *Placement, b store.Body, s, previous *item.Sealed) {
 		parcel := item.Commit{Name: fmt.Sprintf("parcel %x %x", p.Key, s.Version), Version: s.Version, Mark: history.MarkOf(&s.Commit)}
 		p.Staged, p.head = pl.Identity.Seal(parcel, s.Body()), s.Head()
 	}
-	if p.Motive == ForWrite && pl.goesWhole(p) {
+	if p.stagedKey = p.Staged.Key(); p.Motive == ForWrite && pl.goesWhole(p) {
 		previous = nil
 	}
 	if p.needsStaging() {
@@ -177,7 +178,7 @@ func (pl *Placer) End(p *Placement) {
 		return
 	}
 	if pl.noteNamed(p); p.needsStaging() {
-		pl.Emit(Unstage{p.Staged.Key()})
+		pl.Emit(Unstage{p.stagedKey})
 	}
 	b, _ := pl.Store.Body(p.body.Index, p.body.Version)
 	for _, id := range p.Offered {
@@ -245,7 +246,7 @@ func (pl *Placer) AskIfStored(p *Placement) bool {
 
 // WaitsForAir reports whether a version only needs its turn to be sent, which neither a repeat nor another peer would hasten.
 func (pl *Placer) WaitsForAir(p *Placement) bool {
-	if !p.engaged || !p.working || !pl.Host.Pulled(p.Staged.Key()) {
+	if !p.engaged || !p.working || !pl.Host.Pulled(p.stagedKey) {
 		return false
 	} else if p.Motive == ForWrite {
 		peer := pl.Peer(p.peer)
@@ -331,7 +332,7 @@ func (pl *Placer) request(p *Placement) []byte {
 		pl.shelf.standFast(p.body) // its taker will give way on the word of this device
 		pl.shelf.tellFellows(&w, p.body, p.peer)
 	} else if p.head != nil {
-		w.Fixed(uint64(p.Staged.Key()), 8)
+		w.Fixed(uint64(p.stagedKey), 8)
 		w.Raw(p.head)
 	}
 	return w
@@ -427,10 +428,10 @@ func (pl *Placer) hearWorking(p *Placement) {
 	p.retries = patientRetries
 	// A lost receipt holds up a write's answer, or the next holder of a version that is short of two.
 	brisk := (p.Motive == ForWrite || p.need.Short) && pl.Now <= p.Began+retriesPerAge*calmRetry
-	if !brisk && (p.Motive == ForWrite || !pl.Host.Pulled(p.Staged.Key())) {
+	if !brisk && (p.Motive == ForWrite || !pl.Host.Pulled(p.stagedKey)) {
 		p.sendAt = pl.patientBeat.After(pl.Now, patientRetry, pl.Rand)
 	}
-	if pl.Host.Pulled(p.Staged.Key()) {
+	if pl.Host.Pulled(p.stagedKey) {
 		p.pulledAt = pl.Now
 	} else if p.Motive != ForWrite && pl.Now > p.pulledAt+unpulledFor {
 		if _, another := pl.choose(p, pl.Host.Peers(), Without(p.tried, p.peer)...); another || !p.isRepair() { // or it would only shun the one card that there is

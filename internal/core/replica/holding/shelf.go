@@ -170,6 +170,12 @@ func (s *Shelf) Find(id VersionID) (b store.Body) {
 	return s.weighed(b)
 }
 
+// afresh is Find for a body that was here.
+func (s *Shelf) afresh(was store.Body) store.Body {
+	b, _ := s.Store.Body(was.Index, was.Version)
+	return s.weighed(b)
+}
+
 // Read returns a body, or nil if it is gone or damaged.
 func (s *Shelf) Read(b store.Body) *item.Sealed {
 	sealed, err := s.Store.Get(b.Index, b.Version)

@@ -175,7 +175,7 @@ func (s *spread) begin(jobs []job) {
 // reconsider gives the placements under way their present pace, and ends the thirds that are needless or get no air.
 func (s *spread) reconsider(channel Channel) {
 	for _, p := range s.underWay {
-		if b := s.shelf.Find(s.idOf(p.body)); s.shelf.Bound(b) && p.need.Abroad && s.need(b).Pace <= aim.Fair {
+		if b := s.shelf.afresh(p.body); s.shelf.Bound(b) && p.need.Abroad && s.need(b).Pace <= aim.Fair {
 			p.need = s.needAbroad(b)
 		} else if p.need.Abroad { // there is something more pressing
 			p.need = aim.Need{}
@@ -295,7 +295,7 @@ func (s *spread) shareOfLink(p *Placement) (share float64) {
 // waits for a card, or for the repeat of a lost frame. Dozens share each frame, so a few such losses would hold up all the rest.
 func (s *spread) needsNoAir(p *Placement) bool {
 	sent := p.working && p.need.Pace == aim.Due && p.Size <= wire.MaxMessageBytes
-	return (sent || s.Now >= p.Began+askLapse) && !s.Host.Pulled(p.Staged.Key())
+	return (sent || s.Now >= p.Began+askLapse) && !s.Host.Pulled(p.stagedKey)
 }
 
 // take begins a step, if it has a place and some peer will do.
@@ -435,7 +435,7 @@ func (s *spread) start(b store.Body, p *Placement) {
 
 func (s *spread) step() {
 	for _, p := range s.underWay {
-		if b := s.shelf.Find(s.idOf(p.body)); !s.stillCallsFor(p, b) {
+		if b := s.shelf.afresh(p.body); !s.stillCallsFor(p, b) {
 			s.end(p)
 		} else if !s.placer.Advance(p) {
 			s.giveUp(p)
@@ -456,7 +456,7 @@ func (s *spread) stillCallsFor(p *Placement, b store.Body) bool {
 
 func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
 	s.placed++
-	if b := s.shelf.Find(s.idOf(p.body)); p.Motive == forThird || p.need.Step == aim.Third && b.Partner != 0 {
+	if b := s.shelf.afresh(p.body); p.Motive == forThird || p.need.Step == aim.Third && b.Partner != 0 {
 		if s.shelf.Bound(b) {
 			s.noteHolder(b, by, p.countedOn)
 		}
@@ -490,7 +490,7 @@ func (s *spread) payFor(p *Placement) {
 // endNeedless ends an item's repairs whose bodies have been given a partner meanwhile.
 func (s *spread) endNeedless(i store.Index) {
 	for _, p := range s.underWay {
-		if p.body.Index == i && p.suits == nil && s.shelf.Find(s.idOf(p.body)).Partner != p.body.Partner {
+		if p.body.Index == i && p.suits == nil && s.shelf.afresh(p.body).Partner != p.body.Partner {
 			s.end(p)
 		}
 	}
@@ -499,7 +499,7 @@ func (s *spread) endNeedless(i store.Index) {
 // endAll makes way for a write, which may spare the repairs.
 func (s *spread) endAll(key item.Key) {
 	for _, p := range s.underWay {
-		if p.Staged.Key() == key {
+		if p.stagedKey == key {
 			s.end(p)
 		}
 	}
