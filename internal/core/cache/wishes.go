@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/cairn/internal/core/transport/transfer"
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -81,6 +82,9 @@ func (c *Cache) Declined(i store.Index) { c.declined.Put(int(i), true) }
 
 // Wishes lists the items that are most worth fetching, best first.
 func (c *Cache) Wishes() []store.Index { return c.wishes }
+
+// WishSet has the same items. The caller must not change it.
+func (c *Cache) WishSet() sparse.Set { return c.wished }
 
 // Wished reports whether an item is among the Wishes.
 func (c *Cache) Wished(i store.Index) bool { return c.wished.Has(int(i)) }

@@ -16,6 +16,7 @@ import (
 	"example.com/cairn/internal/core/transport/air"
 	"example.com/cairn/internal/core/transport/transfer"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -33,8 +34,8 @@ type Host interface {
 	Worth(i store.Index) Worth
 	// WorthElsewhere guesses what an item is worth to a neighbour that has not asked for it, and how its cache would rank it.
 	WorthElsewhere(i store.Index, member bool) (reads, rank float32)
-	// Wishes lists the items that are most worth fetching ahead of any read.
-	Wishes() []store.Index
+	// Wishes has the items that are most worth fetching ahead of any read.
+	Wishes() sparse.Set
 	// Wished reports whether an item is among them.
 	Wished(i store.Index) bool
 	// GroupOf names a device's group.

@@ -73,13 +73,14 @@ func (x *Exchange) List(now time.Duration) {
 	} else if price > 0 {
 		least = int(price) - priceMargin
 	}
-	for _, i := range x.Host.Wishes() {
-		if x.table.find(i) == nil {
+	wishes := x.Host.Wishes()
+	for n := range wishes.All { // in the catalog's order, which is that of the neighbours' inventories and all other tables
+		if i := store.Index(n); x.table.find(i) == nil {
 			x.consider(now, x.table.blank(i), least)
 		}
 	}
 	for _, e := range x.table.entries {
-		if e.onAir == 0 && (e.pursued || e.hunger.starving(now) || now < e.told.until || x.Host.Wished(e.index) || e.needsHelp(now) || now < e.airedAt+spreadFor && x.halfHere(e.index)) {
+		if e.onAir == 0 && (e.pursued || e.hunger.starving(now) || now < e.told.until || wishes.Has(int(e.index)) || e.needsHelp(now) || now < e.airedAt+spreadFor && x.halfHere(e.index)) {
 			x.consider(now, e, least)
 		}
 	}
