@@ -30,7 +30,7 @@ func Make(old, new []byte) []byte {
 		suffix++
 	}
 	form, middle := byte(middlePlain), new[prefix:len(new)-suffix]
-	if packed := pack(middle, old[prefix:len(old)-suffix]); packed != nil {
+	if packed := compress(middle, old[prefix:len(old)-suffix]); packed != nil {
 		form, middle = middlePacked, packed
 	}
 	var patch wire.Writer
@@ -55,7 +55,7 @@ func Apply(old, patch []byte) ([]byte, error) {
 	}
 	if form == middlePacked {
 		var err error
-		if middle, err = unpack(middle, old[prefix:len(old)-suffix], room); err != nil {
+		if middle, err = decompress(middle, old[prefix:len(old)-suffix], room); err != nil {
 			return nil, err
 		}
 	}
