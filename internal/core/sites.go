@@ -34,7 +34,7 @@ const (
 // abroad is the node's side of the items whose news does not come to its site unasked.
 type abroad struct {
 	*sites.Sites
-	unsettled []store.Index // held, or just deleted, and without an answer
+	unsettled []store.Index // held or deleted, and without an answer
 	among     sparse.Set    // the same
 	withheld  sparse.Set    // when they were last looked at. A better age must not have one served before that is reported
 	followAt  time.Duration
@@ -57,16 +57,10 @@ func (n *Node) isYoung(i store.Index, age time.Duration) bool {
 	return n.store.Guess(i) == store.Measured && n.now <= e.SavedAt-n.store.Blur(i, e.Version)+age
 }
 
-// staysUnsettled is true of a retired copy too, since a deletion must erase that.
-// A deletion is left to be asked about when it is read, once it has been reported as withheld.
+// staysUnsettled is true of a retired copy too, since a deletion must erase that, and of a deletion, which is served like a copy.
 func (n *Node) staysUnsettled(i store.Index) bool {
-	if !n.sites.Unanswered(i) {
-		return false
-	} else if n.store.Entry(i).Deleted {
-		return n.isYoung(i, vouchedFor)
-	}
 	_, holds := n.store.Held(i)
-	return holds
+	return (holds || n.store.Entry(i).Deleted) && n.sites.Unanswered(i)
 }
 
 func (n *Node) watchAbroad(touched []store.Index) {
@@ -96,7 +90,7 @@ func (n *Node) tickSites() {
 		if !stays || n.isYoung(i, vouchedFor+pausedAfter) {
 			n.holdings.touch(i)
 		}
-		if a.among.Put(int(i), stays); stays && !n.store.Entry(i).Deleted {
+		if a.among.Put(int(i), stays); stays {
 			a.Ask(n.now, n.store.Owner(i), n.store.Entry(i).Key, false)
 		}
 		return !stays
