@@ -59,7 +59,7 @@ func (n *Node) memoryRisks() []string {
 func (n *Node) answerWrites() (wake time.Duration) {
 	wake = wire.Never
 	for _, result := range n.keeper.Writer.Results() {
-		result.Joining = result.Outcome == writing.Saved && !n.news.Level()
+		result = n.markJoining(result)
 		if at := slices.IndexFunc(n.memoryWrites, func(w memoryWrite) bool { return w.id == result.ID }); at >= 0 {
 			w := &n.memoryWrites[at]
 			if w.result, wake = result, n.now; w.idempotencyKey != "" && len(custodyHost{n}.Peers()) > 1 {

@@ -39,7 +39,12 @@ func (n *Node) Accept(clock Clock, r WriteRequest) (order.Ticket, WriteResult) {
 	if result.Outcome == writing.Saved && n.lacksSecondDisk(n.ownKey(r.Name)) {
 		result = onOneDisk
 	}
-	return ticket, result
+	return ticket, n.markJoining(result)
+}
+
+func (n *Node) markJoining(result WriteResult) WriteResult {
+	result.Joining = result.Outcome == writing.Saved && !n.news.Level()
+	return result
 }
 
 // Queue has a write that is in the outbox saved when it can be. It ends in one WriteResult with this id.
