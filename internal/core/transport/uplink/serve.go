@@ -281,7 +281,9 @@ func (u *Uplinks) sendPiece(l *link, d *draft, q *request) {
 	rs := &l.requests
 	if q.data == nil {
 		if q.data = u.Transfers.Encode(u.now, q.Ref, q.base); q.data == nil { // it has turned out to be damaged
-			rs.remove(q.Ref)
+			if q.absent, q.seeking = true, false; q.class == Written { // any other is sought, as if it had never been here
+				rs.remove(q.Ref)
+			}
 			return
 		}
 		if sum := crc32.ChecksumIEEE(q.data); sum != q.sum || q.offset >= len(q.data) {
