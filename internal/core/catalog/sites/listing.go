@@ -60,7 +60,8 @@ const (
 
 // listing is what a device has asked one feed about a selection.
 type listing struct {
-	firstAt, lastAt time.Duration // that it was wanted, without a long pause
+	subject
+	firstAt, lastAt time.Duration // that it was wanted, since it was last whole
 	wholeAt         time.Duration // when the answer came that the catalog last matched
 }
 
@@ -89,19 +90,19 @@ func (s *Sites) reach(now time.Duration, f *feed, about subject, fits bool) Reac
 	if !fits || !known && len(f.listings) >= maxUnlisted {
 		return Unreached
 	} else if !known {
-		l = listing{firstAt: now, wholeAt: longAgo}
+		l = &listing{subject: about, firstAt: now, wholeAt: longAgo}
+		f.listings[about.key] = l
+	} else if l.lastAt < l.wholeAt+wholeFor {
+		l.firstAt = now
 	}
 	a, answered := f.answers[about.key]
 	answered = answered && now < a.at+wholeFor
-	if answered && a.at > l.wholeAt && a.version >= leastSum && a.version == s.sum(f.site, about, func(store.Index) {}) {
-		l.wholeAt = a.at
-	}
+	s.match(now, f, l)
 	settled := answered && (a.at == l.wholeAt || a.version == tooMany) && now < a.at+wholeFor/2
 	if _, fresh := s.answerTo(now, f, about); !settled && !fresh {
 		f.put(now, about, now)
 	}
-	l.lastAt = now
-	switch f.listings[about.key] = l; {
+	switch l.lastAt = now; {
 	case now < l.wholeAt+wholeFor:
 		return Whole
 	case answered && a.version == tooMany:
@@ -110,6 +111,14 @@ func (s *Sites) reach(now time.Duration, f *feed, about subject, fits bool) Reac
 		return Asking
 	}
 	return Unreached
+}
+
+// match holds a recent answer against the catalog. That is done when it comes and at each tick, since the next edit may soon follow its notices.
+func (s *Sites) match(now time.Duration, f *feed, l *listing) {
+	a := f.answers[l.key]
+	if a.at > l.wholeAt && now < a.at+wholeFor/2 && a.version >= leastSum && a.version == s.sum(f.site, l.subject, func(store.Index) {}) {
+		l.wholeAt = a.at
+	}
 }
 
 // sum yields the selected items that are not at home at a site, and returns the sum of those that exist.

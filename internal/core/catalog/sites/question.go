@@ -112,7 +112,10 @@ func (f *feed) put(now time.Duration, about subject, due time.Duration) *questio
 
 func (s *Sites) sweep(now time.Duration, f *feed) {
 	f.open = slices.DeleteFunc(f.open, func(q *question) bool { return now > q.until })
-	maps.DeleteFunc(f.listings, func(_ item.Key, l listing) bool { return now > l.lastAt+keptFor })
+	maps.DeleteFunc(f.listings, func(_ item.Key, l *listing) bool { return now > l.lastAt+keptFor })
+	for _, l := range f.listings {
+		s.match(now, f, l)
+	}
 	if now > f.sweptAt+keptFor {
 		f.sweptAt = now
 		maps.DeleteFunc(f.answers, func(key item.Key, a answer) bool {
@@ -203,7 +206,9 @@ func (s *Sites) hearAnswer(now time.Duration, f *feed, key item.Key, version ite
 			s.reply(asker, owed{f.id, key, version})
 		}
 	}
-	if version != was.version || version == 0 {
+	if l := f.listings[key]; l != nil {
+		s.match(now, f, l)
+	} else if version != was.version || version == 0 {
 		s.Host.Answered(key)
 	}
 }

@@ -77,7 +77,7 @@ type feed struct {
 	way      Peer // the next hop, once there is one
 	worth    int64
 	answers  map[item.Key]answer
-	listings map[item.Key]listing
+	listings map[item.Key]*listing
 	sweptAt  time.Duration
 	open     []*question
 }
@@ -153,7 +153,7 @@ func (s *Sites) begin(now time.Duration, v word) *feed {
 		return nil
 	}
 	if f == nil {
-		f = &feed{source: v.source, id: v.id(), answers: map[item.Key]answer{}, listings: map[item.Key]listing{}}
+		f = &feed{source: v.source, id: v.id(), answers: map[item.Key]answer{}, listings: map[item.Key]*listing{}}
 	}
 	if len(s.feeds) == maxFeeds {
 		s.lapse(slices.MinFunc(s.feeds, func(a, b *feed) int { return cmp.Compare(a.roseAt, b.roseAt) }))
