@@ -108,6 +108,12 @@ func TestAProofEndsWithTheIslandThatGaveIt(t *testing.T) {
 		return min(from, to) != island || max(from, to) != 2 || kind == wire.Notices
 	}
 	a.within(10*time.Second, "the walker has nothing new", func() bool { return walker.order.copied })
+	island = -1
+	a.runFor(3 * time.Minute) // so that its claims on the first have lapsed
 	island = 1
-	a.within(time.Minute, "the second island is in doubt", a.devices[1].InDoubt)
+	for range 4 {
+		if a.runFor(time.Minute - time.Second); !a.devices[1].InDoubt() {
+			t.Fatalf("at %v the second island is in no doubt", a.now)
+		}
+	}
 }
