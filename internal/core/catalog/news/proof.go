@@ -24,10 +24,12 @@ const (
 	maxListed                  = 255
 	// A list is broken off once fewer than half of its sheets have had a verdict, but for the last sheetsOnTrust.
 	sheetsOnTrust = 64
-	maxVerdicts   = 8192
+	// The last fewSheets are listed with no question, which would be two more frames to lose.
+	fewSheets   = 3
+	maxVerdicts = 8192
 
-	// The stream waits for the proof no longer than this.
-	proofFirstFor = 30 * time.Second
+	// The stream waits for the proofs of a crew no longer than this.
+	proofFirstFor = 35 * time.Second
 	// An awaited version that no block has confirmed is listed after listAfter. After unconfirmedFor the state no longer says that it is copied.
 	listAfter, unconfirmedFor = 4 * time.Second, 12 * time.Second
 	// If the other side lacks more than this, the two are merging, and there is nothing to prove.
@@ -56,6 +58,7 @@ type proof struct {
 	sent, openThen int     // since that list began, and when
 	later          sheet   // of awaited versions
 	laterAt        time.Duration
+	othersUntil    time.Duration // so long a mate is taken to be at its proof
 	listedAt       time.Duration
 }
 
@@ -73,7 +76,7 @@ type sheet struct {
 func (p *proof) active() bool { return p.unconfirmed != nil }
 
 func (p *proof) goesFirst(now time.Duration) bool {
-	return len(p.open) > 0 && now < p.beganAt+proofFirstFor
+	return (len(p.open) > 0 || now < p.othersUntil) && now < p.beganAt+proofFirstFor
 }
 
 func (p *proof) isOpen(sum uint64) bool {
@@ -248,7 +251,11 @@ func (n *News) stepProof(now time.Duration, frames int) time.Duration {
 	if len(p.listing) > 0 || now < p.due {
 		return max(p.due, now+n.hop())
 	}
-	if p.peer, p.due = n.bestFeeder(now, true), now+wire.Between(n.Rand, n.patience()/2, 3*n.patience()/2); p.peer != 0 {
+	if p.peer, p.due = n.bestFeeder(now, true), now+wire.Between(n.Rand, n.patience()/2, 3*n.patience()/2); p.peer != 0 && len(p.open) <= fewSheets {
+		for _, s := range p.open {
+			n.sendSheet(p.peer, s, shortKey)
+		}
+	} else if p.peer != 0 {
 		w := n.beginPages(opSums)
 		w.Fixed(uint64(p.peer), 4)
 		w.Fixed(p.whole, 8)
@@ -285,7 +292,7 @@ func (n *News) listAwaited(now time.Duration) time.Duration {
 
 // yieldProof follows a frame of another's proof, whose verdicts may do for this device too. Who is heard best goes on first.
 func (n *News) yieldProof(now time.Duration, to item.DeviceID) {
-	if p := &n.pages.proof; len(p.open) > 0 && now >= p.listedAt+n.patience() {
+	if p := &n.pages.proof; len(p.open) > fewSheets && now >= p.listedAt+n.patience() {
 		p.due = max(p.due, now+time.Duration((1+3*(1-n.Links.Quality(to))+n.Rand.Float64())*float64(n.patience())))
 	}
 }

@@ -41,6 +41,7 @@ func (n *News) standing() uint64 {
 
 func (n *News) hearSums(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	v, to := &n.pages.verdicts, item.DeviceID(r.Fixed(4))
+	n.pages.proof.othersUntil = now + 2*n.patience()
 	var sums []uint64
 	for r.Len() >= 8 {
 		sums = append(sums, r.Fixed(8))
@@ -72,7 +73,7 @@ func (n *News) hearSheet(now time.Duration, from item.DeviceID, r *wire.Reader) 
 			n.yieldProof(now, to)
 		}
 		n.noteBacklog(now, false)
-		n.pages.fill.aliveAt = now
+		n.pages.fill.aliveAt, n.pages.proof.othersUntil = now, now+2*n.patience()
 	}
 	if keyBytes != shortKey && (keyBytes != fullKey || to != n.self) || n.standing() == 0 {
 		return
