@@ -102,10 +102,11 @@ func TestNoDeviceIsCopiedOnTheWordOfOneThatHasNoMore(t *testing.T) {
 func TestAProofEndsWithTheIslandThatGaveIt(t *testing.T) {
 	old, current := shift()
 	edit := listing(3, 7000)
-	a := newAir(t, 1, append(slices.Clone(current), edit), current, append(old, edit))
+	a := newAir(t, 1, append(slices.Clone(current), edit), current, append(old, edit), current)
 	island, walker := 0, a.devices[2]
 	a.lostOps, a.blocked = []byte{opPiece}, func(from, to int, kind wire.Kind) bool {
-		return min(from, to) != island || max(from, to) != 2 || kind == wire.Notices
+		pair := [2]int{min(from, to), max(from, to)}
+		return pair != [2]int{island, 2} && pair != [2]int{1, 3} || kind == wire.Notices
 	}
 	a.within(10*time.Second, "the walker has nothing new", func() bool { return walker.order.copied })
 	island = -1
