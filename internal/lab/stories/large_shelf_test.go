@@ -9,10 +9,11 @@ const shelvedNotes = 2500
 
 func (s story) reviewed(device int) int { return int(s.Status(device).Counters["bodies_reviewed"]) }
 
-// awaitSweep returns just after a device has looked at all its notes.
-func (s story) awaitSweep(device int) {
+// awaitSweep returns just after one review has looked at all the notes.
+func (s story) awaitSweep(device int, limit time.Duration) {
+	s.T.Helper()
 	last := s.reviewed(device)
-	s.Within(11*time.Second, "it has looked at all its notes", func() bool {
+	s.Within(limit, "it has looked at all its notes", func() bool {
 		was := last
 		last = s.reviewed(device)
 		return last-was >= shelvedNotes
@@ -22,15 +23,15 @@ func (s story) awaitSweep(device int) {
 // Bug 1620.
 func TestALargeShelfIsLookedOverSeldomButAtOnceWhenAHolderGoes(t *testing.T) {
 	t.Parallel()
-	s := beginUnder(t, "lru", addNotes(crew(3), shelvedNotes, 100)) // so that no third is made on idle air
+	s := begin(t, addNotes(crew(2), shelvedNotes, 100))
 	s.RunFor(30 * time.Second)
 	before := s.reviewed(owner)
-	if s.RunFor(time.Minute); s.reviewed(owner)-before > 20*shelvedNotes { // six sweeps, and a fifth of them each second as top-ups
+	if s.RunFor(time.Minute); s.reviewed(owner)-before > 7*shelvedNotes {
 		t.Errorf("in an idle minute, each note was looked at %d times", (s.reviewed(owner)-before)/shelvedNotes)
 	}
-	s.awaitSweep(owner)
+	s.awaitSweep(owner, 11*time.Second)
 	s.warn(10*time.Minute, owner)
-	s.Within(4*time.Second, "the low owner has found further holders", func() bool { return s.Status(owner).Counters["thirds_made"] > 0 })
+	s.awaitSweep(owner, 2*time.Second)
 	s.End()
 }
 
