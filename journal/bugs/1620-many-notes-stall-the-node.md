@@ -1,0 +1,19 @@
+# 1620. Many notes keep a node busy
+
+**Partly fixed.** The stalls are mostly gone, but the node is still far above the 5% of a core that its reproduction asks for. **Found** with four real processes that hold 80,000 notes.
+
+**Cause.** Each second, the holders' review went through every pin about ten times, under the node's lock. Each change listed and sorted all pins anew, and each request for a third added up all bodies.
+
+**Fix.** With over 2,000 pins, a review looks only at those that have changed or are not safe, and at 512 top-ups in turn. It looks at all when word of a holder changes, and every 10 to 60 s. The list is patched, and the store keeps the sum. See [the journal](../cpu.md#the-review-of-a-large-shelf).
+
+| One run each, at a load of 89 and 56 on 32 cores | Before | After |
+| --- | --- | --- |
+| The review, of a core | 17% | 4.5% |
+| A read of an own note: median; 99 in 100 | 15 ms; 2,209 ms | 4 ms; 75 ms |
+| A write: median | 5.4 s | 0.3 s |
+| The whole node in seconds 30 to 50, of a core | 30% | 41% |
+
+**What remains.** The node is not idle in those seconds. Moving the lab's 40,000 loose files into bundles took a third of its time in the later run, and a tenth in the earlier.
+In its fifth minute it still fetches 70 copies a second, and takes 19% of a core. Of that, collecting garbage is 27%, the review 15, checking signatures 11, `firmThirds` 5, and packing bodies anew to send them 5.
+
+**Tests.** `TestALargeShelfIsLookedOverSeldomButAtOnceWhenAHolderGoes`, `TestEveryVersionOfALargeShelfIsToppedUp`.
