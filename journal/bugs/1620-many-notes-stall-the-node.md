@@ -13,6 +13,8 @@
 | A write: median | 5.4 s | 0.3 s |
 | The whole node in seconds 30 to 50, of a core | 30% | 41% |
 
+A later run, in its tenth minute and at a load of 127, gave 3 and 230 ms, 0.8 s and 27%.
+
 **What remains.** The node is not idle in those seconds. Moving the lab's 40,000 loose files into bundles took a third of its time in the later run, and a tenth in the earlier.
 In its fifth minute it still fetches 70 copies a second, and takes 19% of a core. Of that, collecting garbage is 27%, the review 15, checking signatures 11, `firmThirds` 5, and packing bodies anew to send them 5.
 
