@@ -1,6 +1,6 @@
 # 1322. An old copy was served for good beside a holder that hears only others
 
-**Fixed**, by [the last rule](#the-rule-that-ended-it). **Found** by a model reading the journal (R2.6), and shown in the simulator.
+**Fixed**, by [claims](#claims). **Found** by a model reading the journal (R2.6), and shown in the simulator.
 
 **Cause.** A neighbour that cannot be asked cast doubt only on its own items. For the rest we relied on [its recital](50-deaf-holder.md), which only a device that hears nobody makes.
 
@@ -53,7 +53,7 @@ That costs 6 bytes in each beacon of the island meanwhile, and frames are of for
 **Left.** The story of two neighbours fails on 2 seeds of 300, and did on 2 of 150 before. On seed 43 the next hearer's link takes 12 s to become steady, so the 40 s begin anew. On seed 33 it gets no tally for 20 s, so the alarm lapses for a moment.
 We tried taking older word, and keeping up a standing alarm without a tally. That mended seed 33, but 3 of 1,200 stories still failed, seed 43 among them, so it was not kept. `TestALouderRadioThatIsHeardBadlyAtATurnLeavesNoOldCopyServed` is marked.
 
-## The rule that ended it
+## Holding the gap
 
 Every fix above tried to carry one clock from hearer to hearer, and each lost it somewhere. Now nothing is carried. **Whoever has heard such a radio for 10 s, and finds neither itself nor a neighbour in its filter, keeps its gap for a minute after its last frame**, unless the news comes.
 The gap casts doubt at 40 s as any does, whether or not the radio is still heard. So one hearer's doubt lasts 20 s into the next one's. `news/one_way_clock.go` and its field in the state are gone.
@@ -74,3 +74,16 @@ The gap casts doubt at 40 s as any does, whether or not the radio is still heard
 **Not covered.** A radio that no single device hears steadily for 10 s. One that hears some neighbour but cannot be heard by it is doubted only after 40 s at one hearer, as before.
 
 **In a jam** the rule of 10 s is off, as the clocks that it replaced were. With it, beacons and news took 33.5 s of the 40 in `TestAJamEndsWithItsLoad`, whose limit is 30. Without the whole fix they took 24.7 s, and with this exception 26.0, in one run each. So a radio that is heard by turns in a jam is not covered either.
+
+## Claims
+
+Holding the gap left three holes: turns of under 10 s, a jam, and a radio that hears a mate of its hearer. [Claims](../claims.md) replace it, and have none of those exceptions.
+One state of a neighbour that stands close or is heard steadily, and says that it does not hear this device, begins a spell. At 20 s that is a claim on the neighbour, which the whole island keeps. **Whoever hears the neighbour next renews that claim, so the clock belongs to no hearer.**
+The earlier clocks were lost when the next hearer's link was not yet steady, or had brought no tally. A renewal needs neither.
+
+It casts doubt only if it is renewed at an age of 40 s, so a radio that passes by for 20 s no longer costs 30 s of refusals.
+
+**Tests.** `TestALouderRadioThatNobodyHearsForLongLeavesNoOldCopyServed` has 16 hearers for 6 s each. It and all other stories of this bug passed on 20 seeds of 20. `TestARadioThatIsHeardByTurnsInAJamCastsDoubt` and `TestARadioThatOnlyPassesByCastsNoDoubt` failed before.
+The third hole has no test of its own: the one that we wrote passed before too.
+
+**What no rule here covers.** A radio that no hearer ever finds close or steady makes no claim, as any link that is too poor to join an island. Nor does one that nobody hears for 24 s in a row keep its claims.

@@ -1,6 +1,6 @@
 # 1463. A link that is slower than the news stops reads of all owners
 
-**Open; one fix failed.** **Found** by a model reading the manual (R3.6), and shown in the simulator.
+**Fixed** by [claims](../claims.md), but for a link that has yet to compare catalogs. **Found** by a model reading the manual (R3.6), and shown in the simulator.
 
 **Showed** when one device saved six long names a second beside a link of 9,600 bit/s. The other site then refused a current note of another owner as `catching-up`.
 
@@ -14,6 +14,8 @@ A notice that arrives 40 s late also casts doubt, on all owners unless an alarm 
 | Give first versions no deadline | A wiped owner's edit looks like a first version, and outdates copies |
 | Drop a link that cannot keep up | The sites would serve old versions beside a path that works |
 
+**Fix.** Each standing names the owners in its backlog, and the claims on the far end keep to those. A late notice casts no doubt by itself any more, since a claim now stays on each device until that has the news.
+
 **No fix** while the link has yet to compare catalogs, as at an empty base or a joining site. Neither end then knows whose news is lacking: it has heard the same whether or not the note has an edit.
 
-**Test.** `TestALinkThatOneWriterOverrunsSparesTheItemsOfOthersUntilTheyAreEdited` is marked.
+**Test.** `TestALinkThatOneWriterOverrunsSparesTheItemsOfOthersUntilTheyAreEdited` has lost its mark.

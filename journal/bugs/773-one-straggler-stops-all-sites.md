@@ -1,6 +1,6 @@
 # 773. With many writes, one straggler puts all linked sites in doubt
 
-**Open**, but fixed for single edits whose tallies cross. [The third step](#tallies-in-a-busy-flood) has what is left. Found by [3,200 real processes](../region.md), which refused 41% of reads as `catching-up`, at all five sites at once. The simulator does the same from its second minute.
+**Fixed** in its stories by [claims](../claims.md), which has the figures and what is left. Found by [3,200 real processes](../region.md), which refused 41% of reads as `catching-up`, at all five sites at once. The simulator does the same from its second minute.
 
 **First guess.** A digest reaches 960 changes, which is 32 s of `region`'s writes and 11 s at its peak. A crew that has been away from a van for longer, and has written anything, cannot be shown to have nothing more until it has caught up.
 If that takes 40 s, its richer neighbours raise the alarm, and so does everybody who hears its state quoted. Tallies would narrow it, but are off in a busy flood. The alarm crosses every link. Among 200 crews there seems to be such a straggler nearly always.
@@ -175,7 +175,7 @@ None broke a promise. Each change draws the run anew, and a run has few alarms, 
 
 **Left.** If news of over half of the lots is stuck, or no tally crosses either, all owners are in doubt at all sites. Nothing was played at 3,200 devices.
 
-**Test.** `TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites` failed before, and passes on 60 seeds. Its case without tallies is marked.
+**Test.** `TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites` failed before, and passes on 60 seeds. Its case without tallies passes since [claims](../claims.md) and heads.
 
 ## What is left, traced
 

@@ -1,5 +1,5 @@
-// Package newsmodel is an executable model of news and doubt by owner, which the product does not have yet.
-// journal/news-by-owner.md gives the reasons for its rules, and the plan for building them.
+// Package newsmodel is an executable model of news and doubt by owner, from which the product's rules were derived.
+// journal/news-by-owner.md gives the reasons for its rules, and journal/claims.md says where the product's differ.
 //
 // A device merges versions, and keeps claims. A claim says that some catalog has been in the island since a time,
 // and in which owners this one may still lack something of it. Claims are small, and cross where news is stuck.

@@ -11,7 +11,6 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/model/wire"
-	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
@@ -105,7 +104,7 @@ func TestStragglerAtOneSiteStopsNoReadsAtAnother(t *testing.T) {
 	}
 }
 
-// Bug 773. Tallies confine this doubt to a 32nd of the owners.
+// Bug 773. Claims confine this doubt to the owner whose news is stuck.
 func TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
@@ -132,13 +131,9 @@ func TestNewsThatIsStuckAtOneSiteSparesAnothersItemsAmidManyWrites(t *testing.T)
 			s.RunFor(time.Minute)
 			metAt := s.Now()
 			s.walk(siteAt(1), eastMate)
-			var judge testing.TB = t
-			if name == untallied {
-				judge = knownbug.Expect(t, 773, `ended catching-up after ([45]\d|1m)[\d.]*s$`)
-			}
 			readOwnItem := func() {
 				if read := s.Await(s.Read(colleague, colleague, westMap)); !read.Served() {
-					judge.Errorf("the other site's read of its own item ended %v after %v", read.Outcome, s.Now()-metAt)
+					t.Errorf("the other site's read of its own item ended %v after %v", read.Outcome, s.Now()-metAt)
 				}
 			}
 			for end := s.Now() + time.Minute; s.Now() < end; s.RunFor(time.Second) {
