@@ -184,6 +184,7 @@ func (n *Node) assemble() error {
 	n.view = &policy.View{
 		Now: n.now, Self: n.self, BudgetBytes: c.BudgetBytes - scratch, BitsPerSecond: c.BitsPerSecond, Plain: c.Plain,
 		Catalog: n.store, Demand: n.demand, Links: n.links, Members: []item.DeviceID{n.self},
+		Inventory: func(id item.DeviceID) policy.Holdings { return n.inventory.Of(id) },
 	}
 	chosen, err := policy.New(c.Policy, n.view)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/testing/longtest"
 )
 
 // askLibrary asks as the API does, about a selection that has nothing to do with it.
@@ -44,4 +45,31 @@ func TestACrewsShareOfTheIncidentCountsOnlyMembersThatAnswer(t *testing.T) {
 	if check("with silent members", members[:1]); alone >= together || together == len(items) {
 		t.Errorf("the story shows nothing: %d alone, and %d together", alone, together)
 	}
+}
+
+func TestACrewWithFullCachesCompletesItsLibraryAndKeepsIt(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	away := mobility.Point{X: 2000}
+	sc := crew(0)
+	sc.CopyBudgetBytes = 2_200_000 // a little over half of the items
+	members, office, couriers := addCrew(sc, 4, camp), addCrew(sc, 2, mobility.Point{X: 30}), addCrew(sc, 2, away)
+	read := append(addItems(sc, office[0], "notes/", 100, 10_000), addItems(sc, office[1], "notes/", 100, 10_000)...)
+	unread := append(addItems(sc, couriers[0], "plans/", 40, 10_000), addItems(sc, couriers[1], "plans/", 40, 10_000)...)
+	s := begin(t, sc)
+	s.readOften(4, read, members...)
+	s.walk(mobility.Point{X: -2000}, office...)
+	s.readOften(4, read, members...)
+	if lacked := s.lacking(members, unread); lacked != len(unread) {
+		t.Fatalf("it lacks only %d before the couriers come", lacked)
+	}
+	for range 3 { // too briefly to be of its group
+		s.walk(mobility.Point{X: 40}, couriers...)
+		s.readOften(1, read, members...)
+		s.walk(away, couriers...)
+		s.readOften(2, read, members...)
+	}
+	s.expectLibraries(members)
+	s.readOften(15, read, members...)
+	s.expectLibraries(members)
 }

@@ -86,8 +86,8 @@ func (m *Model) reweigh() {
 	}
 }
 
-// readRate returns this device's reads a second. One that has only just started is taken to read as its members do.
-func (m *Model) readRate() float32 {
+// ReadRate returns this device's reads a second. One that has only just started is taken to read as its members do.
+func (m *Model) ReadRate() float32 {
 	const assumedSeconds = 10
 	if m.resting {
 		return restingReadRate
@@ -108,7 +108,7 @@ func (m *Model) refresh(seconds float64) {
 	b.whole.decay(&keep)
 	m.reweigh()
 
-	rate, ahead := m.readRate(), m.course.share()
+	rate, ahead := m.ReadRate(), m.course.share()
 	var gain [predictors]float32
 	for k := range gain {
 		gain[k] = rate * (1 - ahead) * b.weight[k] * b.scale[k]

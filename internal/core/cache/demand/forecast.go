@@ -28,5 +28,5 @@ func (m *Model) weighForecast() {
 			sum += m.popularity(new(m.entry(i)))
 		}
 	}
-	m.perExpected = forecastShare * max(m.readRate(), leastReadRate) / max(sum, PriorReads)
+	m.perExpected = forecastShare * max(m.ReadRate(), leastReadRate) / max(sum, PriorReads)
 }

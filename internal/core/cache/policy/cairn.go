@@ -21,8 +21,8 @@ const (
 	farHorizon = 190
 	// nearHorizon is the same from a member, who will still be there when the air is quieter.
 	nearHorizon = 120
-	// unreadRate is the reads a second that any item is credited with, so that idle air fills free room.
-	unreadRate = 5e-8
+	// unreadRate is the reads a second that any item is credited with, so that idle air fills free room. One that is new and near gets mostAppeal times that.
+	unreadRate, mostAppeal = 5e-8, 16
 	// missHorizon is how many seconds of the misses in earshot a first copy is credited with.
 	missHorizon = 170
 )
@@ -39,7 +39,7 @@ func (cairn) Provident() {}
 // rate credits an item that nobody reads with a little, and more if it is new or about a place nearby.
 func (c cairn) rate(i store.Index) float32 {
 	rate := c.Demand.LongRate(int(i))
-	if rate > 16*unreadRate {
+	if rate > mostAppeal*unreadRate {
 		return rate
 	}
 	e, appeal := c.Catalog.Entry(i), float32(1)
@@ -57,7 +57,13 @@ func (c cairn) Hold(i store.Index) float32 {
 	bytes := c.Bytes(i)
 	rank := c.rate(i) / bytes
 	byAir := max(1-8*bytes/(dearSeconds*float32(c.BitsPerSecond)), 0)
-	if !c.InShare(i) {
+	steward := Steward(c.Catalog.Entry(i).Key, c.Members)
+	if c.inLibrary(i) && (steward == c.Self || c.standsIn(i, steward)) {
+		if rank = max(rank, c.Demand.CommonRate(int(i))/bytes) * float32(len(c.Members)); steward == c.Self {
+			return max(rank, c.library.rank)
+		}
+		return rank
+	} else if steward != c.Self {
 		return rank * (1 - byAir*stewardTrust)
 	}
 	// When the group's interest turns to an item of any size, one copy at hand saves fetching it from others.
@@ -70,7 +76,8 @@ func (c cairn) Gain(i store.Index, near bool) float32 {
 	if near {
 		horizon = nearHorizon
 	}
-	if c.Displaced > 0 {
+	// A copy on every member displaces one on each. The library's first copy needs only the room of a share.
+	if c.Displaced > 0 && (near || !c.missing(i)) {
 		if _, held := c.Catalog.Held(i); !held {
 			rate -= c.Displaced * c.Bytes(i)
 		}

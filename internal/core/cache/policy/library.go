@@ -1,14 +1,30 @@
 package policy
 
 import (
+	"slices"
+	"time"
+
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
 )
 
-// A group's library is one copy of every item. Each item has a steward, and what a member is steward of is its share.
+// A group's library is one copy of every item but the large ones. Each item has a steward, and what a member is steward of is its share.
 
-// libraryPart of the budget is the most that a share may take. The rest is for what is read most.
-const libraryPart = 0.5
+const (
+	// libraryPart of the budget is the most that a share may take. The rest is for what is read most.
+	libraryPart = 0.5
+	// The library is measured every measureEvery, and when the catalog has grown by one part in measuredPart.
+	measureEvery, measuredPart = time.Minute, 16
+)
+
+// library is what a device knows of its group's.
+type library struct {
+	bytes   float64
+	entries int // of the catalog, when it was measured
+	due     time.Duration
+	rank    float32  // the least of an item in this device's share, or 0 if the members have no room for their shares
+	held    []uint64 // a bit for each item that another member had, at the last ranking
+}
 
 // Steward returns the member whose share an item is in. All who know the same members agree on it, and one who joins or leaves moves only its own share.
 func Steward(key item.Key, members []item.DeviceID) (steward item.DeviceID) {
@@ -21,18 +37,54 @@ func Steward(key item.Key, members []item.DeviceID) (steward item.DeviceID) {
 	return steward
 }
 
-// InShare reports whether this device is an item's steward.
-func (v *View) InShare(i store.Index) bool {
-	return Steward(v.Catalog.Entry(i).Key, v.Members) == v.Self
-}
-
-// LibraryFits reports whether the members have room for a whole library. It looks at every item.
-func (v *View) LibraryFits() bool {
-	var bytes float64
-	for i := range store.Index(v.Catalog.Len()) {
-		if e := v.Catalog.Entry(i); !e.Deleted && !v.Catalog.IsChunk(i) {
-			bytes += float64(e.Stored()) + float64(e.ChunkBytes())
+// Plan ranks a share as the library as a whole: by all the members' reads, over all its bytes. What this device reads more
+// than that per byte takes no more room than a share does, so a share is never evicted, and yet what is read most comes first.
+func (c cairn) Plan() {
+	l, members := &c.library, len(c.Members)
+	if c.Now >= l.due || c.Catalog.Len() > l.entries+l.entries/measuredPart {
+		l.bytes, l.entries, l.due = 0, c.Catalog.Len(), c.Now+measureEvery
+		for i := range store.Index(l.entries) {
+			if e := c.Catalog.Entry(i); !e.Deleted && e.ChunkBytes() == 0 && !c.Catalog.IsChunk(i) {
+				l.bytes += float64(c.Bytes(i))
+			}
 		}
 	}
-	return bytes <= libraryPart*float64(v.BudgetBytes)*float64(len(v.Members))
+	if l.rank = 0; members > 1 && l.bytes > 0 && l.bytes <= libraryPart*float64(c.BudgetBytes)*float64(members) {
+		reads := max(c.Demand.ReadRate(), mostAppeal*unreadRate*float32(l.entries))
+		l.rank = reads * float32(members) / float32(l.bytes)
+		l.held = append(l.held[:0], make([]uint64, c.Catalog.Len()/64+1)...)
+		for _, id := range c.Members {
+			told := c.Inventory(id)
+			for w := range l.held {
+				l.held[w] |= told.Word(w)
+			}
+		}
+	}
+}
+
+// inLibrary reports whether the group has room for a library, and the item belongs in it.
+func (c cairn) inLibrary(i store.Index) bool {
+	return c.library.rank > 0 && c.Catalog.Entry(i).ChunkBytes() == 0
+}
+
+// missing reports whether the library lacks an item.
+func (c cairn) missing(i store.Index) bool {
+	if held := c.library.held; !c.inLibrary(i) || int(i/64) < len(held) && held[i/64]>>(i%64)&1 != 0 {
+		return false
+	}
+	_, here := c.Catalog.Held(i)
+	return !here
+}
+
+// standsIn reports whether the group relies on this device's copy of another's share. Of several holders only the highest
+// draw does, or all could evict it at once. A steward out of reach, as at camp, is taken to have its share.
+func (c cairn) standsIn(i store.Index, steward item.DeviceID) bool {
+	if _, here := c.Catalog.Held(i); !here || c.Links.Link(steward) == nil {
+		return false
+	}
+	key := c.Catalog.Entry(i).Key
+	mine := item.Rendezvous(key, c.Self)
+	return !slices.ContainsFunc(c.Members, func(id item.DeviceID) bool {
+		return item.Rendezvous(key, id) > mine && c.Inventory(id).Word(int(i/64))>>(i%64)&1 != 0
+	})
 }

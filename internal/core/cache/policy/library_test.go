@@ -3,38 +3,107 @@ package policy
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"example.com/cairn/internal/core/cache/demand"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
 )
 
 func TestSharesDivideTheLibraryAndOnlyALeaversShareMoves(t *testing.T) {
 	const items = 400
-	v := viewOf(1e6, slices.Repeat([]int{1000}, items)...)
-	v.Members = []item.DeviceID{1, 2, 3, 4}
+	v, members := viewOf(1e6, slices.Repeat([]int{1000}, items)...), []item.DeviceID{1, 2, 3, 4}
 	shares := map[item.DeviceID]int{}
 	for i := range store.Index(items) {
 		key := v.Catalog.Entry(i).Key
-		steward := Steward(key, v.Members)
-		if shares[steward]++; v.InShare(i) != (steward == v.Self) {
-			t.Errorf("item %d falls to %d, and is in the share of %d: %t", i, steward, v.Self, v.InShare(i))
-		}
-		if after := Steward(key, v.Members[:3]); steward != 4 && after != steward {
-			t.Errorf("item %d has moved from %d to %d", i, steward, after)
+		steward := Steward(key, members)
+		if shares[steward]++; steward != 4 && Steward(key, members[:3]) != steward {
+			t.Errorf("item %d has left %d", i, steward)
 		}
 	}
-	for _, id := range v.Members {
+	for _, id := range members {
 		if shares[id] < items/6 {
 			t.Errorf("shares: %v", shares)
 		}
 	}
 }
 
-func TestALibraryFitsInHalfOfTheMembersRoom(t *testing.T) {
-	v := viewOf(100_000, 60_000, 60_000, 60_000)
-	for members, fits := range map[int]bool{1: false, 3: false, 4: true} {
-		if v.Members = make([]item.DeviceID, members); v.LibraryFits() != fits {
-			t.Errorf("with %d members it fits: %t", members, !fits)
+// bits are the holdings of a member, among the first 64 items.
+type bits uint64
+
+func (b bits) Word(w int) uint64 { return uint64(b) >> (64 * w) }
+
+// librarian returns device 1's policy in a group of four that reads all items but the first few, unevenly.
+func librarian(budget int64, told map[item.DeviceID]bits, unread int, sizes ...int) cairn {
+	c := cairn{viewOf(budget, sizes...)}
+	c.Demand, c.Members = demand.New(), []item.DeviceID{1, 2, 3, 4}
+	c.Inventory = func(id item.DeviceID) Holdings { return told[id] }
+	for i := range sizes {
+		c.Demand.Add(i, c.Catalog.Name(store.Index(i)), item.Place{})
+	}
+	for range 300 {
+		for i := unread; i < len(sizes); i++ {
+			for range 1 + i%3 {
+				c.Demand.Observe(i, demand.Own)
+			}
 		}
+		c.Now += time.Second
+		c.Demand.Tick(c.Now)
+	}
+	c.Plan()
+	return c
+}
+
+func (c cairn) stewardOf(i store.Index) item.DeviceID {
+	return Steward(c.Catalog.Entry(i).Key, c.Members)
+}
+
+func TestAShareIsAmongTheBestThatFitOnlyIfTheLibraryDoes(t *testing.T) {
+	const items, bytes = 60, 10_000
+	for budget, fits := range map[int64]bool{items * bytes / 2: true, items*bytes/2 - 1: false} {
+		c := librarian(budget, nil, 20, slices.Repeat([]int{bytes}, items)...)
+		lowest := float32(1)
+		for i := range store.Index(items) {
+			if c.stewardOf(i) == c.Self {
+				lowest = min(lowest, c.Hold(i))
+			}
+		}
+		var ahead int64
+		for i := range store.Index(items) {
+			if c.Hold(i) >= lowest {
+				ahead += bytes
+			}
+		}
+		if ahead <= budget != fits {
+			t.Errorf("with a budget of %d, %d bytes rank as high as the last of the share", budget, ahead)
+		}
+	}
+}
+
+func TestAFullCacheStillWantsWhatItsLibraryLacks(t *testing.T) {
+	const lacked, held, large = 0, 1, 2
+	c := librarian(1e6, map[item.DeviceID]bits{3: 1 << held}, 0, 10_000, 10_000, 3_000_000)
+	c.Displaced = 1
+	if c.Gain(lacked, false) == 0 || c.Gain(lacked, true) > 0 || c.Gain(held, false) > 0 || c.Gain(large, false) > 0 {
+		t.Errorf("a first copy gains %g, a later one %g or %g, and a large body %g", c.Gain(lacked, false), c.Gain(lacked, true), c.Gain(held, false), c.Gain(large, false))
+	}
+}
+
+func TestOneHolderStandsInForAStewardThatLacksItsShare(t *testing.T) {
+	told := map[item.DeviceID]bits{}
+	c := librarian(1e6, told, 0, slices.Repeat([]int{10_000}, 60)...)
+	i := store.Index(0)
+	for c.stewardOf(i) != 2 {
+		i++
+	}
+	spare := c.Hold(i)
+	if keep(c.View, newEpidemic(c.View), i); c.Hold(i) != spare {
+		t.Error("it stands in for a steward that it cannot hear")
+	}
+	if meet(c.View, 20*time.Second, 0); c.Hold(i) < 4*spare {
+		t.Errorf("the only copy ranks %g, and a spare one %g", c.Hold(i), spare)
+	}
+	if told[2] = 1 << i; c.Hold(i) != spare {
+		t.Error("it stands in for a steward that has the item")
 	}
 }

@@ -63,7 +63,15 @@ type View struct {
 	Members       []item.DeviceID // of the group, in order, this device included
 	Place         item.Place      // of this device
 	Displaced     float32         // the rank of the copy that a new one would evict; 0 while there is room
+
+	// Inventory returns what a neighbour has told of its copies. That is nothing for any other device.
+	Inventory func(item.DeviceID) Holdings
+
+	library library
 }
+
+// Holdings has a bit for each item of which a device holds the current version.
+type Holdings interface{ Word(w int) uint64 }
 
 // Bytes returns the size of an item's body, and never 0.
 func (v *View) Bytes(i store.Index) float32 { return float32(v.Catalog.Entry(i).Stored() + 1) }
