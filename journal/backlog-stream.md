@@ -30,7 +30,7 @@ What it hears later is its neighbours' to answer for. Only its own writes must b
 | A notice with its name | 29 bytes |
 | The same in columns, each packed, and sorted by name; by version | 18.1; **16.0**. The rig's ages are nearly all alike, so real ones will cost 1 or 2 more |
 | The sender alone, for askers that get 70% of what the best does | 1.8 pieces sent for each needed, and a second whole pass for the farthest crew |
-| The sender serves those within 85%, and mates add pieces of the same block | 1.35, and about 0.9 more from the mates. There is no second pass |
+| The sender serves those within 85%, and mates add pieces of the same block | 1.35, and about 0.9 more from the mates. Beside reads, most devices still miss blocks, which a second pass brings |
 
 The air leaves no more than that. Beside 64 devices, beacons, wants, lookups and the flood take about half of it.
 
@@ -62,7 +62,7 @@ We first had every change confirmed, also those from the flood. That took 100 fr
 | --- | --- |
 | As above | 23 of 32 in 80 s. Those at work refused 44% of their reads from 40 to 80 s |
 | A long question is answered with all verdicts, and only a sheet of one's own is waited for | 18 |
-| **The last three sheets go with no question, and the stream waits for them** | **29** |
+| **The last three sheets go with no question, and the stream waits for them** | **29**. Those at work still refused 40% from 40 to 55 s |
 
 So that case is **not safely inside the 40 s**, and nor would 400,000 versions be. The list could be cut to 4 bytes a version: a sheet would name only its range of versions, and the verdict which keys are above that. That is not built.
 
@@ -83,6 +83,7 @@ Three old differences among 20,000 versions took 37,543 bytes, where `TestAFewDi
 | Those who come back | all | 11% | 86% |
 
 They saved 91% of their writes, where they had saved none, and no promise was broken. The last column is [bug 1810](bugs/1810-doubt-at-the-end-of-a-long-fill.md).
+The smaller `mid` shift, of 145,000 versions, ended with no such spell: 6 devices were level after 101 s, and the rest after 143 to 149 s.
 With empty disks, in 100 s, those at work and the quiet site refused none. `small` missed 25.6% before and 25.7% after, with 0.09% `catching-up` where it had none.
 
 The search's catalogs are too small for a stream. So 255 seeds of `--wide --shift` were also played with no sketches, a stream for one version, blocks of 8 and sheets of 3. None failed; 55 of them had 228 fills and 141 proofs.
