@@ -106,9 +106,9 @@ func (s *Sealed) Repacked() *Sealed {
 	return s.storedAs(pack.Pack(s.Body()))
 }
 
-// WithoutTextForm returns a verified version in a form that every release can unpack.
+// WithoutTextForm returns a verified version packed so that every release can unpack it.
 func (s *Sealed) WithoutTextForm() *Sealed {
-	if s.IsLarge() || !pack.IsText(s.Stored, s.Size) {
+	if s.IsLarge() || s.PackedBytes() > 0 && !pack.IsText(s.Stored, s.Size) {
 		return s
 	}
 	return s.storedAs(pack.Zstd(s.Body()))

@@ -187,7 +187,7 @@ func (t *Transfers) loadBlob(now time.Duration, ref Ref) (blob, bool) {
 	if s == nil {
 		return blob{}, false
 	}
-	if s = s.Packed(); !mayBeText { // an earlier release stored it unpacked
+	if s.PackedBytes() == 0 || !mayBeText { // an earlier release may have stored it unpacked, and zstd is quick to try
 		s = s.WithoutTextForm()
 	}
 	b := newBlob(ref, whole, s.Bytes)
