@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/peers/link"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/model/wire/field"
@@ -26,8 +27,6 @@ const (
 	tokenStep    = 100 * time.Millisecond
 	// After each patientAfter questions in vain, the next ones come more slowly.
 	patientAfter = 6
-	// crowdTellings is how often a crowd is told the checker's version. Each is another chance for an objection to cross.
-	crowdTellings = 3
 )
 
 // Items is what the rest of a device knows of its items, and a starting device must learn too.
@@ -57,13 +56,12 @@ type lookup struct {
 	readAt, writtenAt time.Duration
 	tries             int // questions since a level device last answered as was needed
 	passedOn          []passedOn
-	tellings          int // of the checker's version to a crowd
-	toldAt            time.Duration
 
-	answered  []item.DeviceID
+	answers   map[item.DeviceID]item.Version
 	highest   item.Version
 	displaced bool
 	holders   []item.DeviceID // of the highest version
+	foundAt   time.Duration   // when this catalog first had what a level device has told, or wire.Never
 	// When the first answer came that rests on a level device's word, and the first by one that would serve the item; or wire.Never.
 	firstBacked, firstSure time.Duration
 	// When the latest such answers were asked for. The second counts only those of a neighbour that may confirm.
@@ -77,7 +75,6 @@ type lookups struct {
 	own     []*lookup
 	sentAt  time.Duration
 	checker item.DeviceID // that last answered as was needed
-	awaited awaited
 	owed    owedLookups
 }
 
@@ -119,7 +116,7 @@ func (n *News) Confirmed(now time.Duration, i store.Index) bool {
 func (n *News) lookUp(now time.Duration, key item.Key) *lookup {
 	l := n.lookups.find(key)
 	if l == nil {
-		l = &lookup{key: key, due: now, readAt: wire.LongAgo, writtenAt: wire.LongAgo, firstBacked: wire.Never, firstSure: wire.Never, backedAt: wire.LongAgo, confirmedAt: wire.LongAgo}
+		l = &lookup{key: key, answers: map[item.DeviceID]item.Version{}, due: now, readAt: wire.LongAgo, writtenAt: wire.LongAgo, foundAt: wire.Never, firstBacked: wire.Never, firstSure: wire.Never, backedAt: wire.LongAgo, confirmedAt: wire.LongAgo}
 		if len(n.lookups.own) < keptLookups {
 			n.lookups.own = append(n.lookups.own, l)
 		}
@@ -164,7 +161,7 @@ func (n *News) stepLookups(now time.Duration) time.Duration {
 }
 
 func (n *News) stepOwnLookups(now time.Duration) time.Duration {
-	var asks, tells []*lookup
+	var asks []*lookup
 	ls, due := &n.lookups, wire.Never
 	for _, l := range ls.own {
 		n.passOnHolders(l)
@@ -173,19 +170,12 @@ func (n *News) stepOwnLookups(now time.Duration) time.Duration {
 		}
 		n.settle(now, l)
 		n.answerPassedOn(now, l)
-		if due = now + n.hop()/2; len(asks)+len(tells) >= maxLookups-1 { // which leaves room for a second head
-			continue
-		}
-		if now >= l.due && n.lacksAnswer(now, l) {
+		if due = now + n.hop()/2; len(asks) < maxLookups-1 && now >= l.due && n.lacksAnswer(now, l) { // which leaves room for a second head
 			asks = append(asks, l)
-		}
-		if n.awaitedNow(now).crowd && l.tellings < crowdTellings && max(l.readAt, l.writtenAt) > wire.LongAgo && n.hasFound(l) {
-			tells = append(tells, l)
 		}
 	}
 	if now >= ls.sentAt+max(helloInterval, n.round()/16) {
 		n.askAbout(now, asks)
-		n.tellCrowd(now, tells)
 	}
 	return due
 }
@@ -201,11 +191,11 @@ func (n *News) settle(now time.Duration, l *lookup) {
 	if l.readable || !n.hasFound(l) {
 		return
 	}
-	objected := now >= l.firstBacked+n.round()/4
-	if n.awaitedNow(now).crowd {
-		objected = l.tellings >= crowdTellings && now >= l.toldAt+4*n.hop()
+	if l.foundAt == wire.Never && n.inCrowd() {
+		l.due = now
 	}
-	l.writable = l.writable || objected && !n.awaitsAnswers(now, l.firstBacked, l)
+	l.foundAt = min(l.foundAt, now)
+	l.writable = l.writable || now >= l.firstBacked+n.round()/4 && !n.awaitsAnswers(now, l)
 	if i, mine := n.find(l.key); l.writable && mine > 0 && l.firstSure != wire.Never {
 		l.readable = true
 		n.Items.Checked(i)
@@ -230,7 +220,11 @@ func (n *News) lapses(now time.Duration, l *lookup) bool {
 
 // lacksAnswer is false while a lookup only waits for time to pass.
 func (n *News) lacksAnswer(now time.Duration, l *lookup) bool {
-	return !n.hasFound(l) || l.firstSure == wire.Never && l.readAt > wire.LongAgo || n.lapses(now, l) || len(n.unanswered(now, l)) > 0 ||
+	return n.needsChecker(now, l) || len(n.unanswered(l)) > 0
+}
+
+func (n *News) needsChecker(now time.Duration, l *lookup) bool {
+	return !n.hasFound(l) || l.firstSure == wire.Never && l.readAt > wire.LongAgo || n.lapses(now, l) ||
 		slices.ContainsFunc(l.passedOn, func(p passedOn) bool { return l.backedAt < p.heardAt })
 }
 
@@ -269,7 +263,7 @@ func (n *News) mayConfirm(now time.Duration, id item.DeviceID) bool {
 	return l != nil && !l.OneWay() && n.sound(l) && n.start.joinedAt != wire.Never && n.metAt(now, id) <= max(n.start.joinedAt+gatherFor, now-time.Minute)
 }
 
-// askAbout asks a checker, and one of each group that it does not answer for.
+// askAbout asks a checker, and the others whose word is lacking.
 func (n *News) askAbout(now time.Duration, open []*lookup) {
 	// The token is rounded down, so a question that is passed on may have to wait for the next.
 	askedAt := now - (now-n.start.at)%tokenStep
@@ -277,37 +271,39 @@ func (n *News) askAbout(now time.Duration, open []*lookup) {
 	if len(open) == 0 {
 		return
 	}
-	asked := []item.DeviceID{n.chooseChecker(now, slices.ContainsFunc(open, func(l *lookup) bool { return l.tries > 1 }))}
-	if asked[0] == 0 {
+	checker := n.chooseChecker(now, slices.ContainsFunc(open, func(l *lookup) bool { return l.tries > 1 }))
+	if checker == 0 {
 		return
 	}
 	for _, l := range open {
-		for _, group := range n.unanswered(now, l) {
-			if len(asked) < maxEchoes && !slices.ContainsFunc(asked, func(id item.DeviceID) bool { return n.answersFor(id, group) }) {
-				asked = append(asked, group[n.Rand.IntN(len(group))])
-			}
-		}
 		l.due, l.tries = now+4*n.hop()*time.Duration(1+min(l.tries/patientAfter, 3)), l.tries+1
 	}
 	fields := n.wayField(now)
-	if n.lookups.awaited.crowd {
-		fields = fields.With(tagOnlyAsked, "")
-	}
 	if now-deafAfter >= n.start.joinedAt {
 		fields = fields.With(tagHasWaited, "")
 	}
-	n.sendLookup(now, n.writeLookups(now, open, asked), fields)
-}
-
-// tellCrowd asks nobody, so only those with a higher version speak, and a holder.
-func (n *News) tellCrowd(now time.Duration, open []*lookup) {
-	if len(open) == 0 {
+	if !n.inCrowd() {
+		n.sendLookup(now, n.writeLookups(now, open, n.withUnanswered(open, checker)), fields)
 		return
 	}
-	for _, l := range open {
-		l.tellings, l.toldAt = l.tellings+1, now
+	if first := slices.DeleteFunc(slices.Clone(open), func(l *lookup) bool { return !n.needsChecker(now, l) }); len(first) > 0 {
+		n.sendLookup(now, n.writeLookups(now, first, []item.DeviceID{checker}), fields.With(tagOnlyAsked, ""))
 	}
-	n.sendLookup(now, n.writeLookups(now, open, nil), n.wayField(now))
+	if rest := slices.DeleteFunc(open, func(l *lookup) bool { return l.foundAt == wire.Never || len(n.unanswered(l)) == 0 }); len(rest) > 0 {
+		n.sendLookup(now, n.writeLookups(now, rest, n.withUnanswered(rest)), "") // with no way, it names no checker
+	}
+}
+
+// withUnanswered adds as many of those whose word is lacking as a question can name.
+func (n *News) withUnanswered(open []*lookup, asked ...item.DeviceID) []item.DeviceID {
+	for _, l := range open {
+		for _, id := range n.unanswered(l) {
+			if len(asked) < maxEchoes && !slices.Contains(asked, id) {
+				asked = append(asked, id)
+			}
+		}
+	}
+	return asked
 }
 
 func (n *News) writeLookups(now time.Duration, open []*lookup, asked []item.DeviceID) *wire.Writer {
@@ -392,8 +388,8 @@ func (n *News) takeFinding(now time.Duration, l *lookup, a finding) {
 	if a.followUps != 0 && a.followUps != n.followUpsSum(l.key) {
 		return // they are on their way, and it is asked again
 	}
-	if !slices.Contains(l.answered, a.from) {
-		l.answered = append(l.answered, a.from)
+	if len(l.answers) < link.MaxLinks {
+		l.answers[a.from] = max(l.answers[a.from], a.version)
 	}
 	if a.backed {
 		l.firstBacked, l.backedAt = min(l.firstBacked, now), max(l.backedAt, a.askedAt)

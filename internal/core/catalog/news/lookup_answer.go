@@ -68,10 +68,6 @@ func (n *News) hearLookup(now time.Duration, from item.DeviceID, fields field.Li
 	} else if checks {
 		due = now + n.hop()
 	}
-	higherDue := due
-	if len(named) == 0 { // it is a checker's version, so few have a higher one
-		higherDue = now + wire.Between(n.Rand, 0, n.hop())
-	}
 	for r.More() {
 		key, theirs, theirFollowUps := item.Key(r.Fixed(8)), item.Version(r.Uint(uint64(item.MaxVersion))), r.Uint(math.MaxUint64)
 		if !r.OK() {
@@ -80,7 +76,7 @@ func (n *News) hearLookup(now time.Duration, from item.DeviceID, fields field.Li
 		if checks && !n.start.level && n.passOn(now, key, passedOn{from, token, now, theirs, theirFollowUps}) {
 			continue
 		}
-		n.tellHigher(key, theirs, theirFollowUps, from, higherDue)
+		n.tellHigher(key, theirs, theirFollowUps, from, due)
 		if i, mine := n.find(key); asked || mine >= max(theirs, 1) && n.Items.Holds(i) {
 			n.lookups.owed.add(owedLookup{token: token, key: key, asked: asked, hasWaited: asked && fields.Has(tagHasWaited)}, due)
 		}
@@ -122,9 +118,7 @@ func (n *News) passOn(now time.Duration, key item.Key, p passedOn) bool {
 // answerPassedOn answers the neighbours' questions that are older than a level device's word. They can then date that word by their own tokens.
 func (n *News) answerPassedOn(now time.Duration, l *lookup) {
 	l.passedOn = slices.DeleteFunc(l.passedOn, func(p passedOn) bool { return now > p.heardAt+confirmedFor*2 })
-	// In a crowd the asker tells its own neighbours, who are not all this device's.
-	settled := n.awaitedNow(now).crowd && !n.awaitsAnswers(now, min(l.firstBacked, now), l) || l.writable && !n.Overlooked(now, l.key)
-	if !settled || !n.hasFound(l) || n.Items.AwaitsDisplaced() {
+	if !l.writable || n.Overlooked(now, l.key) || !n.hasFound(l) || n.Items.AwaitsDisplaced() {
 		return
 	}
 	i, mine := n.find(l.key)

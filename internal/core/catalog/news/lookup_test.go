@@ -167,7 +167,6 @@ func TestAWordThatIsPassedOnIsNoOlderThanItsQuestion(t *testing.T) {
 	}
 }
 
-// Nobody is asked but a checker, and one of each island of level devices.
 func TestInACrowdOfStartsAnItemIsLevelOnlyAtTheHighestVersion(t *testing.T) {
 	edit := listing(3, 2000)
 	for name, ofAStart := range map[string]bool{"of another level island": false, "of another start": true} {
@@ -195,7 +194,7 @@ func TestInACrowdOfStartsAnItemIsLevelOnlyAtTheHighestVersion(t *testing.T) {
 			a.loss = 0.1
 			a.runFor(12 * time.Second)
 			a.within(5*time.Second, "the item is level", func() bool { return d.LevelIn(a.now, thirdNote) })
-			if _, got := d.find(thirdNote); got != edit.Version || d.Level() || !d.lookups.awaited.crowd {
+			if _, got := d.find(thirdNote); got != edit.Version || d.Level() || !d.inCrowd() {
 				t.Fatalf("seed %d: it lacks the edit %s, or is level in all: %v, or sees no crowd", seed, name, d.Level())
 			}
 		}
@@ -255,6 +254,37 @@ func TestALookupWaitsForARicherNeighbourThatHasNotEchoed(t *testing.T) {
 		a.within(15*time.Second, "the item is level", func() bool { return d.LevelIn(a.now, thirdNote) })
 		if _, got := d.find(thirdNote); got != edit.Version {
 			t.Fatalf("seed %d: it is level after %v without the edit", seed, a.now-began)
+		}
+	}
+}
+
+// Bug 1920. Only one neighbour has an edit, and it is not heard for the first 2 s of the lookup.
+func TestInACrowdOfStartsANeighboursSilenceIsNoAnswer(t *testing.T) {
+	edit := listing(3, 2000)
+	for name, holder := range map[string]int{"a level neighbour of the checker": 1, "another start": 2} {
+		for seed := range uint64(5) {
+			a := newAir(t, seed, catalogOf(1300), catalogOf(1300))
+			a.runFor(5 * time.Second)
+			fadesUntil := time.Duration(0)
+			blocked := func(from, _ int, kind wire.Kind) bool {
+				return kind == wire.Pages || kind == wire.Want || kind == wire.Sketch || from == holder && a.now < fadesUntil
+			}
+			if holder == 2 {
+				a.start(append(catalogOf(5), edit))
+			}
+			var d *device
+			for range fewStarts + 2 {
+				d = a.neverLevel(blocked)
+			}
+			a.runFor(12 * time.Second)
+			fadesUntil = a.now + 2*time.Second
+			if holder == 1 {
+				a.announce(holder, edit)
+			}
+			a.within(10*time.Second, "the item is level", func() bool { return d.LevelIn(a.now, thirdNote) })
+			if _, got := d.find(thirdNote); got != edit.Version || !d.inCrowd() {
+				t.Errorf("seed %d: it lacks the edit of %s, or sees no crowd", seed, name)
+			}
 		}
 	}
 }

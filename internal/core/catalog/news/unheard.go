@@ -128,5 +128,5 @@ func (n *News) Overlooked(now time.Duration, key item.Key) bool {
 	if l == nil {
 		return slices.ContainsFunc(n.start.unmatched, func(id item.DeviceID) bool { return n.gaps.byPeer[id] != nil })
 	}
-	return slices.ContainsFunc(slices.Concat(n.unanswered(now, l)...), func(id item.DeviceID) bool { return slices.Contains(n.start.unmatched, id) })
+	return slices.ContainsFunc(n.unanswered(l), func(id item.DeviceID) bool { return slices.Contains(n.start.unmatched, id) })
 }

@@ -18,7 +18,7 @@ import (
 const (
 	tagWay       field.Tag = 1 // empty if the sender has none
 	tagBacked    field.Tag = 2 // a bit for each entry of Found that rests on a level device's word
-	tagOnlyAsked field.Tag = 3 // the others will be told the answer, and need not speak before
+	tagOnlyAsked field.Tag = 3 // the others will be asked later, and need not speak before
 	tagDisplaced field.Tag = 4 // the sender's Items.DisplacedSum
 	tagHasWaited field.Tag = 5 // the asker has waited as long as any start does for a neighbour that is catching up
 )
