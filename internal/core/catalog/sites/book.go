@@ -6,7 +6,8 @@ import (
 	"example.com/cairn/internal/storage/store"
 )
 
-// A site's share is the items of its owners and of those with no home, the follow-ups of those, urgent items, and the successors that its base has promised.
+// A site's share is the items of its owners and of those with no home, urgent items, and the successors that its base has promised.
+// It has all follow-ups too: they give an item's present state, and an answer about the item says nothing of them.
 // The base tells every van of the site the same, since an answer that one has had may be carried to the others.
 
 // book is what a base has promised one site in this run. A restart voids it, since the next run is another source.
@@ -51,8 +52,8 @@ func (s *Sites) isShared(b *book, i store.Index) bool {
 	if b.ahead[s.Store.Entry(i).Key] > 0 || item.AtHome(s.Store.Owner(i), b.site) || item.IsUrgent(s.Store.Type(i)) {
 		return true
 	}
-	followed, _, follows := item.Followed(s.Store.Name(i))
-	return follows && item.AtHome(followed, b.site)
+	_, _, follows := item.Followed(s.Store.Name(i))
+	return follows
 }
 
 // Tells reports whether a far end is owed the version that the catalog has just taken. Told must follow.
