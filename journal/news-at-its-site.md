@@ -23,7 +23,7 @@ A site cannot simply be told less. A device that holds another site's item must 
 **The changed rules were not tried in the model.** The model has no queues, hops or names, which is what they are about. They were tried on the product instead, by `cairn lab search --sites`.
 
 A version under 55 s old needs no answer, as in doubt. A want on the link counts as a question, so the van has the answer before the body.
-A read that lacks the body asks only once that is in sight. A follow-up also goes to the home of its record.
+A read that lacks the body asks only once that is in sight. A follow-up goes to every site ([bug 1921](bugs/1921-far-item-lacks-follow-ups.md)).
 
 ### Claims across such a link
 

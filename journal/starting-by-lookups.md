@@ -2,6 +2,8 @@
 
 **M** marks what was measured, in one run each in virtual time.
 
+**Rule 3 was taken out again**, since it served older versions ([bug 1920](bugs/1920-silence-taken-for-an-answer.md)). The figures below for 32 starts rest on it, and no longer hold.
+
 ## The problem
 
 When 32 devices came back together, they refused every read and saved no write until their catalogs were level, which takes minutes ([news-by-owner.md](news-by-owner.md)). Lookups of single items existed, but did nothing there. We logged the state of the lookup behind each refusal:
@@ -62,6 +64,5 @@ A question for each read is the wrong tool for such air. Once a page has come, o
 
 ## What is left
 
-- In a crowd, a version that only one starting device has can be missed. For one read the chance is about (1 - q²)³, if a frame crosses with the chance q and nobody else overhears the objection. The answer is then what the level neighbours serve. A write over such a version displaces it, and readers are told.
 - A read of a name that nobody has still waits for the whole catalog.
 - A device with a link has no lookups until its far ends are level.

@@ -115,7 +115,7 @@ func TestAShiftThatComesBackReadsAndSavesBeforeItsCatalogsCome(t *testing.T) {
 	}
 }
 
-// The checker has never heard of the edit. In a crowd its holders are not asked, and must object.
+// The checker has never heard of the edit.
 func TestAShiftServesAndSavesNothingBelowAnEditThatOnlyItsOwnMembersHave(t *testing.T) {
 	t.Parallel()
 	for _, eachRow := range []int{2, 6} {
