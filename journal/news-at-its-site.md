@@ -34,6 +34,17 @@ A first rule had the base ignore a van's answers to claims that it had not broug
 
 ## What it gains
 
+The rig is `rig.py site OUT full480 160 24 RATE`, with a `sites.csv` that makes each of its groups a site and the base `all`. The earlier figures are the study's, at 8756eff2. The new ones are of the first version, 784920a4, before doubt went by claims.
+
+| Far writes a second (M) | Miss at the site, before | Now | `catching-up`, before | Now | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 21.7 | 21.2 | 0.04 | 0.05 | 0 |
+| 90 | 39.1 | 21.3 | 0.66 | 0.00 | 0 |
+| 270 | 95 or more | 21.3 | 91 | 0.08 | 0 |
+
+With claims and the fixes below, a third of that site missed 9.3% at both 0 and 270 in a run of 130 s, and refused nothing as `catching-up`.
+**This is the best case, since nobody in the rig reads or holds a far item.** Each edit of one that is held costs a notice, a question and an answer.
+
 | `region --crews 24 --seconds 180 --seed 9001`, from 60 s (M) | Miss | Of far reads | `catching-up` | News, % of the airtime |
 | --- | --- | --- | --- | --- |
 | With no home sites | 16.3 | 77.3 | 0.03 | 2.6 |
@@ -51,16 +62,21 @@ At that size there are under 4 writes a second, and the questions take a little 
 | A body came before its answer, and the cache had no room for it | the search | the read keeps it |
 | A base fetched a body for a van, did not keep it, and so never asked the other base whether it could pass it on | the search, with `--wide` | whoever receives a body asks |
 | A retired copy was not asked about, so a deletion would not have erased it where its want does not get to a van | on paper; it is now a story | any copy is |
+| A deletion was withheld for good after its item had been written again, since only a read asked about one | the search, on 4 of 500 seeds | deletions are asked about as copies are |
+| A listing that was polled while its items changed was never whole, since its sum was compared only at the next poll | on real processes (bug 1922) | it is compared when it comes, and each second |
 | The base corrected the old versions with which a van surveys guessed ages, and so told it of far edits | a story | it corrects only the share |
 | After a restart, every range of keys differs between a van and its base | on paper | the site's own items are compared in one half of the keys |
 
 Four stories first passed with their rule taken out, since something else had asked the base: the van about its own copy, a spot check, a look at a keep. Or the answer came before the courier's body. Each now fails without its rule.
+
+With these fixes, `lab search --sites` passed 400 new seeds, and 80 with `--wide --shift`. The search also found [bug 1840](bugs/1840-torn-copy-drops-a-far-read.md).
 
 ## What is not done
 
 - **Far reads miss as often as before.** Vans push nothing. In the full `region`, a site that knew the other sites' reads could cover a tenth of its far reads with 44 KB, a quarter with 335 KB, and half with 3.9 MB in 5,800 items (E, from the operations of seed 771).
   Every crew would need its own copy, and the edits of all of them would be flooded again. So pushing is worth trying for the first quarter, and cannot halve the miss by itself.
 - **Memory is not saved where couriers go**, since catalogs merge whole on the radio. A van with such names lists them to the base after a restart of either: about 15 bytes each, or 40 s of a 512 kbit/s link for 160,000 (E). That is long enough to cause doubt.
+- After a base restarts, or a courier arrives, a device asks about at most 64 copies at a time. The rest are withheld meanwhile, and with thousands a deletion may take over a minute to erase one (E).
 - Word of another site's feed makes a site ask about its own items. If that feed is gone, as with a courier who arrives within a minute, they are refused for the rest of that minute, unless they are young.
   Obeying only the feed that has been here longest would end that, but it is not exact where that feed's way carries words and no news.
 - An earlier release cannot obey the word, so it stops its site. Only the general test of messages that must be understood covers that.
