@@ -87,8 +87,8 @@ Frames show their sender's ID to a stranger on the path, as they do on the air. 
 
 ## Next
 
-1. **The simulator.** `overlay` has no sockets or clock, so run it unchanged between each core and `medium`. Give `medium` unicast with retries, shortest routes that are 2 s stale, airtime for each hop at `unicast_bits_per_s`, and floods. Move the loop of `radio/mesh` that paces the queue into `overlay`, so that both drivers share it. The checker keeps its physical islands. Then run the stories and the search over it, and price `harbor` at 20 and 50 Mbit/s. Until then **no checker has judged the five promises over a mesh**: they rest on the unchanged core, the joining tests and the field tests.
-2. **The black box.** Give its nodes namespaces on one bridge, with `--mesh`, and make its splits by the bridge's filter, as `fieldtest` does. Its workload and rules need no change.
-3. **`--lan`** needs a `discovery.Seal` with another purpose, `Listen` on its own interface, and a hint from the base. The link's TLS then admits the device.
+[The simulator](mesh-model.md) and [`--lan`](camp-lan.md) have since been built.
+
+**The black box.** Give its nodes namespaces on one bridge, with `--mesh`, and make its splits by the bridge's filter, as `fieldtest` does. Its workload and rules need no change.
 
 No older test was changed, but for the package of one error's name in `udp_test.go`.
