@@ -112,9 +112,15 @@ func TestAPauseIsNoSilenceOfPartners(t *testing.T) {
 
 func TestShortRunsAddUpToHalfAnHourOfSilence(t *testing.T) {
 	t.Parallel()
-	s := beginUnder(t, "lru", crew(3, 5000))
+	sc := crew(3, 250_000)
+	sc.CopyBudgetBytes = 450_000 // room for a repair, but for no third, which would come within minutes
+	s := beginUnder(t, "lru", sc)
+	s.stepAside(backup)
 	s.walk(hill, backup)
-	for range 7 {
+	for run := range 7 {
+		if run == 5 && s.backupsOn(colleague) > 0 {
+			t.Fatal("the partner was given up within half an hour")
+		}
 		s.Play(owner, scenario.Kill, scenario.Start)
 		s.RunFor(5*time.Minute + 30*time.Second)
 	}
