@@ -11,4 +11,4 @@
 | GeoJSON, 16 MiB | 3.5 to 6.7 | 1.8 to 2.8 | 0.13 to 0.33 | 0.06 to 0.18 |
 | a GPS track, 16 MiB | 2.5 to 5.3 | 0.65 to 1.8 | 0.08 to 0.57 | 0.07 to 0.28 |
 
-**Cause.** Mostly the price of [the text form](../text-form.md), which the radio repays. Part is needless: `startPlacing` packs a small body only to learn its size, and sealing packs it again. That was read, not profiled.
+**Cause.** Mostly the price of [the text form](../text-form.md), which the radio repays. `startPlacing` also packed a small body in full only to learn its size. It now goes by zstd, which was not timed again.

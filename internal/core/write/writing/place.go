@@ -51,7 +51,7 @@ func (wr *Writer) awaitsCompany(w *write) bool {
 
 // startPlacing refuses a new write that the air could not carry in time, unless it is urgent.
 func (wr *Writer) startPlacing(w *write) (started bool) {
-	whole := item.MaxHeadBytes + len(pack.Pack(w.Body))
+	whole := item.MaxHeadBytes + len(pack.Zstd(w.Body)) // at most; the text form is too slow to make twice
 	sends := wr.bytesToSend(w, whole)
 	if len(w.waiters) > 0 && !w.escaped && !item.IsUrgent(w.Type) && !wr.Host.Carries(wr.Now, sends, w.waiters[0].deadline-wr.Now) {
 		refusal := Result{Outcome: NotSaved, Reason: ChannelBusy}
