@@ -59,7 +59,7 @@ func (plan *Plan) withShift() *Plan {
 // holdBacklogs stands in for a catalog of hundreds of thousands, which takes minutes to come. A starting device meanwhile goes by lookups.
 func (g *game) holdBacklogs() {
 	cipher := wire.NewCipher(g.Identities[0].RadioKey, 0, 0)
-	g.Drop = func(frame medium.Delivery, to int) bool {
+	isHeld := func(frame medium.Delivery, to int) bool {
 		if node := g.Node(to); g.Now() >= g.plan.BacklogAt || node == nil || node.Level() {
 			return false
 		}
@@ -71,4 +71,6 @@ func (g *game) holdBacklogs() {
 		}
 		return false
 	}
+	next := g.Drop // the watch of holders learns by it who has heard whom
+	g.Drop = func(frame medium.Delivery, to int) bool { return isHeld(frame, to) || next != nil && next(frame, to) }
 }
