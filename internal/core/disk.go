@@ -195,10 +195,10 @@ func (n *Node) outlivesCrash(i store.Index, version item.Version) bool {
 // asOnDisk has a holding say "pinned" exactly while it outlivesCrash, and its chunks do.
 func (n *Node) asOnDisk(i store.Index, was, is Holding) Holding {
 	e := n.store.Entry(i)
-	switch {
-	case is.Pinned && !(n.outlivesCrash(i, is.Version) && n.chunks.SyncedBody(store.Body{Index: i, Version: is.Version})):
+	if is.Pinned && !(n.outlivesCrash(i, is.Version) && n.chunks.SyncedBody(store.Body{Index: i, Version: is.Version})) {
 		is.Pinned, n.holdings.unwritten = false, append(n.holdings.unwritten, i)
-	case was.Pinned && is.Version <= was.Version && n.outlivesCrash(i, was.Version) && n.isPending(i, was.Version): // the disk refused its new role
+	}
+	if was.Pinned && is.Version <= was.Version && n.outlivesCrash(i, was.Version) && n.isPending(i, was.Version) { // the disk refused its new role
 		if is = was; e.Version > is.Version {
 			is.State = Retired
 		}
