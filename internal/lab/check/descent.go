@@ -35,7 +35,7 @@ func (j *judge) wentUnnamed(low, high uint64, at record.Ms) bool {
 		below, v := j.it.Versions[n-1].Number, j.it.Versions[n].Number
 		w := j.madeBy(v)
 		missed := func(op record.Op) bool {
-			return op.Kind.Writes() && op.Sent <= at && op.Min != 0 && op.Min < below && op.Sent <= j.writeOf(&op).acked &&
+			return op.Kind.Writes() && op.Sent <= at && j.baseLacks(&op, below) && op.Sent <= j.writeOf(&op).acked &&
 				(w == nil && j.writeOf(&op).lowest >= v || j.writeOf(&op) == w)
 		}
 		if below >= low && v <= high && slices.ContainsFunc(j.it.Ops, missed) {
@@ -43,6 +43,25 @@ func (j *judge) wentUnnamed(low, high uint64, at record.Ms) bool {
 		}
 	}
 	return false
+}
+
+// baseLacks reports whether a write's base is below a version. A number that no version has stands for the write
+// that was waiting. If that is never saved, it names only its own base and what its device had by then.
+func (j *judge) baseLacks(op *record.Op, version uint64) bool {
+	if op.Min < version || j.it.Version(op.Min) != nil {
+		return op.Min != 0 && op.Min < version
+	}
+	var last *record.Op
+	for i := range j.it.Ops {
+		if o := &j.it.Ops[i]; o.Kind.Writes() && o.Outcome != record.NotSaved && o.Sent < j.writeOf(op).firstSent && (last == nil || o.Sent > last.Sent) {
+			last = o
+		}
+	}
+	if last == nil || j.writeOf(last).acked != timeline.Never {
+		return false
+	}
+	had := j.it.Held(last.Device, last.Sent)
+	return (had == nil || had.Version < version) && j.baseLacks(last, version)
 }
 
 // sharedPause reports whether two writes have by then waited out one pause, and their device could not date the second.

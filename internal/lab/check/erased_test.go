@@ -32,6 +32,29 @@ func TestADeletionLeavesNothingThatItsOwnerHadSeen(t *testing.T) {
 	})
 }
 
+// The owner is wiped, and gets version 10 back at 13 s. A write has a number for its base that stands for a waiting one.
+func TestABaseThatStandsForAnUnsavedWriteNamesNoMoreThanThat(t *testing.T) {
+	leaves := func(waitsFrom record.Ms, itsBase uint64, outcome record.Outcome) func(*script) {
+		return func(s *script) {
+			s.wipe(10_000, owner)
+			s.write(waitsFrom, 15, outcome).Min = itsBase
+			s.pin(13_000, owner, 10)
+			s.save(14_000, 30).Min = 20
+			s.delete(15_000, 99)
+			s.onDisks(99, emptyBody, owner, backup)
+			s.run.Bodies.Add(record.Body{Device: backup, Version: 10, Digest: 10, SetAside: true})
+		}
+	}
+	stays := breaks(notErased)
+	tell(t, []story{
+		{name: "that lacks the version", play: leaves(12_000, record.OverNothing, record.Unconfirmed)},
+		{name: "that names it", broken: stays, play: leaves(12_000, 10, record.Unconfirmed)},
+		{name: "that overwrites", broken: stays, play: leaves(12_000, 0, record.Unconfirmed)},
+		{name: "that came after the version", broken: stays, play: leaves(13_500, record.OverNothing, record.Unconfirmed)},
+		{name: "that did not wait", broken: stays, play: leaves(12_000, record.OverNothing, record.NotSaved)},
+	})
+}
+
 func TestAVersionThatWasLostComesBackDuringTheFinalReads(t *testing.T) {
 	// Both holders lose version 10. The reader puts it together from overheard pieces, too late for a new backup.
 	returns := func(secondLoss record.Ms) func(*script) {

@@ -38,6 +38,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{First: 92001051, Wide: true},                // bugs 1676 and 1677
 		{First: 93009242, Wide: true},                // bug 1800
 		{First: 74200841, Wide: true, Holders: true}, // bug 1506
+		{First: 4003, Holders: true, Shift: true},    // bug 1940
+		{First: 18300145, Order: true},               // bug 1941
+		{First: 93009456, Wide: true},                // bug 1801
 	} {
 		s.Seeds = 1
 		expectNoFailure(t, s)
