@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -45,6 +46,8 @@ func init() {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&c.options.Dir, "out", "", "folder for the run's records and report")
+	flags.StringVar(&c.options.SaveTo, "save", "", "keep the devices' disks in `DIR` at the end")
+	flags.StringVar(&c.options.From, "from", "", "start from the disks that --save has kept in `DIR`")
 	addPolicyFlag(flags, &c.options.Policy)
 	addPlainFlag(flags, &c.options.Plain)
 	flags.BoolVar(&c.json, "json", false, "print the report as JSON")
@@ -80,7 +83,9 @@ func (c *simCommand) run(cmd *cobra.Command, args []string) error {
 	fmt.Fprintf(cmd.ErrOrStderr(), "preparing %d devices and %d items\n", sc.Devices(), len(sc.Items))
 	began := time.Now()
 	result, err := sim.Run(cmd.Context(), sc, c.options, c.progress(cmd.ErrOrStderr(), sc, began))
-	if err != nil {
+	if errors.Is(err, sim.ErrCannotGoOn) {
+		return badInput(err)
+	} else if err != nil {
 		return err
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "took %.1f s\n", time.Since(began).Seconds())

@@ -18,11 +18,12 @@ const WriteWait = 5 * time.Second
 type Clients struct {
 	editor *editor
 	floors []map[int32]uint64 // by item, then client: the highest version seen
+	past Past // with this run's writes so far
 }
 
 // NewClients returns clients that have seen only their own writes of time 0.
 func (d *District) NewClients() *Clients {
-	c := &Clients{&editor{d, map[int]int{}, map[int][]edit{}}, make([]map[int32]uint64, len(d.Items))}
+	c := &Clients{editor: &editor{d, map[int]int{}, map[int][]edit{}}, floors: make([]map[int32]uint64, len(d.Items))}
 	for index, i := range d.existing {
 		c.floors[i] = map[int32]uint64{int32(d.Items[i].Owner): uint64(d.listings[index].Version)}
 	}
@@ -39,6 +40,7 @@ func (c *Clients) Begin(op scenario.Op) (row record.Op, body []byte) {
 		row.Kind, row.Min = record.Read, c.floors[op.Item][row.Client]
 	case scenario.Write:
 		body = c.editor.edit(op.Item, op.Changed)
+		c.past.Edits = append(c.past.Edits, Edit{op.Item, op.Changed})
 		row.Kind, row.Digest = record.Write, record.DigestOf(body)
 	case scenario.Delete:
 		row.Kind = record.Delete
@@ -50,6 +52,9 @@ func (c *Clients) Begin(op scenario.Op) (row record.Op, body []byte) {
 // client's floor. A late answer, below a floor that rose while the read waited,
 // is discarded; one below the floor that the read carried is left for the checker.
 func (c *Clients) End(row record.Op) record.Op {
+	if row.Kind.Writes() {
+		c.past.Writes = append(c.past.Writes, row)
+	}
 	if row.Version == 0 || row.Kind == record.Probe {
 		return row
 	}

@@ -32,7 +32,10 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options, progress f
 		progress(s.Now(), s.tally)
 	}
 	result := &Result{Counters: s.Counters()}
-	if result.Report, err = s.Finish(false); err != nil || options.Dir == "" {
+	if result.Report, err = s.Finish(false); err == nil && options.SaveTo != "" {
+		err = s.save()
+	}
+	if err != nil || options.Dir == "" {
 		return result, err
 	}
 	return result, record.WriteJSON(filepath.Join(options.Dir, record.CountersFile), result.Counters)

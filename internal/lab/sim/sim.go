@@ -39,6 +39,8 @@ type Options struct {
 	Workers   int   // goroutines that step the nodes; 0 for one a core
 	InMemory  []int // devices that take their disks for memory
 	TableRows int   // as in core.Config
+	// From is a folder with the disks to start from, and SaveTo one in which Run leaves them.
+	From, SaveTo string
 }
 
 // Sim is a district at a moment of virtual time. It is for one goroutine.
@@ -117,26 +119,34 @@ func New(sc *scenario.Scenario, options Options) (*Sim, error) {
 	s.ops = sc.Ops()
 	s.closeOps = sync.OnceValue(s.ops.Close)
 	s.workers = startWorkers(goroutines, len(s.devices), func(i int) { s.devices[i].tick() })
-	s.recorder.FirstWrites(0)
 	s.recorder.Second(s.air, positions)
 	s.stepDevices()
 	return s, nil
 }
 
 func (s *Sim) prepare(goroutines int) error {
+	pool := fake.NewPool()
+	for i := range s.Devices() {
+		s.devices = append(s.devices, newDevice(s, i, pool))
+	}
+	past, err := s.resume()
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	group.SetLimit(goroutines + 1)
 	group.Go(func() (err error) {
-		s.recorder, err = s.NewRecorder(s.options.Dir, s.options.Policy, s.options.Plain, false)
+		if s.recorder, err = s.NewRecorder(s.options.Dir, s.options.Policy, s.options.Plain, false); err == nil {
+			s.recorder.EarlierWrites(past)
+		}
 		return err
 	})
-	pool := fake.NewPool()
-	for i := range s.Devices() {
-		d := newDevice(s, i, pool)
-		s.devices = append(s.devices, d)
+	for i, d := range s.devices {
 		group.Go(func() error {
-			if err := s.Provision(i, d.disk); err != nil {
-				return err
+			if s.options.From == "" {
+				if err := s.Provision(i, d.disk); err != nil {
+					return err
+				}
 			}
 			return d.start()
 		})
