@@ -39,12 +39,8 @@ func (n uplinkHost) HearCamp(from item.DeviceID, isBase bool, message []byte) {
 }
 
 func (n uplinkHost) Stock(yield func(store.Index) bool) {
-	if !n.camp.Ready(n.now) {
-		return
-	}
-	for _, i := range n.cache.Wishes() {
-		if !n.holdsCurrent(i) && n.cache.Welcomes(i) && !yield(i) {
-			return
-		}
+	if n.provident && n.camp.Ready(n.now) {
+		n.noteNewItems()
+		n.uplinks.stock.Each(n.cache, yield)
 	}
 }

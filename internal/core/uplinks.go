@@ -42,6 +42,7 @@ const (
 type uplinks struct {
 	*uplink.Uplinks
 	summaryAt time.Duration
+	stock     cache.Stock
 }
 
 func (n *Node) assembleUplinks() {

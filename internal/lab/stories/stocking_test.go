@@ -18,6 +18,9 @@ var firstCrew, secondCrew = upTo(campFirst, campFirst+4), upTo(campFirst+4, camp
 // beforeCamp has the base stocked, and the crews out of each other's reach and the office's.
 func beforeCamp(t *testing.T, change func(*scenario.Scenario)) (s story, base int) {
 	sc, base := campOf(8, 100e6, notes(stockItems, stockBytes)...)
+	for i := range sc.Items {
+		sc.Items[i].Bytes = stockBytes/2 + i%5*stockBytes/4
+	}
 	for at, device := range slices.Concat(firstCrew, secondCrew) {
 		sc.Specials = append(sc.Specials, scenario.Special{Device: device, CopyBudgetBytes: stockBudget})
 		sc.Movement[device] = mobility.Still(mobility.Point{X: siteAt(1).X + float64(at/4*1000+at)})[0]
