@@ -168,3 +168,19 @@ func TestAStockedDeviceRestsAtCamp(t *testing.T) {
 		t.Errorf("it has written %d bytes, and its stock has changed: %t", written, look() != before)
 	}
 }
+
+func TestWhatTheBaseLacksHoldsUpNoStocking(t *testing.T) {
+	t.Parallel()
+	const away = 500
+	sc, base := campOf(1, 100e6, notes(stockItems, stockBytes)...)
+	sc.Specials = append(sc.Specials, scenario.Special{Device: campFirst, CopyBudgetBytes: stockBudget})
+	for n := range away { // small, so they come first
+		sc.Items = append(sc.Items, scenario.Item{Owner: sc.Devices(), Name: fmt.Sprint("away/", n), Bytes: 100, Exists: true})
+	}
+	addSite(sc, 3, 2, 1)
+	s := begin(t, sc)
+	s.plug(base, campOffice)
+	s.Within(10*time.Minute, "the base has the office's items", func() bool { return s.Status(base).Base && s.Status(base).BaseLacks <= away })
+	s.plug(campFirst)
+	s.Within(20*time.Second, "most of its room is used", func() bool { return s.Status(campFirst).UsedBytes > stockBudget*3/4 })
+}

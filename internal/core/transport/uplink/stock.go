@@ -57,8 +57,18 @@ func (u *Uplinks) shareLAN() {
 }
 
 // stock fills the room that the wants leave, in the lowest class that is no chunk's.
+// What the base turns out to lack gives up its place for a while, or the work of crews that are still out would hold up all the rest.
 func (u *Uplinks) stock() {
-	if u.AtCamp() && !u.IsBase() {
-		u.Host.Stock(func(i store.Index) bool { return u.place(Want{Index: i, Class: AtRisk, Reads: oldReads}) })
+	l := u.toBase()
+	if l == nil || u.IsBase() {
+		return
 	}
+	for _, a := range l.asks.open {
+		if a.class == AtRisk && u.partialOf(a.Ref) == nil && l.idlesOn(u.now, a.Ref) {
+			u.cancel(l, a.Ref)
+			a.restUntil = u.now + askLife
+			u.Stir()
+		}
+	}
+	u.Host.Stock(func(i store.Index) bool { return u.place(Want{Index: i, Class: AtRisk, Reads: oldReads}) })
 }
