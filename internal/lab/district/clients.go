@@ -18,7 +18,7 @@ const WriteWait = 5 * time.Second
 type Clients struct {
 	editor *editor
 	floors []map[int32]uint64 // by item, then client: the highest version seen
-	past Past // with this run's writes so far
+	past   Past               // with this run's writes so far
 }
 
 // NewClients returns clients that have seen only their own writes of time 0.
