@@ -21,7 +21,8 @@ const (
 	farHorizon = 190
 	// nearHorizon is the same from a member, who will still be there when the air is quieter.
 	nearHorizon = 120
-	// unreadRate is the reads a second that any item is credited with, so that idle air fills free room. One that is new and near gets mostAppeal times that.
+	// unreadRate is the reads a second that any item is credited with, so that idle air fills free room.
+	// One that is new and near gets mostAppeal times that.
 	unreadRate, mostAppeal = 5e-8, 16
 	// missHorizon is how many seconds of the misses in earshot a first copy is credited with.
 	missHorizon = 170
