@@ -36,7 +36,7 @@ This is a static count on one full district (seed 7201): the share of a crew's r
 | All parts, and the library's floor (seed 7402) | 18.5 | 4.5 | 5.0 | 6.0 | 6.9 | 4.3 |
 | The same without the ground | 29.0 | 5.7 | 5.1 | 7.2 | 10.5 | |
 
-The first row's ten samples from 873 to 1,137 s have a mean of 6.0, against a target of 5. The ground saves a third of the first minute's misses. It gains nothing once a crew has learned its block, and gains again when crews change blocks.
+The first row's eleven samples from 873 to 1,137 s have a mean of 6.0, against a target of 5. The ground saves a third of the first minute's misses. It gains nothing once a crew has learned its block, and gains again when crews change blocks.
 
 Three earlier runs (seed 7401) had bug 1870, and missed 7 to 9%, 11 to 13% and 11 to 13% from second 880 on. Their output was not labelled. The best was probably that with the ground, and the other two those with and without a crew. I had taken the wishes for a good enough order, and a small rig (4 crews: 7.8% before, 7.4% after) should have told me that they were not.
 
