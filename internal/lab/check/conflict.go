@@ -43,8 +43,9 @@ func (j *judge) checkUnnamed() {
 	for n := 1; n < len(j.it.Versions) && j.t.Inspected && !j.lostTrack(j.t.End); n++ {
 		below, v := j.it.Versions[n-1].Number, j.it.Versions[n]
 		lost, w := j.madeBy(below), j.madeBy(v.Number)
+		isItsBody := func(b record.Body) bool { return b.Version == below || j.madeBy(b.Version) == lost } // which may have been signed again
 		if lost != nil && w != nil && lost != w && lost.acked != timeline.Never && j.t.RunsAtEnd(w.device) &&
-			!j.mayName(w, below) && !j.mayBeDeletion(below) && !j.onAnyDisk(below) && !j.mayBeSignedAgain(n-1) {
+			!j.mayName(w, below) && !j.mayBeDeletion(below) && !slices.ContainsFunc(j.it.Bodies, isItsBody) && !j.mayBeSignedAgain(n-1) {
 			j.flag(erasedUnnamed, v.Seen, w.device, "erased version %d by version %d, whose base lacks it", below, v.Number)
 		}
 	}

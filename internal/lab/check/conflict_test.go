@@ -73,6 +73,26 @@ func TestAWriteKeepsTheVersionThatItsBaseLacks(t *testing.T) {
 	})
 }
 
+// Version 30 does not name 20, whose number is gone. The owner has signed one of the two again as 40, and then the other as 50.
+func TestAVersionThatWasNotNamedMayBeKeptUnderANewNumber(t *testing.T) {
+	keeps := func(body record.Digest) func(*script) {
+		return func(s *script) {
+			s.save(1000, 20)
+			s.save(1010, 30).Min = 10
+			for n, version := range []uint64{40, 50} {
+				s.pin(record.Ms(5000+1000*n), backup, version)
+				s.pin(record.Ms(5040+1000*n), owner, version)
+			}
+			s.onDisks(40, body, owner, backup)
+			s.onDisks(50, 30, owner, backup)
+		}
+	}
+	tell(t, []story{
+		{name: "its own bytes", play: keeps(20)},
+		{name: "those of the other", broken: breaks(erasedUnnamed), play: keeps(30)},
+	})
+}
+
 // Version 30 is gone, and 40 did not name it. Version 50 repeats the write of 20, and nobody has seen the body of 60.
 func TestAVersionThatIsSignedAgainMustStillBeNamed(t *testing.T) {
 	writes := func(base uint64, unanswered bool) func(*script) {

@@ -40,6 +40,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{First: 74200841, Wide: true, Holders: true}, // bug 1506
 		{First: 4003, Holders: true, Shift: true},    // bug 1940
 		{First: 18300145, Order: true},               // bug 1941
+		{First: 19430301, Order: true},               // bug 1942
 		{First: 93009456, Wide: true},                // bug 1801
 	} {
 		s.Seeds = 1
