@@ -116,3 +116,23 @@ func TestAVersionThatIsSignedAgainMustStillBeNamed(t *testing.T) {
 		{name: "another write has that number", broken: breaks(erasedUnnamed), play: writes(60, true)},
 	})
 }
+
+// A wiped owner signs version 40, whose body nobody sees. It may be one side of a conflict, and need not be the refused write.
+func TestAWipedOwnerMaySignAgainWhatABaseLacked(t *testing.T) {
+	signs := func(base uint64, wiped int32) func(*script) {
+		return func(s *script) {
+			s.save(1000, 20)
+			s.save(1010, 30).Min = base
+			s.write(7000, 35, record.NotSaved)
+			s.wipe(10_000, wiped)
+			s.pin(13_000, wiped, 30)
+			s.pin(15_000, backup, 40)
+			s.pin(15_040, owner, 40)
+		}
+	}
+	tell(t, []story{
+		{name: "in a conflict", play: signs(10, owner)},
+		{name: "with none", broken: breaks(notSavedAppeared), play: signs(20, owner)},
+		{name: "on a whole disk", broken: breaks(notSavedAppeared), play: signs(10, backup)},
+	})
+}

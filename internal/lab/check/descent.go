@@ -21,7 +21,7 @@ func (j *judge) lostTrack(at record.Ms) bool {
 
 // mayReissue reports whether a version may be an earlier write, signed again. Only a fork or a repeat calls for that.
 func (j *judge) mayReissue(v timeline.Version) bool {
-	return j.lostTrack(v.Seen) && !j.oneLine(0, v.Number-1)
+	return j.lostTrack(v.Seen) && (!j.oneLine(0, v.Number-1) || j.wentUnnamed(0, v.Number-1, v.Seen))
 }
 
 // mayBeDisplaced reports whether the owner may have come from one version to a higher without having seen it.

@@ -41,6 +41,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{First: 4003, Holders: true, Shift: true},    // bug 1940
 		{First: 18300145, Order: true},               // bug 1941
 		{First: 19430301, Order: true},               // bug 1942
+		{First: 19431420, Order: true},               // bug 1944
 		{First: 93009456, Wide: true},                // bug 1801
 	} {
 		s.Seeds = 1
