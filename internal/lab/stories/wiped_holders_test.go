@@ -53,6 +53,28 @@ func TestAWipedOwnerReleasesTheCopiesThatWerePinnedForIt(t *testing.T) {
 	s.EndTogether()
 }
 
+// Bug 1960. The pin that waited for the owner kept every other device from adopting the version, and sought no second holder itself.
+func TestACopyPinnedForAWipedOwnerThatThenDiesGetsASecondHolder(t *testing.T) {
+	t.Parallel()
+	sc := unwritten(crew(5, 1200))
+	s := beginUnder(t, "lru", sc)
+	s.writeAll(sc, note)
+	s.awaitFourHolders(note)
+	holders := s.pinnedOn(note)
+	reader := slices.IndexFunc(upTo(0, s.Devices()), func(device int) bool { return !slices.Contains(holders, device) })
+	s.Get(reader, note)
+	s.RunFor(time.Minute)
+	s.Drop = func(_ medium.Delivery, to int) bool { return to == owner }
+	s.loseDisks(holders...)
+	s.Within(2*time.Minute, "the last copy is pinned", func() bool { return len(s.pinnedOn(note)) > 0 })
+	s.Play(owner, scenario.Kill)
+	if s.RunFor(time.Minute); len(s.pinnedOn(note)) != 1 {
+		t.Fatalf("the story needs one pin, and has them on devices %v", s.pinnedOn(note))
+	}
+	s.Within(30*time.Minute, "it has a second holder", func() bool { return len(s.pinnedOn(note)) >= 2 })
+	s.End()
+}
+
 // Bug 1731. Full budgets have the room for a repair, and little for thirds.
 func TestAFullCrewOfThreeRepairsWhatASilentDeviceKept(t *testing.T) {
 	t.Parallel()

@@ -35,30 +35,40 @@ func newOwnerless(s *Shelf, partners *Partners, surveys *surveys) *ownerless {
 
 // copies returns the next few of which no pin is known.
 func (o *ownerless) copies() []store.Body {
-	o.holdForWiped()
-	if o.absences.review(); o.Now >= o.lookAt && o.Host.Level() {
+	o.absences.review()
+	if o.Now >= o.holdAt && o.Host.Level() {
+		o.holdAt = o.Now + recheckEvery
+		o.holdForWiped()
+		o.adoptExtras()
+	}
+	if o.Now >= o.lookAt && o.Host.Level() {
 		o.lookAt, o.found, o.unpinned = o.Now+auditEvery, nil, map[VersionID]int{}
 		for b := range o.Store.Bodies() {
-			switch {
-			case !o.shelf.isExtra(b) || !o.isOwnerless(b) || o.Chunks.Lacks(b):
-			case b.Role == store.Copy:
+			if b.Role == store.Copy && o.isOwnerless(b) && !o.Chunks.Lacks(b) {
 				o.found = append(o.found, b)
-			case b.Role == store.Pinned && o.isRevoked(b): // a handed-over copy, which others take for a backup. Its repair will find any real one
-				o.partners.Orphan(b)
-				o.shelf.noteExtra(b, false)
 			}
 		}
 	}
 	return o.found[:min(len(o.found), bodiesPerSurvey)]
 }
 
+// adoptExtras makes backups of them, within the room that copies get. The neighbours take an extra for a backup, and so
+// would never adopt its version. It need not wait for its turn, since its repair finds any other pin before it sends a body.
+func (o *ownerless) adoptExtras() {
+	if len(o.shelf.extra.has) == 0 {
+		return
+	}
+	for b := range o.Store.Bodies() {
+		if b.Role == store.Pinned && o.shelf.isExtra(b) && o.isOwnerless(b) && !o.Chunks.Lacks(b) && o.roomFor(b) >= 0 {
+			o.partners.Orphan(b)
+			o.shelf.noteExtra(b, false)
+		}
+	}
+}
+
 // holdForWiped pins the copies that may be the last, while their owner cannot fetch them. That is mostly for lack of air, so it asks
 // nobody and seeks no second holder. Unlike a copy, a pin goes to its owner even in doubt. That one's audit releases it.
 func (o *ownerless) holdForWiped() {
-	if o.Now < o.holdAt || !o.Host.Level() {
-		return
-	}
-	o.holdAt = o.Now + recheckEvery
 	var lacked []store.Body
 	for b := range o.Store.Bodies() {
 		e := o.Store.Entry(b.Index)
