@@ -109,7 +109,8 @@ func (n *News) stepComparison(now time.Duration) {
 	if open := n.gaps.byPeer[c.peer]; open != nil && n.review(now, open) {
 		return
 	}
-	pressing := n.awaitsBacklog(now, n.gaps.byPeer[c.peer]) && n.jam == 0
+	backlog, forMany := n.awaitsBacklog(now, n.gaps.byPeer[c.peer]) && n.jam == 0, n.asksForMany()
+	pressing := backlog || forMany
 	if c.tries++; c.tries > n.maxTries(pressing) || c.tries > 1 && n.outdone(now, c.peer) {
 		n.endComparison(now)
 		return
@@ -126,7 +127,9 @@ func (n *News) stepComparison(now time.Duration) {
 	}
 	c.due, c.count, c.missed = now+n.patience(), n.count, c.missed || c.tries > 1
 	switch {
-	case pressing:
+	case forMany:
+		c.due = min(now+n.patience()/pressingPace, n.Air.NextHush(now))
+	case backlog:
 		c.due = now + n.patience()/pressingPace
 	// Just after a start no link is known to be good yet, so a lost question is no sign of hidden senders.
 	case n.drowning() && (n.start.level || now > n.start.at+silentAfter):
@@ -139,7 +142,7 @@ func (n *News) stepComparison(now time.Duration) {
 		n.sendWant(now, c.peer, c.lacked)
 	case byFilter:
 		low := n.sendFilter(now, c.peer, cmp.Or(c.high, aboveAll), false)
-		for more := 1; pressing && c.tries > 1 && more < filtersOnRetry && low != bottom; more++ {
+		for more := 1; backlog && c.tries > 1 && more < filtersOnRetry && low != bottom; more++ {
 			low = n.sendFilter(now, c.peer, low, false)
 		}
 	}

@@ -14,6 +14,9 @@ import (
 // questionShare of the channel would go to questions if a device and all its neighbours asked as often as they may.
 const questionShare = 0.1
 
+// answerHops leaves time for a question and the beginning of its answer. A pressing pace is that slow from about 80 neighbours on.
+const answerHops = 8
+
 // stateBytes is about what a state takes, with what rides along.
 const stateBytes = 250
 
@@ -35,6 +38,12 @@ func (n *News) turn(low, high float64) time.Duration {
 
 // patience is how long an answer may take to begin, or to go on.
 func (n *News) patience() time.Duration { return max(12*n.hop(), n.round()/3) }
+
+// asksForMany reports whether so many neighbours put off their own questions for this device's that a lost one must be repeated
+// sooner, and in each hush. Patience grows with their number, but only one of them answers. See journal/bugs/1820.
+func (n *News) asksForMany() bool {
+	return n.start.level && n.jam == 0 && n.patience()/pressingPace >= answerHops*n.hop()
+}
 
 // ask sends a question, and puts off the next comparison for as long as all neighbours would take to ask the same.
 func (n *News) ask(now time.Duration, kind wire.Kind, w *wire.Writer, answerBytes int) {
