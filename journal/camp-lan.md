@@ -24,7 +24,7 @@ Each row is a story in `lan_test.go`, with that one remedy taken out.
 | --- | --- | --- | --- |
 | Bodies were thrown away while 2 MB waited for the disk | They wait, and no more are asked for | a base takes 40 MB | not in a minute |
 | A base dropped its list at such a moment | What to fetch is judged by `RoomSoon` | 40 MB within 12 s | not in 12 s |
-| Met asks were remembered | They are forgotten once the body is stored | a base takes 9,000 notes | not in a minute |
+| Met asks were remembered | They are forgotten once the body is stored, at a base or when places run short (bug 1970) | a base takes 9,000 notes | not in a minute |
 | 64 links | 1,024, found by maps | the work of 300 within 12 s | not in 12 s |
 | A base asked every link that had heard of the owner | It asks the owner's | at most 240 wants for 120 items | 2,326 |
 | What a mate held was left to the radio | The base goes first | no body by radio | 2.2 MB |

@@ -34,7 +34,7 @@ const (
 	patientTries, longestRest = 3, 10 * time.Minute
 	// A far end that leads to an item mostly begins to send it within foundWithin and foundTrips round trips.
 	foundWithin, foundTrips = time.Second, 2
-	// servedRest keeps a body that has come, and was not stored, from being fetched again for the same weak wants.
+	// servedRest keeps a body that has come, and was not stored or is evicted, from being fetched again for the same weak wants.
 	servedRest = time.Minute
 	// maxAsks is how many wants of one class may stand on a link. maxRemembered also counts those that rest.
 	maxAsks, maxRemembered = 128, 8192

@@ -134,8 +134,10 @@ func (u *Uplinks) handOver(p *partial) {
 	if u.Count("link_bodies", 1); a != nil && a.Ref == ref {
 		if a.until, a.tries, a.restUntil = wire.LongAgo, 0, u.now+servedRest; u.Transfers.NeedsWhole(ref) && !u.Transfers.Has(ref) {
 			a.restUntil = u.now
-		} else if i, known := u.Store.Find(ref.Key); known && !u.lacks(i) {
-			delete(l.asks.of, ref.Key) // or a fast link's would soon fill maxRemembered
+		} else if i, known := u.Store.Find(ref.Key); known && !u.lacks(i) && (u.IsBase() || len(l.asks.of) > maxRemembered/2) {
+			// What is stored may be evicted at once, so the ask mostly stays and rests.
+			// But a base has room for all, and a fast link's would soon fill maxRemembered.
+			delete(l.asks.of, ref.Key)
 		}
 	}
 	u.Stir()
