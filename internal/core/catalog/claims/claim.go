@@ -122,3 +122,12 @@ func Read(sentAt time.Duration, r *wire.Reader) (list []Claim) {
 	}
 	return list
 }
+
+// lapsesAt returns how long a claim stands that is made or heard now. Until a claim on a subject that hears no call is ripe,
+// only hearing that subject keeps it. Otherwise two brief meetings, half a minute apart, would pass for one long one.
+func (c Claim) lapsesAt(now time.Duration) time.Duration {
+	if c.OneWay && !c.Ripe {
+		return c.Renewed + Lasts
+	}
+	return now + Lasts
+}

@@ -113,9 +113,9 @@ func (t *Table) make(now time.Duration, g Gap, first, asOf time.Duration, of Own
 		return nil
 	}
 	if c.ID, c.OneWay = ID(t.Rand.Uint32())&^renamedBit, g.Below != nil; c.OneWay {
-		c.Below = g.Below(asOf)
+		c.Below, c.Renewed = g.Below(asOf), min(c.Renewed, g.HeardAt)
 	}
-	e := t.add(now, c, now+Lasts)
+	e := t.add(now, c, c.lapsesAt(now))
 	e.pressed, e.of = true, of
 	return e
 }

@@ -114,7 +114,7 @@ func (t *Table) Hear(now time.Duration, from Teller, told Claim) {
 				told.First = max(told.First, from.MetAt, now-DoubtAfter+grace)
 				told.Ripe = false
 			}
-			e := t.add(now, told, now+Lasts)
+			e := t.add(now, told, told.lapsesAt(now))
 			t.narrow(now, e)
 			t.settle(now, e, from, &told)
 		}
@@ -125,7 +125,7 @@ func (t *Table) Hear(now time.Duration, from Teller, told Claim) {
 		e.First = min(e.First, told.First)
 	}
 	if told.IsOpen() {
-		t.renew(now, e, told.Renewed, told.Ripe && (alike || now >= e.First+DoubtAfter), now+Lasts, false)
+		t.renew(now, e, told.Renewed, told.Ripe && (alike || now >= e.First+DoubtAfter), max(e.until, told.lapsesAt(now)), false)
 	}
 	switch {
 	case !e.stands(now):

@@ -249,3 +249,22 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestTwoBriefMeetingsWithARadioThatHearsNoCallRipenNoClaim(t *testing.T) {
+	below := func(time.Duration) item.Version { return 1000 }
+	for unheard, ripens := range map[time.Duration]bool{Lasts - 2*time.Second: true, Lasts + 8*time.Second: false} {
+		r := newRow(2)
+		first, second := r.devices[0], r.devices[1]
+		lastHeard := start + DoubtAfter + time.Second - unheard
+		first.gaps, r.now = nil, start+MakeAfter+time.Second
+		first.Press(r.now, Gap{Peer: holder, From: start, HeardAt: lastHeard, Below: below})
+		if r.now < lastHeard+RenewEvery { // as news does while it hears the subject
+			first.RenewOneWay(r.now, holder, below)
+		}
+		r.run(lastHeard + unheard - r.now)
+		second.RenewOneWay(r.now, holder, below)
+		if ripe := slices.ContainsFunc(second.Open(r.now), func(c Claim) bool { return c.Ripe }); ripe != ripens {
+			t.Errorf("after %v in which nobody heard it, ripe is %v", unheard, ripe)
+		}
+	}
+}
