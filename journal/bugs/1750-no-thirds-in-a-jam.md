@@ -58,3 +58,5 @@ So the cost may be that of having thirds at all, since each audits an owner that
 **What is left.** A large version, or one that its named members did not hear whole, waits for the jam's end. A third of it needs air, and the first table shows that this air comes out of saves. Such a version has the two disks that are promised.
 
 **Tests.** That story and `TestAWriteInAJamIsPinnedByTheMemberThatItNames` failed before. `TestAJamHoldsBackTheTopUpsThatNoOfferHasNamed` guards against too much of a fix.
+
+**The overload plan,** played once at e9eac321 with both rules, lost none of its 37,251 writes' saved versions, and 91.5% had four holders after 10 s. It still had 54 late erasures, which were not traced, and 19 late repairs, of which the checker excused 14.
