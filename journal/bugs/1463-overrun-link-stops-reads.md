@@ -1,6 +1,6 @@
 # 1463. A link that is slower than the news stops reads of all owners
 
-**Fixed** by [claims](../claims.md), but for a link that has yet to compare catalogs. **Found** by a model reading the manual (R3.6), and shown in the simulator.
+**Open** again: [claims](../claims.md) fixed most of it, but brief refusals remain. **Found** by a model reading the manual (R3.6), and shown in the simulator.
 
 **Showed** when one device saved six long names a second beside a link of 9,600 bit/s. The other site then refused a current note of another owner as `catching-up`.
 
@@ -18,4 +18,7 @@ A notice that arrives 40 s late also casts doubt, on all owners unless an alarm 
 
 **No fix** while the link has yet to compare catalogs, as at an empty base or a joining site. Neither end then knows whose news is lacking: it has heard the same whether or not the note has an edit.
 
-**Test.** `TestALinkThatOneWriterOverrunsSparesTheItemsOfOthersUntilTheyAreEdited` has lost its mark.
+**Still shows** over a direct link on seed 3, and on no other of seeds 1 to 6. Read every 2 s, the note was served from 40 to 76 s, and then refused at 78, 88 and 100 s: 3 reads of the last 12.
+The link had compared catalogs, and was 53 s behind at the end. The cause is not traced. It may be the claims on late news, which are of all owners until a tally comes.
+
+**Test.** `TestALinkThatOneWriterOverrunsSparesTheItemsOfOthersUntilTheyAreEdited` marks that refusal. It reads only once, so a seed that passes may have such spells too.

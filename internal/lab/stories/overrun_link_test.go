@@ -10,6 +10,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
@@ -46,7 +47,7 @@ func TestALinkThatOneWriterOverrunsSparesTheItemsOfOthersUntilTheyAreEdited(t *t
 				t.Fatal("the link keeps up, so this shows nothing")
 			}
 			if got := s.peek(eastReader, note); !got.Served() {
-				t.Errorf("a current note is refused as %v", got.Outcome)
+				knownbug.Expect(t, 1463, "^a current note is refused as catching-up$").Errorf("a current note is refused as %v", got.Outcome)
 			}
 			edit := s.Save(owner, note)
 			if writeFor(58); s.servesOlderThan(edit, eastReader) {

@@ -11,6 +11,7 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
@@ -37,7 +38,11 @@ func TestTwinsFarFromTheVansOfLargeSitesNoticeEachOther(t *testing.T) {
 	}
 	s.Play(twin, scenario.Kill)
 	s.RunFor(2 * time.Minute)
-	s.Save(owner, 0)
+	if write := s.Await(s.Edit(owner, 0)); write.Outcome == record.NotSaved && seesTwin(owner) {
+		knownbug.Expect(t, 1985, "^a twin that is off still stops a write$").Error("a twin that is off still stops a write")
+	} else {
+		s.Expect(write, record.Saved)
+	}
 	s.End()
 }
 
