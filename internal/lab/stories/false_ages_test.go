@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 func TestAnOwnerVouchesOnlyForWhatItsDiskHasSaved(t *testing.T) {
@@ -257,6 +258,8 @@ func TestAWipedOwnerInDoubtServesNoneOfItsEarlierItems(t *testing.T) {
 	if got := s.Await(s.Read(colleague, owner, note)); got.Outcome == record.OK && got.Version < edit.Version {
 		t.Error("a minute after it met its backup, the owner served the old version")
 	}
+	s.T = knownbug.Expect(t, 1982, "^survives/late-repair is broken 0 times, but the script expects 1:")
+	s.End()
 }
 
 func TestAnImportMakesNoOldVersionLookChecked(t *testing.T) {
@@ -333,6 +336,8 @@ func TestAnOwnerInDoubtServesNoEarlierItemUntilItHasItsHoldersNews(t *testing.T)
 	if got := s.Await(s.Read(colleague, owner, note)); got.Outcome == record.OK && got.Version < edit.Version {
 		t.Error("a minute after it met its backup, the owner served the old version")
 	}
+	s.T = knownbug.Expect(t, 1982, "^survives/late-repair is broken 0 times, but the script expects 1:")
+	s.End()
 }
 
 // The owner's clock misses its time off, which is longer than its disk was there before the note.
@@ -391,7 +396,7 @@ func TestAnOwnerInDoubtServesWhatItHasJustSavedAtOnce(t *testing.T) {
 	s.Play(owner, scenario.Kill, scenario.Start)
 	s.RunFor(10 * time.Second)
 	s.Drop = func(frame medium.Delivery, to int) bool {
-		return to == owner && (s.bringsNews(frame) || s.mayHaveTally(frame))
+		return to == owner && (s.bringsNews(frame) || s.mayNarrowDoubt(frame))
 	}
 	s.Save(newcomer, unheardOf)
 	s.RunFor(time.Minute)
@@ -399,6 +404,9 @@ func TestAnOwnerInDoubtServesWhatItHasJustSavedAtOnce(t *testing.T) {
 	s.Drop = nil
 	s.Save(owner, note)
 	s.Expect(s.peek(owner, note), record.OK)
+	if !s.Status(owner).Behind {
+		t.Error("the doubt ended before the read, which so shows nothing")
+	}
 }
 
 func TestAnOwnerThatCrashedInAWriteVouchesAgain(t *testing.T) {
