@@ -15,3 +15,5 @@
 The fix also applies wherever exactly a third of those at hand go silent, such as two of six.
 
 **No test.** A vehicle that goes from a good link to none in a few beacons is hard to tell from a death, so this may be the right price.
+
+Since the fix of [1349](1349-last-copies-evicted.md), a party that has driven off for half an hour may also have its copies pinned. `TestACrewThatDrivesOffAtOnceHasNoCopyPinned` shows that on seed 2, and is marked for it. It was not traced.

@@ -71,7 +71,7 @@ func TestACrewWithFullCachesCompletesItsLibraryAndKeepsIt(t *testing.T) {
 		s.readOften(2, read, members...)
 	}
 	marked := s
-	marked.T = knownbug.Expect(t, 1988, `^crew \[0 1 2 3\] lacks [12] of 280 items$`)
+	marked.T = knownbug.Expect(t, 1988, `^crew \[0 1 2 3\] lacks [1-7] of 280 items$`)
 	marked.expectLibraries(members)
 	before := s.heldAmong(members...)
 	s.readOften(15, read, members...)

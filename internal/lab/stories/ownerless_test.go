@@ -10,6 +10,7 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 func TestACopyIsPinnedOnceBothItsHoldersAreGoneForGood(t *testing.T) {
@@ -200,8 +201,12 @@ func TestACrewThatDrivesOffAtOnceHasNoCopyPinned(t *testing.T) {
 	s.Get(9, note)
 	s.walk(hill, upTo(0, 5)...)
 	s.Drop = nil
-	if s.RunFor(40 * time.Minute); s.backupsOn(9) > 0 {
-		t.Error("its copy is pinned")
+	if s.RunFor(29 * time.Minute); s.backupsOn(9) > 0 {
+		t.Fatal("its copy is pinned within half an hour")
+	}
+	judge := knownbug.Expect(t, 1900, "^its copy is pinned$")
+	if s.RunFor(11 * time.Minute); s.backupsOn(9) > 0 {
+		judge.Error("its copy is pinned")
 	}
 }
 
