@@ -6,7 +6,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | Subject | Entries |
 | --- | --- |
 | Where it began | [job-and-number](job-and-number.md), [baseline](baseline.md), [rivals](rivals.md) |
-| What to hold | [groups](groups.md), [demand](demand.md), [allocation](allocation.md), [library](library.md), [stocking-at-camp](stocking-at-camp.md), [weights](weights.md), [plans](plans.md), [crew](crew.md), [archives](archives.md) |
+| What to hold | [groups](groups.md), [demand](demand.md), [allocation](allocation.md), [library](library.md), [stocking-at-camp](stocking-at-camp.md), [camp-and-sites-price](camp-and-sites-price.md), [weights](weights.md), [plans](plans.md), [crew](crew.md), [archives](archives.md) |
 | Moving copies | [exchange](exchange.md), [finding-holders](finding-holders.md), [a-rallys-transfers](a-rallys-transfers.md), [whole-inventories](whole-inventories.md), [routes](routes.md), [slowest-requests](slowest-requests.md), [speed-limits](speed-limits.md), [stopped-reads](stopped-reads.md) |
 | Sharing the channel | [air](air.md), [scheduler](scheduler.md), [needs](needs.md), [sharing-by-worth](sharing-by-worth.md), [talk](talk.md), [jams](jams.md), [real-radio](real-radio.md) |
 | The catalog, and knowing that it is behind | [news](news.md), [news-share](news-share.md), [doubt](doubt.md), [claims](claims.md), [backlog-stream](backlog-stream.md), [starting-by-lookups](starting-by-lookups.md), [silence](silence.md), [greeting](greeting.md), [vouching](vouching.md), [news-by-owner](news-by-owner.md) |
