@@ -52,6 +52,8 @@ func Start(t testing.TB, sc *scenario.Scenario, options sim.Options) Script {
 		t.Fatal(err)
 	}
 	script := Script{s, t, new([]*Breach)}
+	// Package testing keeps a parallel test's cleanups until the process ends, and with them whatever they can reach.
+	t.Cleanup(func() { *s = sim.Sim{} })
 	t.Cleanup(script.Close)
 	return script
 }
