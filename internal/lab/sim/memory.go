@@ -37,7 +37,7 @@ func MemoryAllowed() int64 {
 
 // PrepareHeap tunes a process that will do nothing but simulate, in about that
 // many bytes. Hundreds of nodes look things up all over gigabytes, so address
-// translation is a large cost. The heap is grown by a block that is never
+// translation is a large cost. The heap is grown by blocks that are never
 // touched, marked for huge pages and freed; what is allocated later lands there.
 // It refuses if the machine has less memory than that.
 func PrepareHeap(bytes int64) error {
@@ -46,7 +46,14 @@ func PrepareHeap(bytes int64) error {
 			float64(bytes)/1e9, float64(total)/1e9)
 	}
 	debug.SetGCPercent(int(gcPercent(bytes)))
-	preferHugePages(make([]byte, min(bytes, MemoryAllowed())))
+	// Go clears a whole block if any of it has been in use, which would give it small pages before it is marked.
+	const blockBytes = 16 << 20
+	blocks := make([][]byte, min(2*bytes, MemoryAllowed())/blockBytes+1) // the estimate may be low
+	for i := range blocks {
+		blocks[i] = make([]byte, blockBytes)
+		preferHugePages(blocks[i])
+	}
+	runtime.KeepAlive(blocks)
 	runtime.GC()
 	return nil
 }
