@@ -98,11 +98,20 @@ func (n *Node) hearReads(from item.DeviceID, r *wire.Reader) {
 	}
 	n.beacons.readers.latest = r.Len() / width
 	counts := float32(n.beacons.readers.fair()) / float32(n.beacons.readers.latest)
+	type read struct {
+		item store.Index
+		held bool
+	}
+	reads := make([]read, 0, maxSharedReads)
 	for at := 0; at < maxSharedReads && r.More(); at++ {
-		i, known := n.store.FindPrefix(uint32(r.Fixed(width)), 8*width)
-		if !known || !r.OK() || counts < 1 && n.rand.Float32() > counts {
-			continue
+		if i, known := n.store.FindPrefix(uint32(r.Fixed(width)), 8*width); known && r.OK() && (counts >= 1 || n.rand.Float32() <= counts) {
+			reads = append(reads, read{i, at < held})
 		}
-		n.observe(i, from, who, at < held)
+	}
+	for _, read := range reads {
+		n.demand.Prefetch(int(read.item))
+	}
+	for _, read := range reads {
+		n.observe(read.item, from, who, read.held)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/cairn/internal/core/transport/transfer"
+	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/storage/store"
 )
@@ -125,6 +126,9 @@ func (c *Cache) wishRank(i store.Index, bar float32) float32 {
 func (c *Cache) rankWishes() {
 	best, bar := c.scratch[:0], c.cutoff
 	for i := range store.Index(c.store.Len()) {
+		if i%2 == 0 { // a cache line has the counts of three
+			c.view.Demand.Prefetch(int(i) + 4*prefetch.Ahead)
+		}
 		if rank := c.wishRank(i, bar); rank > bar {
 			best = append(best, ranked{i, rank})
 		}

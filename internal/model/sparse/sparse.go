@@ -5,6 +5,8 @@ package sparse
 import (
 	"math/bits"
 	"slices"
+
+	"example.com/cairn/internal/model/prefetch"
 )
 
 // Set takes a bit for each number up to its highest. The zero value is empty.
@@ -66,6 +68,15 @@ func (t *Table[T]) Find(i int) *T {
 		}
 	}
 	return nil
+}
+
+// Prefetch asks for a number's value, if it has one.
+func (t *Table[T]) Prefetch(i int) {
+	if i>>6 < len(t.runs) {
+		if r := &t.runs[i>>6]; r.place(i) < len(r.values) { // which unlike its presence can be foreseen
+			prefetch.Value(&r.values[r.place(i)])
+		}
+	}
 }
 
 // At finds or adds a number's value. The pointer holds until the next At or Delete.

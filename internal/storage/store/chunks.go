@@ -49,7 +49,7 @@ func (c *catalog) ItemKey(i Index) item.Key {
 
 // ItemOf returns the item whose chunk an entry is, if that is known, and otherwise the entry itself.
 func (c *catalog) ItemOf(i Index) Index {
-	if c.IsChunk(i) {
+	if len(c.chunks) > 0 && c.IsChunk(i) {
 		if of, known := c.Find(c.chunkOf[i]); known {
 			return of
 		}

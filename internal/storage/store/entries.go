@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/cairn/internal/model/item"
+)
 
 const pageEntries = 256
 
@@ -10,12 +14,21 @@ type entries struct {
 	pages        []*[pageEntries]Entry
 	places       []uint32 // in the pages, by Index
 	shared, used uint32   // places
+	inherited    Index    // items that the template has, each in the place of its number
 }
 
 // Entry returns an item's entry, which the caller must not change. After a call that may have changed it, ask again.
 func (t *entries) Entry(i Index) *Entry {
 	at := t.places[i]
 	return &t.pages[at/pageEntries][at%pageEntries]
+}
+
+// key is that of the Entry. It never changes, so the template's will do, which is more likely to be in the processor's cache.
+func (t *entries) key(i Index) item.Key {
+	if i < t.inherited {
+		return t.pages[i/pageEntries][i%pageEntries].Key
+	}
+	return t.Entry(i).Key
 }
 
 // edit returns an entry that may be changed.
@@ -40,5 +53,5 @@ func (t *entries) place(e Entry) (at uint32) {
 // fork returns entries that share all pages with these, which must not change again.
 func (t *entries) fork() entries {
 	end := uint32(len(t.pages) * pageEntries)
-	return entries{pages: slices.Clone(t.pages), places: slices.Clone(t.places), shared: end, used: end}
+	return entries{pages: slices.Clone(t.pages), places: slices.Clone(t.places), shared: end, used: end, inherited: Index(len(t.places))}
 }

@@ -35,7 +35,7 @@ func newTable(first Index) table { return table{make([]cell, 64), first} }
 func (c *catalog) Find(key item.Key) (Index, bool) {
 	for _, t := range c.tables {
 		for at := t.home(key); t.cells[at] != 0; at = t.next(at) {
-			if i := t.cells[at].index(); t.cells[at].mayBe(key) && c.Entry(i).Key == key {
+			if i := t.cells[at].index(); t.cells[at].mayBe(key) && c.key(i) == key {
 				return i, true
 			}
 		}
@@ -50,7 +50,7 @@ func (c *catalog) FindPrefix(top uint32, bits int) (found Index, ok bool) {
 	key := item.Key(top) << shift
 	for _, t := range c.tables {
 		for at := t.home(key); t.cells[at] != 0; at = t.next(at) {
-			if i := t.cells[at].index(); t.cells[at].mayBe(key) && uint32(c.Entry(i).Key>>shift) == top {
+			if i := t.cells[at].index(); t.cells[at].mayBe(key) && uint32(c.key(i)>>shift) == top {
 				if ok {
 					return 0, false
 				}

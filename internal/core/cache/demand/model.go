@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/model/sparse"
 )
 
@@ -79,6 +80,13 @@ func (m *Model) entry(i int) (e entry) {
 		e.count = &unread
 	}
 	return e
+}
+
+// Prefetch asks for what is known of an item.
+func (m *Model) Prefetch(i int) {
+	if m.counts.Prefetch(i); i < len(m.clusters) {
+		prefetch.Value(&m.clusters[i])
+	}
 }
 
 // Model holds the estimates of one device. It is not safe for concurrent use.
@@ -223,8 +231,12 @@ func flush(count float32) float32 {
 // Rate returns the reads a second that this device should expect of item i over the next few minutes.
 func (m *Model) Rate(i int) float32 {
 	e := m.entry(i)
+	return m.rate(&e, m.popularity(&e))
+}
+
+func (m *Model) rate(e *entry, popularity float32) float32 {
 	lift := m.perCount[everyone] + m.views[byName].factors[e.cluster[byName]].lift + m.views[byPlace].factors[e.cluster[byPlace]].lift
-	return m.popularity(&e)*lift + e.count[own]*m.perCount[own] + e.count[pooled]*m.perCount[pooled] + e.count[burst]*m.perCount[burst]
+	return popularity*lift + e.count[own]*m.perCount[own] + e.count[pooled]*m.perCount[pooled] + e.count[burst]*m.perCount[burst]
 }
 
 // Liveliness is 1 while the group reads at half its usual pace or more, and falls as it stops reading, or as this device reads far more than its neighbours.
@@ -249,7 +261,8 @@ func (m *Model) LongRate(i int) float32 {
 	if m.forecast.Has(i) {
 		perPopular += m.perExpected
 	}
-	return (1-share)*m.Rate(i) + m.popularity(&e)*perPopular
+	popularity := m.popularity(&e)
+	return (1-share)*m.rate(&e, popularity) + popularity*perPopular
 }
 
 // CommonRate is the rate to expect of a device of which nothing is known.

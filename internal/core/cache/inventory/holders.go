@@ -46,6 +46,13 @@ func (t *Table) Covers(i store.Index) bool {
 // Near reports whether some neighbour with a usable link held an item a moment ago.
 func (t *Table) Near(i store.Index) bool { return t.near.has(i) }
 
+// Prefetch asks for what this device and a neighbour hold of an item.
+func (t *Table) Prefetch(id item.DeviceID, i store.Index) {
+	if t.held.prefetch(i); t.Of(id) != nil {
+		t.Of(id).holds.prefetch(i)
+	}
+}
+
 // Lacks notes that a neighbour has shown that it does not hold an item.
 func (t *Table) Lacks(id item.DeviceID, i store.Index) {
 	if n := t.Of(id); n != nil {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/cairn/internal/core/peers/link"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
@@ -277,6 +278,7 @@ func (t *Table) Tick() {
 	})
 	t.near = append(t.near[:0], make(bitset, t.Words())...)
 	for _, n := range t.neighbours {
+		prefetch.Slice(n.holds)
 		t.checkDisk(n)
 		for w, word := range n.holds {
 			t.near[w] |= word

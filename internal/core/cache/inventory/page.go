@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -102,6 +103,9 @@ func (t *Table) readPage(r *wire.Reader, n *Neighbour) {
 // takePage notes that a neighbour holds all of a page's items, or those of a list.
 func (t *Table) takePage(n *Neighbour, number int, all bool, list []byte) {
 	n.holds.grow(len(t.pages[number].set))
+	prefetch.Slice(n.holds)
+	prefetch.Slice(t.pages[number].set)
+	prefetch.Slice(t.pages[number].items)
 	for w, on := range t.pages[number].set {
 		if n.holds[w] &^= on; all {
 			n.holds[w] |= on & t.live.word(w)

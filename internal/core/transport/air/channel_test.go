@@ -105,7 +105,7 @@ func (c *channel) fill(s *station) {
 			s.left = piecesEach
 		}
 		label := Label{Grade: s.grade, Next: s.grade, Ending: s.left <= Handover}
-		if room, _ := s.Room(c.now, s.grade, 0, label.Ending, &s.out); room == 0 {
+		if room, _ := s.Room(c.now, s.grade, func() int { return 0 }, label.Ending, &s.out); room == 0 {
 			break
 		}
 		if s.once {

@@ -153,8 +153,9 @@ func (s *Scheduler) resumed(active, now time.Duration) time.Duration {
 }
 
 // Room returns how many pieces of this grade may be queued now. If none, it says when to ask again, unless a frame
-// is heard or leaves before. rivals is about how many others could send the same. A transfer that is ending is not broken off.
-func (s *Scheduler) Room(now time.Duration, grade Grade, rivals int, ending bool, out *wire.Outbox) (frames int, again time.Duration) {
+// is heard or leaves before. holders says about how many others could send the same, which is dear to find out.
+// A transfer that is ending is not broken off.
+func (s *Scheduler) Room(now time.Duration, grade Grade, holders func() int, ending bool, out *wire.Outbox) (frames int, again time.Duration) {
 	t := &s.turn
 	nextPeriod := s.clock.began(now) + s.clock.period
 	speaking := s.Speaking(now)
@@ -181,6 +182,7 @@ func (s *Scheduler) Room(now time.Duration, grade Grade, rivals int, ending bool
 	}
 	if !speaking {
 		if t.bid.at(now) == 0 {
+			rivals := holders()
 			if now < t.silenced.at+2*s.clock.period && grade < Urgent {
 				rivals = max(rivals, s.neighbours/2)
 			}

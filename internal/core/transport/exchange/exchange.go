@@ -32,6 +32,8 @@ type Worth struct {
 type Host interface {
 	// Worth values an item that this device lacks.
 	Worth(i store.Index) Worth
+	// Prefetch says that Worth will soon be asked.
+	Prefetch(i store.Index)
 	// WorthElsewhere guesses what an item is worth to a neighbour that has not asked for it, and how its cache would rank it.
 	WorthElsewhere(i store.Index, member bool) (reads, rank float32)
 	// Wishes has the items that are most worth fetching ahead of any read.

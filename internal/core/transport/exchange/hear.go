@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/core/transport/air"
 	"example.com/cairn/internal/core/transport/transfer"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -36,6 +37,9 @@ func (x *Exchange) HearWants(now, toldAt time.Duration, from item.DeviceID, r *w
 			continue
 		}
 		e := x.table.entry(i)
+		prefetch.Value(e)
+		x.Inventory.Prefetch(from, i)
+		prefetch.Slice(e.wants)
 		if x.heedPatient(now, &w); w.met() {
 			x.groupHas(now, e, from, w.empty())
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core/transport/air"
+	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -40,15 +41,22 @@ const listPeriods, listenersPerPeriod, ownFramePeriods = 3, 3, 9
 
 // telling is the state of this device's own lists.
 type telling struct {
-	list      wire.Writer
-	earned    bool // the list is not charged to the allowance, see in_a_row.go
-	lines     []line
-	listedAt  time.Duration
-	floorAt   time.Duration // when the wants for the floor were last told
-	metAt     time.Duration // when an item last came that had been pursued for longer than a want stands
-	prompts   []prompt
-	due       time.Duration // of the next prompt
-	hurryPaid time.Duration // when the share of urgent wants will have made up for those told
+	list       wire.Writer
+	earned     bool // the list is not charged to the allowance, see in_a_row.go
+	candidates []candidate
+	lines      []line
+	listedAt   time.Duration
+	floorAt    time.Duration // when the wants for the floor were last told
+	metAt      time.Duration // when an item last came that had been pursued for longer than a want stands
+	prompts    []prompt
+	due        time.Duration // of the next prompt
+	hurryPaid  time.Duration // when the share of urgent wants will have made up for those told
+}
+
+// candidate is an item that there may be something to say of.
+type candidate struct {
+	index store.Index
+	entry *entry // or nil
 }
 
 // line is a want that may go in the next list.
@@ -74,15 +82,25 @@ func (x *Exchange) List(now time.Duration) {
 		least = int(price) - priceMargin
 	}
 	wishes := x.Host.Wishes()
-	for n := range wishes.All { // in the catalog's order, which is that of the neighbours' inventories and all other tables
-		if i := store.Index(n); x.table.find(i) == nil {
-			x.consider(now, x.table.blank(i), least)
+	t.candidates = t.candidates[:0]
+	for i := range wishes.All { // in the catalog's order, which is that of the neighbours' inventories and all other tables
+		if x.table.slots.Find(i) == nil {
+			t.candidates = append(t.candidates, candidate{index: store.Index(i)})
 		}
 	}
-	for _, e := range x.table.entries {
+	for e := range x.table.all {
 		if e.onAir == 0 && (e.pursued || e.hunger.starving(now) || now < e.told.until || wishes.Has(int(e.index)) || e.needsHelp(now) || now < e.airedAt+spreadFor && x.halfHere(e.index)) {
-			x.consider(now, e, least)
+			t.candidates = append(t.candidates, candidate{e.index, e})
 		}
+	}
+	for at, c := range t.candidates {
+		if at+prefetch.Ahead < len(t.candidates) {
+			x.prefetch(t.candidates[at+prefetch.Ahead].index)
+		}
+		if c.entry == nil {
+			c.entry = x.table.blank(c.index)
+		}
+		x.consider(now, c.entry, least)
 	}
 	slices.SortFunc(t.lines, func(a, b line) int { return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.index, b.index)) })
 	for _, l := range t.lines[:min(len(t.lines), most)] {

@@ -6,7 +6,9 @@ import (
 
 	"example.com/cairn/internal/core/peers/link"
 	"example.com/cairn/internal/core/transport/air"
+	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
 )
 
 // Some wants cannot wait for the next list: those of waiting reads and hazards, and the word that an item has arrived.
@@ -14,7 +16,8 @@ import (
 // prompt is when to tell an entry's want without waiting for the next list. It is kept apart, so that finding those that are due visits no others.
 type prompt struct {
 	*entry
-	at time.Duration // or 0 if it is over
+	item store.Index
+	at   time.Duration // or 0 if it is over
 }
 
 // prompt has an entry looked at by some time.
@@ -25,7 +28,7 @@ func (x *Exchange) prompt(e *entry, at time.Duration) {
 		p.at = min(p.at, at)
 		at = p.at
 	} else {
-		e.prompted, t.prompts = true, append(t.prompts, prompt{e, at})
+		e.prompted, t.prompts = true, append(t.prompts, prompt{e, e.index, at})
 	}
 	t.due = min(t.due, at)
 }
@@ -41,6 +44,7 @@ func (x *Exchange) stepPrompts(now time.Duration) time.Duration {
 		return t.due
 	}
 	t.due = wire.Never
+	x.prefetchPrompts(now)
 	for n := range len(t.prompts) { // looking at one may prompt another
 		if p := t.prompts[n]; now >= p.at {
 			again := x.tellNow(now, p.entry)
@@ -53,6 +57,20 @@ func (x *Exchange) stepPrompts(now time.Duration) time.Duration {
 	t.prompts = slices.DeleteFunc(t.prompts, func(p prompt) bool { return p.at == 0 })
 	x.flush()
 	return t.due
+}
+
+func (x *Exchange) prefetchPrompts(now time.Duration) {
+	for _, p := range x.telling.prompts {
+		if now >= p.at {
+			prefetch.Value(p.entry)
+			x.prefetch(p.item)
+		}
+	}
+	for _, p := range x.telling.prompts {
+		if now >= p.at {
+			prefetch.Slice(p.wants)
+		}
+	}
 }
 
 // mayBorrow reports whether the allowance is not yet a frame in debt.

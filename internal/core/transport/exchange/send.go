@@ -6,6 +6,7 @@ import (
 
 	"example.com/cairn/internal/core/transport/air"
 	"example.com/cairn/internal/core/transport/transfer"
+	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -77,6 +78,9 @@ func (x *Exchange) next(now time.Duration) *entry {
 	}
 	for s.stale = s.stale[:0]; !s.chosen; {
 		s.best = nil
+		for _, e := range s.offers {
+			prefetch.Value(&e.grade)
+		}
 		s.offers = slices.DeleteFunc(s.offers, func(e *entry) bool {
 			if free(e) && (s.best == nil || e.grade > s.best.grade) {
 				s.best = e
@@ -103,16 +107,14 @@ func (x *Exchange) Send(now time.Duration) time.Duration {
 			next = e.grade
 		}
 		x.reviewJob(now, next)
-		grade, rivals, ending := next, 0, false
+		grade, ending := next, false
 		if s.job != nil {
 			grade, ending = s.job.current(), s.job.stream.Left <= air.Handover
-		} else if e != nil {
-			rivals = x.source(now, e.index).holders
 		}
 		grade = x.keepFloor(now, grade)
 		errand, errandGrade, afterErrand := x.nextErrand(now)
 		if errand != nil && x.Air.Rank(now, errandGrade) >= x.Air.Rank(now, grade) {
-			next, grade, rivals, ending = max(grade, afterErrand), errandGrade, 0, errand.left() <= air.Handover
+			next, grade, ending = max(grade, afterErrand), errandGrade, errand.left() <= air.Handover
 		} else if errand != nil && errand.of.Key != 0 && errandGrade <= air.Precaution {
 			errand = nil // a large version that yields is no reason for the price to rise
 		} else {
@@ -125,6 +127,12 @@ func (x *Exchange) Send(now time.Duration) time.Duration {
 		}
 		if at := x.pacedAt(now); errand == nil && now < at {
 			return at
+		}
+		rivals := func() int {
+			if errand != nil || s.job != nil || e == nil {
+				return 0
+			}
+			return x.source(now, e.index).holders
 		}
 		room, again := x.Air.Room(now, grade, rivals, ending, x.Out)
 		switch {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core/transport/air"
+	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
@@ -53,6 +54,26 @@ type table struct {
 }
 
 func (t *table) find(i store.Index) *entry { return t.slots.Get(int(i)) }
+
+// all yields the entries, which it has had fetched with their wants.
+func (t *table) all(yield func(*entry) bool) {
+	for at, e := range t.entries {
+		if at+2*prefetch.Ahead < len(t.entries) {
+			prefetch.Value(t.entries[at+2*prefetch.Ahead])
+			prefetch.Slice(t.entries[at+prefetch.Ahead].wants)
+		}
+		if !yield(e) {
+			return
+		}
+	}
+}
+
+// prefetch asks for what the tables have of an item whose want is about to be worked out.
+func (x *Exchange) prefetch(i store.Index) {
+	x.table.slots.Prefetch(int(i))
+	x.Host.Prefetch(i)
+	prefetch.Value(x.Store.Entry(i))
+}
 
 // blank returns an entry that is not in the table, and lasts until the next call.
 func (t *table) blank(i store.Index) *entry {
@@ -106,15 +127,18 @@ func (x *Exchange) sweep(now time.Duration) {
 	t.sweepAt = now + wantLife/5
 	x.reofferHazards(now)
 	t.foreign = 0
-	t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool {
+	kept := t.entries[:0]
+	for e := range t.all {
 		e.wants = slices.DeleteFunc(e.wants, func(w want) bool { return now >= w.until })
 		if len(e.wants) > 0 || e.pursued || e.inVain > 0 && x.Host.Wished(e.index) || e.offered || e.onAir > 0 || e.prompted || now < e.deadline || now < max(e.toldAt+2*wantLife, e.hunger.until, e.airedAt+spreadFor, e.inGroupAt+spreadFor, e.pooledAt+10*wantLife) {
 			if !e.pursued {
 				t.foreign++
 			}
-			return false
+			kept = append(kept, e)
+		} else {
+			t.slots.Delete(int(e.index))
 		}
-		t.slots.Delete(int(e.index))
-		return true
-	})
+	}
+	clear(t.entries[len(kept):])
+	t.entries = kept
 }

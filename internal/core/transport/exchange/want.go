@@ -6,6 +6,7 @@ import (
 	"example.com/cairn/internal/core/transport/air"
 	"example.com/cairn/internal/core/transport/transfer"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -125,6 +126,10 @@ func (x *Exchange) readWant(now time.Duration, r *wire.Reader) (i store.Index, w
 		i, known = x.readChunk(r)
 	} else {
 		i, known = x.Store.Find(key)
+	}
+	if known {
+		prefetch.Value(x.Store.Entry(i))
+		x.table.slots.Prefetch(int(i))
 	}
 	flags := r.Byte()
 	field := func(flag byte, width int) uint64 {

@@ -7,11 +7,15 @@ import (
 
 	"example.com/cairn/internal/core/transport/erasure"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/prefetch"
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 )
 
 const (
 	maxPartials = 256
+	// markedBits tell of nearly every item that it has none.
+	markedBits = 16 * maxPartials
 	// askedFor is how long after a piece that was meant for this device the rest is still expected.
 	askedFor = 8 * time.Second
 	// misfitFor is how long a version that did not fit is not asked for again.
@@ -28,7 +32,7 @@ const fadeAfter = 2 * time.Second
 // partial is a version of which some pieces have been heard.
 type partial struct {
 	shape
-	decoder *erasure.Decoder
+	decoder erasure.Decoder
 	room    int // the bytes that it may hold so far
 	at      time.Duration
 	askedAt time.Duration // when a piece was last meant for this device
@@ -37,7 +41,8 @@ type partial struct {
 
 type partials struct {
 	list         []*partial
-	marks        []uint16 // the ends of their keys, by which a search passes over the others unvisited
+	marks        []uint16   // the ends of their keys, by which a search passes over the others unvisited
+	marked       sparse.Set // has the ends of the marks
 	bytes, limit int
 	refused      shape
 	refusedAt    time.Duration
@@ -129,6 +134,7 @@ func (ps *partials) enlarge(now time.Duration, p *partial, asked bool) bool {
 	}
 	if p.room > 0 {
 		ps.list, ps.marks, ps.bytes = append(ps.list, p), append(ps.marks, uint16(p.Key)), ps.bytes+p.room
+		ps.marked.Put(int(p.Key%markedBits), true)
 	}
 	return made
 }
@@ -141,6 +147,9 @@ func (ps *partials) makeRoom(now time.Duration, bytes int, asked bool) bool {
 		limit = max(limit, askedBytes)
 	}
 	for len(ps.list) > 0 && (len(ps.list) >= maxPartials || ps.bytes+bytes > limit) {
+		for _, p := range ps.list {
+			prefetch.Value(p)
+		}
 		var worst *partial
 		least := 0.0
 		for _, p := range ps.list {
@@ -164,6 +173,9 @@ func (ps *partials) makeRoom(now time.Duration, bytes int, asked bool) bool {
 // of yields an item's, the oldest first.
 func (ps *partials) of(key item.Key) iter.Seq[*partial] {
 	return func(yield func(*partial) bool) {
+		if !ps.marked.Has(int(key % markedBits)) {
+			return
+		}
 		for at, mark := range ps.marks {
 			if mark == uint16(key) && ps.list[at].Key == key && !yield(ps.list[at]) {
 				return
@@ -186,6 +198,7 @@ func (ps *partials) drop(p *partial) {
 	for at, mark := range slices.Backward(ps.marks) {
 		if mark == uint16(p.Key) && ps.list[at] == p {
 			ps.list, ps.marks, ps.bytes = slices.Delete(ps.list, at, at+1), slices.Delete(ps.marks, at, at+1), ps.bytes-p.room
+			ps.marked.Put(int(mark%markedBits), slices.ContainsFunc(ps.marks, func(other uint16) bool { return other%markedBits == mark%markedBits }))
 			return
 		}
 	}

@@ -47,7 +47,7 @@ func (t *Transfers) partialFor(now time.Duration, h pieceHeader) *partial {
 	}
 	p := ps.find(h.shape)
 	if p == nil && t.wants(h) {
-		p = &partial{shape: h.shape, decoder: erasure.NewDecoder(h.bytes, sliceBytes(h.bytes)), askedAt: wire.LongAgo}
+		p = &partial{shape: h.shape, decoder: *erasure.NewDecoder(h.bytes, sliceBytes(h.bytes)), askedAt: wire.LongAgo}
 		i, known := t.Store.Find(h.Key)
 		p.own = known && t.Store.Entry(i).OwnerID == item.IDOf(t.Identity.Device)
 	}
