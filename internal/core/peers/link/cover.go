@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/prefetch"
 )
 
 const (
@@ -129,6 +130,9 @@ func (t *Table) Covered(by item.DeviceID) Mask {
 	c := &l.cover
 	if !c.cached || c.ofArrivals != t.good.arrivals {
 		c.mask, c.cached, c.ofArrivals = Mask{}, true, t.good.arrivals
+		for _, other := range t.good.each {
+			prefetch.Value(&other.ID)
+		}
 		for bit, other := range t.good.each {
 			if other == l || c.filter.has(other.ID) || c.filter.partial && t.standClose(l, other) {
 				c.mask.flip(bit)

@@ -174,14 +174,21 @@ func (s *Shelf) noteFellow(b store.Body, id item.DeviceID) {
 }
 
 // others lists the holders of a body beside this device, its partner first. A displaced one has fellows only while it needs them.
-func (s *Shelf) others(b store.Body) (others []fellow) {
+func (s *Shelf) others(b store.Body) []fellow {
+	return s.appendOthers(make([]fellow, 0, 1+maxFellows), b) // which stays on the caller's stack
+}
+
+func (s *Shelf) appendOthers(others []fellow, b store.Body) []fellow {
 	if b.Partner != 0 && b.Partner != s.Self {
 		others = append(others, partnerOf(b))
 	}
 	if s.isDisplaced(b) {
 		return append(others, s.record(b).confirmed...)
 	}
-	return slices.AppendSeq(others, s.fellows.of(b))
+	for f := range s.fellows.of(b) {
+		others = append(others, f)
+	}
+	return others
 }
 
 // tellFellows names a body's other holders to one of them: its partner, and then those that last.

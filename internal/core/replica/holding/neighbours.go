@@ -140,19 +140,18 @@ func (ns *neighbours) isLarge(id item.DeviceID) bool { return ns.told[id].room/2
 
 // silent reports whether a device that stood close by is overdue, and no word of it has come through others either.
 func (ns *neighbours) silent(id item.DeviceID) bool {
-	b, known := ns.told[id]
-	if !known || ns.Now <= b.silentAt {
+	silentAt := ns.told[id].silentAt
+	if silentAt == 0 || ns.Now <= silentAt { // the first if it has told nothing
 		return false
 	}
 	last, _, _, _ := ns.Host.Word(id)
-	return last < b.silentAt && ns.Now > last+askLapse && (ns.shiftEnds || ns.Now > last+hushedFor)
+	return last < silentAt && ns.Now > last+askLapse && (ns.shiftEnds || ns.Now > last+hushedFor)
 }
 
 // standing says how far a holder can be counted on, by what its beacons have shown.
 func (ns *neighbours) standing(id item.DeviceID) aim.Standing {
-	b := ns.told[id]
 	switch {
-	case id == ns.Self && ns.isLow(), b.low && !ns.outlived(id, b.endsAt):
+	case id == ns.Self && ns.isLow(), ns.told[id].low && !ns.outlived(id, ns.told[id].endsAt):
 		return aim.Fading
 	case id != ns.Self && ns.isUnheard(id):
 		return aim.Unheard
@@ -166,10 +165,11 @@ func (ns *neighbours) standing(id item.DeviceID) aim.Standing {
 
 // silence is Sound for a device that is heard, or may have walked away.
 func (ns *neighbours) silence(id item.DeviceID) aim.Standing {
+	if !ns.silent(id) {
+		return aim.Sound
+	}
 	b := ns.told[id]
 	switch {
-	case !ns.silent(id):
-		return aim.Sound
 	case ns.Now < b.heardAt+hushedFor:
 		return aim.Silent
 	case b.standing == aim.Sound:

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/klauspost/reedsolomon"
+
+	"example.com/cairn/internal/model/prefetch"
 )
 
 // MaxPieces bounds a blob's own pieces and its parity together.
@@ -122,6 +124,9 @@ func (d *Decoder) Nth(n int) (index int, data []byte) {
 func (d *Decoder) Blob() []byte {
 	if d.Missing() > 0 {
 		return nil
+	}
+	for _, p := range d.pieces {
+		prefetch.Slice(p.data)
 	}
 	blob := make([]byte, d.blobBytes)
 	var erased []int

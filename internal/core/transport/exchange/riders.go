@@ -217,7 +217,11 @@ func (x *Exchange) bestRider(now time.Duration, taken []store.Index, pieces int)
 				held &^= r.lacking[at]
 			}
 		}
-		for wanted &= held; wanted != 0; wanted &= wanted - 1 {
+		wanted &= held
+		for rest := wanted; rest != 0; rest &= rest - 1 {
+			x.prefetch(store.Index(64*r.nextWord + bits.TrailingZeros64(rest)))
+		}
+		for ; wanted != 0; wanted &= wanted - 1 {
 			i := store.Index(64*r.nextWord + bits.TrailingZeros64(wanted))
 			if looks++; slices.Contains(taken, i) {
 				continue

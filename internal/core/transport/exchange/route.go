@@ -107,12 +107,12 @@ func (x *Exchange) pacedAt(now time.Duration) time.Duration {
 // followRoute takes note of a piece that may be on a route. It reports whether its sender works with this device, and
 // not against it, and whether it is further down the route.
 func (x *Exchange) followRoute(now time.Duration, heard transfer.Airing) (partner, onward bool) {
-	i, known := x.Store.Find(heard.Key)
-	if !known || heard.Rider || heard.Delta || heard.Grade >= air.Urgent {
+	if heard.Rider || heard.Delta || heard.Grade >= air.Urgent {
 		return false, false
 	}
+	i, known := x.Store.Find(heard.Key)
 	e := x.table.find(i)
-	if e == nil || x.ref(i) != heard.Ref {
+	if !known || e == nil || x.ref(i) != heard.Ref {
 		return false, false
 	}
 	taken := x.legs[i]

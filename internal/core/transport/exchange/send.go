@@ -69,10 +69,11 @@ func (x *Exchange) next(now time.Duration) *entry {
 	free := func(e *entry) bool {
 		return e.grade > 0 && e.onAir == 0 && (s.job == nil || e != s.job.entry) && !x.heldBack(now, e, e.grade)
 	}
+	isBetter := func(e *entry) bool { return (s.best == nil || e.grade > s.best.grade) && free(e) }
 	// Links change and wants lapse, so a choice stands for a period at most.
 	s.chosen = s.chosen && now < s.checked+x.Air.Period() && (s.best == nil || !s.best.stale && free(s.best))
 	for _, e := range s.stale {
-		if e.stale, e.grade = false, x.plan(now, e).grade; free(e) && (s.best == nil || e.grade > s.best.grade) {
+		if e.stale, e.grade = false, x.plan(now, e).grade; isBetter(e) {
 			s.best = e
 		}
 	}
@@ -82,7 +83,7 @@ func (x *Exchange) next(now time.Duration) *entry {
 			prefetch.Value(&e.grade)
 		}
 		s.offers = slices.DeleteFunc(s.offers, func(e *entry) bool {
-			if free(e) && (s.best == nil || e.grade > s.best.grade) {
+			if isBetter(e) {
 				s.best = e
 			}
 			e.offered = e.grade > 0

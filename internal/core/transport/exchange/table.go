@@ -68,7 +68,7 @@ func (t *table) all(yield func(*entry) bool) {
 	}
 }
 
-// prefetch asks for what the tables have of an item whose want is about to be worked out.
+// prefetch asks for what the tables have of an item that is about to be weighed.
 func (x *Exchange) prefetch(i store.Index) {
 	x.table.slots.Prefetch(int(i))
 	x.Host.Prefetch(i)

@@ -20,15 +20,13 @@ func (t *Transfers) Hear(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if !r.OK() {
 		return
 	}
-	t.gather(now, h, piece)
+	if p := t.partialFor(now, h); p != nil {
+		t.gather(now, p, h, piece)
+	}
 	t.Host.Aired(now, h.airing())
 }
 
-func (t *Transfers) gather(now time.Duration, h pieceHeader, piece []byte) {
-	p := t.partialFor(now, h)
-	if p == nil {
-		return
-	}
+func (t *Transfers) gather(now time.Duration, p *partial, h pieceHeader, piece []byte) {
 	if p.at = now; h.to == t.self || p.own {
 		p.askedAt = now
 	}

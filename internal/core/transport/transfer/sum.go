@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/core/transport/air"
 	"example.com/cairn/internal/core/transport/erasure"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -46,11 +47,14 @@ type sum struct {
 
 // add adds a blob's piece. Adding it again takes it out.
 func (s *sum) add(b blob, index int) {
-	s.shape ^= uint64(b.tag)<<tagShift | uint64(b.bytes)
+	s.shape ^= b.summand()
 	s.scratch = erasure.Piece(s.scratch[:0], b.data, sliceBytes(len(b.data)), index)
 	s.data = append(s.data, make([]byte, max(len(s.scratch)-len(s.data), 0))...)
 	subtle.XORBytes(s.data, s.data, s.scratch)
 }
+
+// summand is a blob's part in a sum's shape.
+func (b blob) summand() uint64 { return uint64(b.tag)<<tagShift | uint64(b.bytes) }
 
 func shortKey(key item.Key) uint32 { return uint32(key >> 32) }
 
@@ -98,10 +102,18 @@ func (t *Transfers) HearSum(now time.Duration, from item.DeviceID, r *wire.Reade
 	for at := range terms {
 		m := &terms[at]
 		if m.item, m.known = t.Store.FindPrefix(uint32(r.Fixed(4)), 32); m.known {
+			prefetch.Value(t.Store.Entry(m.item))
+		}
+		m.from, m.index, m.Ending = from, int(r.Fixed(2)), flags>>at&1 != 0
+	}
+	prefetch.Slice(t.passing)
+	prefetch.Slice(t.loaded)
+	for at := range terms {
+		m := &terms[at]
+		if m.known {
 			m.Ref = Ref{t.Store.Entry(m.item).Key, t.Store.Entry(m.item).Version}
 		}
 		numbers, allKnown = numbers^byte(BaseOf(m.Version)), allKnown && m.known
-		m.from, m.index, m.Ending = from, int(r.Fixed(2)), flags>>at&1 != 0
 	}
 	data := r.Rest()
 	if !r.OK() {
@@ -144,7 +156,7 @@ func (t *Transfers) solve(now time.Duration, terms []term, shapes uint64, check 
 	if !t.wants(h) {
 		return true
 	}
-	s.shape, s.data = shapes, append(s.data[:0], data...)
+	var blobs [1 + MaxRiders]blob
 	for at, m := range terms {
 		if at == lacked {
 			continue
@@ -153,13 +165,23 @@ func (t *Transfers) solve(now time.Duration, terms []term, shapes uint64, check 
 		if !ok || at == 0 && byte(b.tag) != check {
 			return false
 		}
-		s.add(b, m.index)
+		blobs[at], shapes = b, shapes^b.summand()
 	}
-	h.tag, h.bytes = uint32(s.shape>>tagShift), int(s.shape&(1<<tagShift-1))
+	h.tag, h.bytes = uint32(shapes>>tagShift), int(shapes&(1<<tagShift-1))
 	if lacked == 0 && byte(h.tag) != check || h.bytes == 0 || h.bytes > maxBlobBytes {
 		return false
 	}
-	t.gather(now, h, s.data[:min(len(s.data), erasure.Size(h.bytes, sliceBytes(h.bytes), h.index))])
+	p := t.partialFor(now, h)
+	if p == nil {
+		return true
+	}
+	s.data = append(s.data[:0], data...)
+	for at, m := range terms {
+		if at != lacked {
+			s.add(blobs[at], m.index)
+		}
+	}
+	t.gather(now, p, h, s.data[:min(len(s.data), erasure.Size(h.bytes, sliceBytes(h.bytes), h.index))])
 	return true
 }
 
