@@ -123,7 +123,7 @@ func playAtTheSlowestRate(t testing.TB, seed uint64) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, err := sim.Run(t.Context(), sc, sim.Options{Workers: 2}, func(time.Duration, sim.Tally) {})
+	r, err := sim.Run(t.Context(), sc, sim.Options{}, func(time.Duration, sim.Tally) {})
 	if err != nil {
 		t.Fatal(err)
 	}

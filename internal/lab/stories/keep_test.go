@@ -36,7 +36,7 @@ func TestANoteFromEveryDeviceOfADenseSquareIsSoonKept(t *testing.T) {
 		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: float64(device % side * spacingM), Y: float64(device / side * spacingM)})...)
 		sc.Items = append(sc.Items, scenario.Item{Owner: device, Name: fmt.Sprint("notes/", device), Bytes: 100 + device*997%3900, Exists: true})
 	}
-	s := story{simtest.Start(t, sc, sim.Options{Workers: 4})}
+	s := story{simtest.Start(t, sc, sim.Options{})}
 	s.RunFor(40 * time.Second)
 	lacks := s.keep(keeper, "notes/")
 	s.Within(35*time.Second, "all are held", func() bool { return lacks() == 0 })

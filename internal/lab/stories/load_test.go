@@ -18,11 +18,12 @@ func TestControlTrafficDoesNotJamTheAir(t *testing.T) {
 		"crowd": {Crews: new(24), Seconds: new(150)},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			sc, err := changes.Load(name)
 			if err != nil {
 				t.Fatal(err)
 			}
-			r, err := sim.Run(t.Context(), sc, sim.Options{Workers: 4}, func(time.Duration, sim.Tally) {})
+			r, err := sim.Run(t.Context(), sc, sim.Options{}, func(time.Duration, sim.Tally) {})
 			if err != nil {
 				t.Fatal(err)
 			}

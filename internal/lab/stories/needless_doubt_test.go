@@ -22,7 +22,7 @@ func TestADistrictRefusesNextToNoReadAsCatchingUp(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			result, err := sim.Run(t.Context(), sc, sim.Options{Workers: 2}, func(time.Duration, sim.Tally) {})
+			result, err := sim.Run(t.Context(), sc, sim.Options{}, func(time.Duration, sim.Tally) {})
 			if err != nil {
 				t.Fatal(err)
 			}
