@@ -41,11 +41,16 @@ func MemoryAllowed() int64 {
 // touched, marked for huge pages and freed; what is allocated later lands there.
 // It refuses if the machine has less memory than that.
 func PrepareHeap(bytes int64) error {
-	if total, _ := machine.Memory(); bytes > total {
+	total, _ := machine.Memory()
+	if bytes > total {
 		return fmt.Errorf("this needs about %.1f GB of memory, and the machine has %.1f GB; try fewer devices, items or runs at once",
 			float64(bytes)/1e9, float64(total)/1e9)
 	}
-	debug.SetGCPercent(int(gcPercent(bytes)))
+	percent := gcPercent(bytes)
+	if bytes < total/16 { // there is room to collect half as often
+		percent *= 2
+	}
+	debug.SetGCPercent(int(percent))
 	// Go clears a whole block if any of it has been in use, which would give it small pages before it is marked.
 	const blockBytes = 16 << 20
 	blocks := make([][]byte, min(2*bytes, MemoryAllowed())/blockBytes+1) // the estimate may be low
