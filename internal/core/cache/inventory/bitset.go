@@ -4,7 +4,6 @@ import (
 	"iter"
 	"math/bits"
 
-	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -19,12 +18,6 @@ func (b bitset) word(w int) uint64 {
 }
 
 func (b bitset) has(i store.Index) bool { return b.word(int(i)/64)>>(i%64)&1 != 0 }
-
-func (b bitset) prefetch(i store.Index) {
-	if int(i)/64 < len(b) {
-		prefetch.Value(&b[i/64])
-	}
-}
 
 func (b *bitset) set(i store.Index, on bool) {
 	if b.has(i) == on {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -15,6 +16,13 @@ func (t *Table) Word(w int) uint64 { return t.held.word(w) }
 
 // Holds reports whether the neighbour has said that it holds an item's current version.
 func (n *Neighbour) Holds(i store.Index) bool { return n.holds.has(i) }
+
+// Prefetch asks for that answer. The neighbour may be nil.
+func (n *Neighbour) Prefetch(i store.Index) {
+	if n != nil && int(i)/64 < len(n.holds) {
+		prefetch.Value(&n.holds[i/64])
+	}
+}
 
 // Told is Holds without what has only been presumed of the neighbour.
 func (n *Neighbour) Told(i store.Index, key item.Key) bool {
@@ -45,13 +53,6 @@ func (t *Table) Covers(i store.Index) bool {
 
 // Near reports whether some neighbour with a usable link held an item a moment ago.
 func (t *Table) Near(i store.Index) bool { return t.near.has(i) }
-
-// Prefetch asks for what this device and a neighbour hold of an item.
-func (t *Table) Prefetch(id item.DeviceID, i store.Index) {
-	if t.held.prefetch(i); t.Of(id) != nil {
-		t.Of(id).holds.prefetch(i)
-	}
-}
 
 // Lacks notes that a neighbour has shown that it does not hold an item.
 func (t *Table) Lacks(id item.DeviceID, i store.Index) {

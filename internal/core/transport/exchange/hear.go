@@ -38,7 +38,7 @@ func (x *Exchange) HearWants(now, toldAt time.Duration, from item.DeviceID, r *w
 		}
 		e := x.table.entry(i)
 		prefetch.Value(e)
-		x.Inventory.Prefetch(from, i)
+		x.Inventory.Of(from).Prefetch(i)
 		prefetch.Slice(e.wants)
 		if x.heedPatient(now, &w); w.met() {
 			x.groupHas(now, e, from, w.empty())

@@ -145,7 +145,7 @@ func (x *Exchange) neediest(now time.Duration, e *entry) (best *want, bestWay ui
 			continue
 		}
 		l := x.audience.byID.Get(w.from)
-		if l == nil || l.quality < worstLink || l.holds(e.index) || w.base != 0 && x.Transfers.DeltaBytes(x.ref(e.index), w.base) > 0 {
+		if l == nil || l.quality < worstLink {
 			continue
 		}
 		hop := float32(memberHop)
@@ -160,7 +160,7 @@ func (x *Exchange) neediest(now time.Duration, e *entry) (best *want, bestWay ui
 		if best != nil && x.farReaching(now, best) {
 			better = w.waits(now) && way < bestWay // worths are too coarse to tell ways apart
 		}
-		if better && way < math.MaxUint8 {
+		if better && way < math.MaxUint8 && !l.holds(e.index) && (w.base == 0 || x.Transfers.DeltaBytes(x.ref(e.index), w.base) == 0) {
 			best, bestWay, most = w, way, reads
 		}
 	}

@@ -222,6 +222,9 @@ func (x *Exchange) firstCopy(e *entry, w *want, c *crew, own gain, pieces int) g
 // addMembers counts every member that lacks an item as wanting it like those who have said so.
 func (x *Exchange) addMembers(now time.Duration, e *entry, g asked, wants []*want, pieces int) {
 	for at := range g.listeners {
+		g.listeners[at].inventory.Prefetch(e.index)
+	}
+	for at := range g.listeners {
 		l, needs := &g.listeners[at], g.needs
 		if spoke := slices.IndexFunc(wants, func(w *want) bool { return w.from == l.id }); spoke >= 0 {
 			needs = min(needs, wants[spoke].needs(pieces))
