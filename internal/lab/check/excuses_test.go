@@ -152,6 +152,10 @@ func TestRepairsAreTimed(t *testing.T) {
 	tell(t, []story{
 		{name: "in time", play: repaired(70_000)},
 		{name: "late, with no second loss", broken: late, play: repaired(75_000)},
+		{name: "late, and the survivor doubts for a while", broken: late, play: repaired(75_000, func(s *script) {
+			s.report(40_000, owner, 10, record.Withheld).Pinned = true
+			s.pin(41_000, owner, 10)
+		})},
 		{name: "late, but a new version came first", play: repaired(75_000, func(s *script) {
 			s.pin(30_060, reader, 11)
 			s.pin(30_100, owner, 11)

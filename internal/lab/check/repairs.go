@@ -115,6 +115,13 @@ func (j *judge) soleHolder(version uint64, at record.Ms) (holder int32, until re
 			until = min(until, s.From)
 		}
 	}
+	// A span also ends where the same pinned bytes only change their state, as when they are withheld in doubt.
+	for _, next := range j.it.Spans[n+1:] {
+		if own.End != timeline.Changed || !next.Pinned || own.Damaged != timeline.Never {
+			break
+		}
+		own = next
+	}
 	until = min(until, own.To, own.Damaged)
 	return own.Device, until, until > at
 }

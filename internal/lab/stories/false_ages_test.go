@@ -8,7 +8,6 @@ import (
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 func TestAnOwnerVouchesOnlyForWhatItsDiskHasSaved(t *testing.T) {
@@ -258,7 +257,6 @@ func TestAWipedOwnerInDoubtServesNoneOfItsEarlierItems(t *testing.T) {
 	if got := s.Await(s.Read(colleague, owner, note)); got.Outcome == record.OK && got.Version < edit.Version {
 		t.Error("a minute after it met its backup, the owner served the old version")
 	}
-	s.T = knownbug.Expect(t, 1982, "^survives/late-repair is broken 0 times, but the script expects 1:")
 	s.End()
 }
 
@@ -336,7 +334,6 @@ func TestAnOwnerInDoubtServesNoEarlierItemUntilItHasItsHoldersNews(t *testing.T)
 	if got := s.Await(s.Read(colleague, owner, note)); got.Outcome == record.OK && got.Version < edit.Version {
 		t.Error("a minute after it met its backup, the owner served the old version")
 	}
-	s.T = knownbug.Expect(t, 1982, "^survives/late-repair is broken 0 times, but the script expects 1:")
 	s.End()
 }
 
