@@ -59,6 +59,9 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 	if !known || n.store.Entry(i).Version < s.Version {
 		return false
 	}
+	if e := n.store.Entry(i); e.OwnerID == n.self && e.Version == s.Version && e.Hallmark != s.Hallmark() && n.isPending(i, s.Version) {
+		return false // false news has hit on the number of a write that no other device may have
+	}
 	if n.store.Entry(i).Version == s.Version && !s.Deleted {
 		n.noteNewItems()
 		if _, here := n.store.Body(i, s.Version); n.holdings.listed || !here { // or what a start finds on the disk would pass for fetched

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -177,4 +178,33 @@ func TestFalseNewsDoesNotPutAnOldTextAboveAForgottenEdit(t *testing.T) {
 	s.Expect(s.Read(colleague, colleague, note), record.NoHolder, record.OnlyOlder)
 	s.walk(camp, backup)
 	s.expectToRead(latest, owner, colleague)
+}
+
+// Bug 2000.
+func TestFalseNewsOfASignedWritesNumberDoesNotSaveIt(t *testing.T) {
+	t.Parallel()
+	s := begin(t, crew(4, 5000))
+	s.Save(owner, note)
+	last, v := s.Get(colleague, note).ReadResult.Sealed, s.newSpeaker()
+	var signed item.Version
+	s.Drop = func(frame medium.Delivery, _ int) bool {
+		_, messages := s.open(frame.Bytes)
+		for kind, payload := range wire.Messages(messages) {
+			if m := holding.ReadHead(0, payload); kind == wire.Custody && m.Op == holding.OpOffer {
+				m.Fixed(8) // the ticket
+				signed = holding.ReadVersion(&m.Reader)
+			}
+		}
+		return signed > last.Version && frame.From == owner
+	}
+	write := s.Edit(owner, note)
+	s.Within(time.Second, "it is offered", func() bool { return signed > last.Version })
+	s.spreadRumourWith(v, signed, last.Hallmark(), 0)
+	s.Expect(write, record.Unconfirmed)
+	s.Drop = nil
+	s.RunFor(time.Minute)
+	if read := s.Await(s.Read(colleague, colleague, note)); read.Digest != write.Digest {
+		t.Errorf("a minute later a read ends %v", read.Outcome)
+	}
+	s.End()
 }

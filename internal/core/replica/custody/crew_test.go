@@ -175,6 +175,8 @@ func (d *member) BitsPerSecond() int    { return 2_000_000 }
 
 func (d *member) Doubts(store.Index) bool { return false }
 
+func (d *member) SiteIsLinked() bool { return false }
+
 func (d *member) Twin() bool { return d.twin }
 
 func (d *member) Revoked(store.Index) bool { return false }
@@ -255,7 +257,7 @@ func (d *member) hearNews(from *member) {
 		if e, s := from.Store.Entry(i), from.Store; e.Version > d.Highest(e.Key) && !d.newsless {
 			proof, _, _ := item.ParseHead(s.Proof(i))
 			d.Announce(store.Listing{
-				Owner: s.Owner(i), Name: s.Name(i), Type: s.Type(i), Version: e.Version, Size: int(e.Size),
+				Owner: s.Owner(i), Name: s.Name(i), Type: s.Type(i), Version: e.Version, Hallmark: e.Hallmark, Size: int(e.Size),
 				SavedAt: e.SavedAt - from.offset + d.offset, Proof: proof,
 			}, s.Guess(i))
 		}
