@@ -1,9 +1,11 @@
 package custody
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/model/history"
 )
 
@@ -60,6 +62,57 @@ func TestABodyThatAStartFindsSetAsideAndUntoldIsNoConflictYet(t *testing.T) {
 		backup.island = 0
 		if c.run(20 * time.Second); (owner.Displaced(key) != 0) != forked {
 			t.Errorf("forked %t: readers are told of version %d", forked, owner.Displaced(key))
+		}
+	}
+}
+
+// Bug 1990. The wiped owner's only neighbour has news of a version that has long been replaced, and that nobody holds.
+func TestAVersionThatNobodyHoldsHidesNoDisplacedOne(t *testing.T) {
+	for _, edits := range []int{0, 1, 3, 40} {
+		for _, restarts := range []bool{false, true} {
+			for _, lastIsLate := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%d edits, restart %t, late %t", edits, restarts, lastIsLate), func(t *testing.T) {
+					c := newCrew(t, 1, 2)
+					owner, backup := c.devices[0], c.devices[1]
+					c.join("mate")
+					mate := c.devices[2]
+					mate.island = 1
+					c.run(time.Second)
+					owner.save("note", "unsearched")
+					mate.hearNews(owner)
+					c.run(10 * time.Second)
+					last, sent := owner.overTip(firstTry("2 trapped", "last")), c.now
+					c.run(10 * time.Second)
+					for n := range edits {
+						owner.save("note", fmt.Sprint(n))
+					}
+					if restarts {
+						owner.restart()
+					}
+					c.run(10 * time.Second)
+					forgotten := owner.save("note", "empty")
+					c.run(10 * time.Second)
+					owner.island = 1
+					owner.wipe()
+					c.run(10 * time.Second)
+
+					displaced := forgotten
+					if lastIsLate {
+						displaced = owner.expect(writing.Saved, c.repeatOf(last, sent)).Version
+					} else {
+						last.SentOver = forgotten
+						owner.expect(writing.Saved, last)
+					}
+					c.run(10 * time.Second)
+					owner.island, mate.island = backup.island, backup.island
+					c.run(time.Minute)
+					for n, d := range c.devices {
+						if key := d.KeyOf(0); d.Displaced(key) != displaced || d.Notices.Conflict(key) {
+							t.Errorf("device %d tells of %d, not of %d, and of a conflict: %t", n, d.Displaced(key), displaced, d.Notices.Conflict(key))
+						}
+					}
+				})
+			}
 		}
 	}
 }

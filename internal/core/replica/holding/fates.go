@@ -2,6 +2,7 @@ package holding
 
 import (
 	"errors"
+	"slices"
 
 	"example.com/cairn/internal/core/replica/holding/life"
 	"example.com/cairn/internal/model/history"
@@ -158,18 +159,38 @@ func (s *Shelf) discard(id VersionID) error {
 	return s.Move(b, life.Discard, nil)
 }
 
-// clearAncestors ends the telling of the versions that a displaced body's commit names as its past. Their own holders may all be gone.
-// The top's commit will not do, since the number that it names may be a tie's.
+// clearAncestors ends the telling of the versions in a body's past, since their own holders may all be gone.
+// The top's commit leaves the highest, which hides no other from readers, and whose number may be a tie's.
 func (s *Shelf) clearAncestors(b store.Body) {
 	key := s.KeyOf(b.Index)
-	if len(s.Notices.KeptOf[key]) == 0 {
+	told := slices.Sorted(slices.Values(s.Notices.KeptOf[key]))
+	if len(told) == 0 || s.Commit(b) == nil || s.Host.Flags(s.Commit(b)) {
 		return
 	}
-	if c := s.Commit(b); c != nil && !s.Host.Flags(c) {
-		s.Notices.Clear(VersionID{key, c.Parent})
-		for _, line := range c.Ancestry {
-			s.Notices.Clear(VersionID{key, line.Last})
+	c := s.Commit(b)
+	if s.isDisplaced(b) {
+		s.Notices.Clear(VersionID{key, c.Parent}) // an earlier release's number shows no line
+	} else {
+		told = told[:len(told)-1]
+	}
+	for _, v := range told {
+		if history.DescendsFrom(c, v) {
+			s.Notices.Clear(VersionID{key, v})
 		}
+	}
+}
+
+// clearAncestorsOfTops does so for each item with several notices whose top is pinned here.
+func (s *Shelf) clearAncestorsOfTops() {
+	var keys []item.Key
+	for key, told := range s.Notices.KeptOf {
+		if len(told) > 1 && s.current(s.HeldOf(key)) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		s.clearAncestors(s.HeldOf(key))
 	}
 }
 
@@ -202,6 +223,7 @@ func (s *Shelf) review() {
 			s.Notices.Set(s.idOf(b), s.noticeOf(b))
 		}
 	}
+	s.clearAncestorsOfTops()
 	s.askForEvidence(displaced)
 	s.askForLinks()
 	for _, list := range [...][]store.Body{bodies, s.replaced} {

@@ -51,11 +51,12 @@ func Again(old *item.Commit, s Signing) item.Commit {
 
 // commit has version 0 if no number is left.
 func (s Signing) commit(from item.Version, mark item.Mark, parents []*item.Commit) item.Commit {
-	c := item.Commit{Version: draw(from, s.Random), Line: uint32(s.Random >> 32), Mark: mark}
+	c := item.Commit{Version: draw(from, s.Random), Mark: mark}
+	c.Line = history.LineFrom(c.Version, uint32(s.Random>>32))
 	if len(parents) > 0 {
 		// A line never outlasts a run, since a disk that is put back would go on with it from the middle.
 		if c.Parent = parents[0].Version; c.Parent == s.Last.Last && parents[0].Line == s.Last.Line {
-			c.Line = s.Last.Line
+			c.Line, c.Version = s.Last.Line, draw(from, history.OffsetOn(s.Last.Line, from))
 		}
 	}
 	Follow(&c, parents...)

@@ -3,6 +3,7 @@ package order
 import (
 	"time"
 
+	"example.com/cairn/internal/model/history"
 	"example.com/cairn/internal/model/item"
 )
 
@@ -12,36 +13,23 @@ import (
 //	second, third   a repeat
 //	from the fifth  a new write
 //
-// Each draws its number at random within one step, so that an owner does not use a number that it has forgotten.
-const (
-	// wideStep is a quarter of a second on the clock. So an edit runs ahead of the clock by no more than a start takes.
-	wideStep item.Version = 1 << (item.VersionRandomBits - 2)
-	// narrowStep lets 20 edits a second keep pace with the clock. It lies above odd numbers, which only a burst makes.
-	narrowStep item.Version = 1 << 13
+// A line draws its place within a step at random, so that an owner does not use a number that it has forgotten.
 
-	// A wall clock before this second, in 2020, has not been set.
-	earliestClockSecond = 1_600_000_000
-)
-
-func stepAbove(v item.Version) item.Version {
-	if v%2 == 1 {
-		return narrowStep
-	}
-	return wideStep
-}
+// A wall clock before this second, in 2020, has not been set.
+const earliestClockSecond = 1_600_000_000
 
 func againFrom(over item.Version) item.Version { return over + 2 }
 
-func repeatFrom(over item.Version) item.Version { return over + stepAbove(over) }
+func repeatFrom(over item.Version) item.Version { return over + history.StepAbove(over) }
 
 // ownRepeatFrom starts up to half a step higher, since clients may name a ticket by its number.
 func ownRepeatFrom(over item.Version, random uint64) item.Version {
-	return repeatFrom(over) + item.Version(random)%(stepAbove(over)/2)&^1
+	return repeatFrom(over) + item.Version(random)%(history.StepAbove(over)/2)&^1
 }
 
 // newFrom goes by the clock if that is far enough above. In a burst, this run has drawn the number below.
 func newFrom(over item.Version, burst bool, wall time.Time) item.Version {
-	least := over + 4*stepAbove(over)
+	least := over + 4*history.StepAbove(over)
 	if clock := clockNumber(wall); clock >= least || !burst {
 		return (max(clock, least) + 1) &^ 1
 	}
@@ -55,8 +43,8 @@ func clockNumber(wall time.Time) item.Version {
 
 // clockBetween returns how long a clock takes from one number to a higher one, less the step within which each was drawn.
 func clockBetween(lower, higher item.Version) time.Duration {
-	steps := max((higher-lower)/wideStep, 1) - 1
-	return time.Duration(steps) * (time.Duration(wideStep) * time.Second >> item.VersionRandomBits)
+	steps := max((higher-lower)/history.WideStep, 1) - 1
+	return time.Duration(steps) * (time.Duration(history.WideStep) * time.Second >> item.VersionRandomBits)
 }
 
 // IsPast reports whether a clock would give a new write a higher number than this.
@@ -69,7 +57,7 @@ func IsDrawn(t Ticket, v item.Version, wall time.Time) bool {
 
 // draw returns a number within a step of from, which is odd if that is, or 0 if none is left.
 func draw(from item.Version, random uint64) item.Version {
-	if v := from + item.Version(random)%stepAbove(from)&^1; v <= item.MaxVersion {
+	if v := from + item.Version(random)%history.StepAbove(from)&^1; v <= item.MaxVersion {
 		return v
 	}
 	return 0
@@ -83,5 +71,5 @@ func (t Ticket) Ceiling() item.Version {
 	if t.From == 0 {
 		return 0
 	}
-	return min(t.From+stepAbove(t.From), item.MaxVersion)
+	return min(t.From+history.StepAbove(t.From), item.MaxVersion)
 }
