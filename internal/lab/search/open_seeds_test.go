@@ -26,8 +26,6 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		{Search{Order: true}, 70013470, 1048, "converged/unreadable-at-end .*: answered no-room"},
 		{Search{Order: true}, 71003273, 1504, "survives/needless-conflict"},
 		{Search{Order: true}, 71006093, 1504, "survives/needless-conflict"},
-		{Search{Wide: true, Sites: true, Shift: true}, 19420046, 1943, "survives/late-repair"},
-		{Search{Wide: true, Sites: true, Shift: true}, 19420079, 1943, "survives/late-repair"},
 		{Search{Wide: true, Holders: true}, 74200341, 1506, "survives/unsafe-handover"},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {

@@ -126,3 +126,20 @@ func TestWhatLiesOnACardThatHangsGetsAnotherHolder(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1943. Only word of a loss goes on by radio from a link, and after a change of shift nobody knows that the disk is another.
+func TestADiskThatIsLostAtAnotherSiteWhileAllAreOffIsRepaired(t *testing.T) {
+	t.Parallel()
+	sc := twoSites(10, 30_000)
+	s := beginUnder(t, "lru", sc)
+	for device := range sc.Devices() {
+		s.Play(device, scenario.Kill)
+	}
+	s.walk(siteAt(1), backup)
+	s.Play(backup, scenario.Wipe)
+	for device := range sc.Devices() {
+		s.Play(device, scenario.Start)
+	}
+	s.Within(time.Minute, "it has a second holder", func() bool { return len(s.pinnedOn(note)) >= 2 })
+	s.End()
+}

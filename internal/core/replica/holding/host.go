@@ -46,6 +46,8 @@ type Host interface {
 	Doubts(i store.Index) bool
 	// Alone reports whether nobody was heard soon after the start, or lately.
 	Alone() bool
+	// SiteIsLinked reports whether a link over IP joins the island to others, of whose devices only a known loss is told.
+	SiteIsLinked() bool
 	// Twin reports whether another live device has this one's name.
 	Twin() bool
 	// Pulled reports whether a device that is to keep an item has a request for it here.

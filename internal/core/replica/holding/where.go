@@ -86,7 +86,7 @@ func (s *spread) need(b store.Body) aim.Need {
 			v.Air = 0
 		} else if current && s.shelf.isNeededHere(b) {
 			// One of only two that are apart would not hear of the other's loss, so it does not wait for idle air.
-			apart := len(v.Holders) == 2 && s.isAway(b.Partner)
+			apart := len(v.Holders) == 2 && (s.isAway(b.Partner) || s.mayBeBeyondLink(b.Partner))
 			v.TopsUp = v.Leads && (apart || e.OwnerID == s.Self || s.isAway(e.OwnerID)) && s.hasTaker(b)
 			v.Backlog = s.isBacklog(b) && !apart && !(s.exposed && s.isExposed(b))
 		}
@@ -117,6 +117,13 @@ func (s *spread) isAway(id item.DeviceID) bool {
 		last = s.StartedAt
 	}
 	return id != s.Self && s.ranSince(max(last, s.StartedAt)) > nearlyInReach
+}
+
+// mayBeBeyondLink reports whether a device of which this run has had no word may be at a linked site. All who knew its
+// disk there may have restarted too, and then nobody takes a new one for a loss.
+func (s *spread) mayBeBeyondLink(id item.DeviceID) bool {
+	_, _, _, heard := s.Host.Word(id)
+	return !heard && s.Host.SiteIsLinked()
 }
 
 // goesBefore reports whether this device rather than another holder finds the next: the owner does, or else the lowest ID in reach.
