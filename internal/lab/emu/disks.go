@@ -15,13 +15,9 @@ import (
 )
 
 // prepareDisks gives each device its port and its folder: as at time 0, or as
-// the part left it if it is rejoining. The caller must call release, even on failure.
+// the part left it if it is rejoining. The ports are new, since the old ones were anybody's meanwhile. The caller must call release, even on failure.
 func (p *part) prepareDisks(ctx context.Context, w welcome) (release func(), err error) {
-	kept := w.Rejoin && p.folder.earlier.Run == w.Run && len(p.folder.earlier.Ports) == len(p.devices)
-	m := marker{Run: w.Run, Ports: make([]int, len(p.devices))}
-	if kept {
-		m = p.folder.earlier
-	}
+	m := marker{Run: w.Run, Devices: len(p.devices)}
 	reserved := 0
 	release = func() {
 		for _, d := range p.devices[:reserved] {
@@ -29,12 +25,12 @@ func (p *part) prepareDisks(ctx context.Context, w welcome) (release func(), err
 		}
 	}
 	for i, d := range p.devices {
-		if d.port, err = loopback.Reserve(m.Ports[i]); err != nil {
+		if d.port, err = loopback.Reserve(0); err != nil {
 			return release, err
 		}
-		m.Ports[i], reserved = d.port.Number, i+1
+		reserved = i + 1
 	}
-	if kept {
+	if w.Rejoin && p.folder.earlier == m {
 		return release, nil
 	}
 	if w.Rejoin {

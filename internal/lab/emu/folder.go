@@ -31,8 +31,8 @@ type folder struct {
 
 // marker shows that the lab made a folder, and holds what a part needs to rejoin its run.
 type marker struct {
-	Run   string `json:"run"` // empty until the devices' folders are complete
-	Ports []int  `json:"ports"`
+	Run     string `json:"run"` // empty until the devices' folders are complete
+	Devices int    `json:"devices"`
 }
 
 func openFolder(c *Config) (_ *folder, err error) {

@@ -2,6 +2,7 @@ package emu
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -52,6 +53,10 @@ func TestPartDiesAndRejoinsWithItsDisks(t *testing.T) {
 	cluster.sleepUntil(3 * time.Second)
 	victim.stop(t, syscall.SIGKILL)
 	eventually(t, "the part's devices have gone", func() bool { return !slices.ContainsFunc(cluster.Devices[4:], Device.running) })
+	// Any program may get a port that a dead part has left, and one may have by now.
+	if other, err := net.Listen("tcp", strings.TrimPrefix(cluster.Devices[4].URL, "http://")); err == nil {
+		defer other.Close()
+	}
 	cluster.sleepUntil(6 * time.Second)
 	revived := m.start(t, 2)
 
