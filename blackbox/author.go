@@ -23,6 +23,7 @@ type author struct {
 	bodies     map[int][]byte // the last body sent of each item that the plan writes
 	savedKey   map[int]string // the key of each item's last saved write
 	savedPlace map[int]string // and its place
+	open       map[int]int    // how many of each item's writes have had no verdict
 }
 
 func (a *author) play(s step) {
@@ -30,15 +31,20 @@ func (a *author) play(s step) {
 	body := a.draft(&s, random)
 	s.request.Base = a.base(&s.request)
 	var first *Exchange
+	settled := false
 	try := func() *Exchange {
 		x := s.request
 		a.date(&x, first)
 		a.write(&x, body)
 		first, s.request.Wait = cmp.Or(first, &x), defaultWait
+		a.drafts.Lock()
+		defer a.drafts.Unlock()
 		if x.saved() {
-			a.drafts.Lock()
 			a.savedKey[x.Item], a.savedPlace[x.Item] = x.Key, x.Content.Place
-			a.drafts.Unlock()
+		}
+		if !settled && (x.saved() || x.refused()) {
+			settled = true
+			a.open[x.Item]--
 		}
 		return &x
 	}
@@ -102,6 +108,9 @@ func (a *author) draft(s *step, random *rand.Rand) []byte {
 	defer a.drafts.Unlock()
 	x := &s.request
 	x.Key = fmt.Sprintf("w%d", x.Write)
+	// While an earlier write may yet be saved, no client can know which place would be kept.
+	x.KeepsPlace = x.KeepsPlace && a.open[x.Item] == 0
+	a.open[x.Item]++
 	if s.guarded {
 		x.IfMatch = a.floor(x.Client, x.Item)
 	}

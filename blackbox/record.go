@@ -36,6 +36,7 @@ type Record struct {
 	Files       []File   // the bodies in the data folders at the audit
 	Sought      []int    // the items whose bytes were then looked for in every file
 	BytesOn     [][2]int // the devices that had some, each with that item
+	LabBehindS  []int    // each time that the lab said how late its air and movement were
 }
 
 // Item is a name that the run uses.

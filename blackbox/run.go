@@ -9,13 +9,17 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
 )
 
 const labStartLimit = 10 * time.Minute
+
+var labBehind = regexp.MustCompile(`the lab is (\d+) s behind`)
 
 // Config sizes a run.
 type Config struct {
@@ -70,9 +74,13 @@ func Run(c Config) (*Record, error) {
 	}
 	_ = lab.Process.Signal(syscall.SIGTERM) // fails only if the lab has ended, which exit tells
 	<-exited
-	if err = errors.Join(err, exit); err != nil {
-		said, _ := os.ReadFile(logPath)
+	said, unread := os.ReadFile(logPath)
+	if err = errors.Join(err, exit, unread); err != nil {
 		return nil, fmt.Errorf("lab up: %w\n%s", err, said)
+	}
+	for _, found := range labBehind.FindAllSubmatch(said, -1) {
+		seconds, _ := strconv.Atoi(string(found[1])) // they are digits
+		p.LabBehindS = append(p.LabBehindS, seconds)
 	}
 	slices.SortStableFunc(p.Exchanges, func(a, b *Exchange) int { return cmp.Compare(a.Sent, b.Sent) })
 	return p.Record, nil
@@ -101,7 +109,7 @@ func (p *plan) play(lab cluster) error {
 	}
 	c := newClient(p.Record, urls, lab.StartedUnixMs)
 	defer c.http.CloseIdleConnections()
-	a := &author{client: c, stop: p.stop, bodies: map[int][]byte{}, savedKey: map[int]string{}, savedPlace: map[int]string{}}
+	a := &author{client: c, stop: p.stop, bodies: map[int][]byte{}, savedKey: map[int]string{}, savedPlace: map[int]string{}, open: map[int]int{}}
 	for _, w := range p.written {
 		a.bodies[w.request.Item] = nil
 	}

@@ -43,9 +43,9 @@ func (h *hub) showProgress() {
 		}
 	} else if h.records != nil && !h.over {
 		h.say("%s", h.progressLine())
-		if h.hopelesslyLate() {
-			h.say("this machine cannot keep up, and the lab is %.0f s behind: stop it, and close other programs or play fewer --crews", h.behind().Seconds())
-		}
+	}
+	if h.begun() && h.hopelesslyLate() {
+		h.say("this machine cannot keep up, and the lab is %.0f s behind: stop it, and close other programs or play fewer --crews", h.behind().Seconds())
 	}
 	h.progress = progress{shownAt: h.clock()}
 }
