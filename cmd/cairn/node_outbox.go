@@ -23,6 +23,7 @@ func resumeOutbox(device *node.Device, dataDir string, log io.Writer) (*outbox.O
 		device.ClaimUnlisted()
 	}
 	queued.Resume(device)
+	device.FollowOutbox(queued)
 	return queued, folder, nil
 }
 

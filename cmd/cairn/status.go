@@ -52,6 +52,9 @@ func printDevice(out io.Writer, status client.Status) {
 	}
 	row("device", "%s, of incident %s", status.Device, status.Incident)
 	row("hearing", "%s", status.Hearing)
+	if status.Strangers > 0 {
+		row("strangers", "%s in range, revoked or of another incident, on the same channel", formatCount(status.Strangers, "device"))
+	}
 	row("group", "%s", strings.Join(status.Group, ", "))
 	row("position", "%s", position)
 	row("catalog", "%s, %s", formatCount(storage.Items, "item"), catalog)
@@ -107,7 +110,7 @@ func describeBattery(b client.Battery) string {
 func printNeighbours(out io.Writer, status client.Status) {
 	neighbours := status.Neighbours
 	if len(neighbours) > 0 {
-		fmt.Fprintln(out, "\nNEIGHBOUR\tGROUP\tHEARD FOR\tQUALITY\tUP\tLASTS 5 MIN\tDISTANCE\tRELATIVE SPEED\tLAST PLACE")
+		fmt.Fprintln(out, "\nNEIGHBOUR\tGROUP\tHEARD FOR\tQUALITY\tUP\tLASTS 5 MIN\tDISTANCE\tRELATIVE SPEED\tBATTERY\tLAST PLACE")
 	}
 	slices.SortFunc(neighbours, func(a, b client.Neighbour) int { return strings.Compare(a.Name, b.Name) })
 	for _, n := range neighbours {
@@ -121,11 +124,11 @@ func printNeighbours(out io.Writer, status client.Status) {
 		if n.Movement != nil {
 			movement = fmt.Sprintf("%.0f m\t%.1f m/s", n.Movement.DistanceM, n.Movement.RelativeSpeed)
 		}
-		place := "-"
+		var device client.Device
 		if i := slices.IndexFunc(status.Devices, func(d client.Device) bool { return d.Name == n.Name }); i >= 0 {
-			place = lastPlace(status.Devices[i])
+			device = status.Devices[i]
 		}
-		fmt.Fprintf(out, "%s\t%s\t%s\t%.0f%%\t%.0f%%\t%.0f%%\t%s\t%s\n", n.Name, group, formatAge(n.AgeMs), 100*n.Quality, 100*n.UpShare, 100*n.Lasts, movement, place)
+		fmt.Fprintf(out, "%s\t%s\t%s\t%.0f%%\t%.0f%%\t%.0f%%\t%s\t%s\t%s\n", n.Name, group, formatAge(n.AgeMs), 100*n.Quality, 100*n.UpShare, 100*n.Lasts, movement, lastBattery(device), lastPlace(device))
 	}
 }
 
@@ -144,12 +147,19 @@ func printFurtherDevices(out io.Writer, status client.Status) {
 		if d.HeardMs != nil {
 			heard = formatAge(*d.HeardMs) + " ago"
 		}
-		battery := "-"
-		if d.BatteryPercent != nil {
-			battery = fmt.Sprintf("%d%%", *d.BatteryPercent)
-		}
-		fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", d.Name, heard, battery, lastPlace(d))
+		fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", d.Name, heard, lastBattery(d), lastPlace(d))
 	}
+}
+
+func lastBattery(d client.Device) string {
+	var parts []string
+	if d.BatteryPercent != nil {
+		parts = append(parts, fmt.Sprintf("%d%%", *d.BatteryPercent))
+	}
+	if d.BatteryLow {
+		parts = append(parts, "LOW")
+	}
+	return cmp.Or(strings.Join(parts, " "), "-")
 }
 
 func lastPlace(d client.Device) string {

@@ -179,6 +179,7 @@ type Status struct {
 	Place                    item.Place
 	Group                    []string
 	Neighbours               []Neighbour
+	Strangers                int // devices in range whose frames the incident's key does not open
 	Uplinks                  []UplinkStatus
 	Base                     bool // it fetches everything over its links
 	BaseLacks                int  // versions, so far

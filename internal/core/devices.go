@@ -34,6 +34,10 @@ type OtherDevice struct {
 	PlaceAgoAtLeast bool // that was heard before this device started
 	Battery         int  // percent, when it was last heard of
 	HasBattery      bool
+
+	Vitals    presence.Vitals // the latest, which may be older than the word of it
+	VitalsAgo time.Duration
+	Silence   presence.Silence // now, or else when this device last ran
 }
 
 // TellPlace gives the position that others are to know this device by. Unlike a fix, it may come seldom, and predicts no links.
@@ -51,6 +55,9 @@ func (n *Node) sharePlace(clock Clock, place item.Place) {
 	}
 }
 
+// BatteryLow reports whether it last said so.
+func (d OtherDevice) BatteryLow() bool { return d.Vitals.Signs&presence.LowBattery != 0 }
+
 // OtherDevices lists them by name.
 func (n *Node) OtherDevices(clock Clock) []OtherDevice {
 	now, devices := n.at(clock), map[item.DeviceID]OtherDevice{}
@@ -67,9 +74,14 @@ func (n *Node) OtherDevices(clock Clock) []OtherDevice {
 	}
 	delete(devices, n.self)
 	for id, d := range devices {
-		seen := n.lastSighting(id, n.noteOfDevice(heardNote(id)))
+		noted := n.noteOfDevice(heardNote(id))
+		seen := n.lastSighting(id, noted)
 		d.Place, d.PlaceAgo, d.PlaceAgoAtLeast = seen.Place(), max(now-seen.PlacedAt, 0), seen.Place() != n.presence.Sighting(id).Place()
 		d.Battery, d.HasBattery = seen.Battery()
+		d.Vitals = n.lastVitals(id, noted)
+		if d.VitalsAgo, d.Silence = max(now-d.Vitals.At, 0), noted.silence; d.Heard {
+			d.Silence = n.presence.Silence(now, id)
+		}
 		devices[id] = d
 	}
 	return slices.SortedFunc(maps.Values(devices), func(a, b OtherDevice) int { return cmp.Compare(a.Name, b.Name) })
@@ -84,12 +96,15 @@ func (n *Node) NoteDevices(clock Clock, last bool) {
 		note := heardNote(id)
 		noted := n.noteOfDevice(note)
 		name, exactly := n.bestName(id, noted.name), last || now > at+silentAfter
-		if name != noted.name || noted.guessed != n.store.Guessed() || at > noted.at+noteLag || at > noted.at && exactly {
+		silence, vitals := n.presence.Silence(now, id), n.lastVitals(id, noted)
+		if name != noted.name || silence != noted.silence || vitals.Alarms() != noted.vitals.Alarms() || noted.guessed != n.store.Guessed() || at > noted.at+noteLag || at > noted.at && exactly {
 			var w wire.Writer
 			w.String(name)
 			w.Int(int64(at))
 			w.Int(int64(n.store.Guessed()))
 			n.lastSighting(id, noted).Write(&w, at)
+			w.Byte(byte(silence))
+			w.Further(vitals.Field(at))
 			_ = n.store.SetNote(note, w) // the notes have room for every device
 		}
 		if name != noted.name {
@@ -106,12 +121,21 @@ type deviceNote struct {
 	at      time.Duration
 	guessed store.Guess
 	seen    presence.Sighting
+	silence presence.Silence
+	vitals  presence.Vitals
 }
 
 func (n *Node) noteOfDevice(note string) deviceNote {
 	r := wire.NewReader(n.store.Note(note))
 	name, at, guessed := r.String(item.MaxOwnerBytes), time.Duration(r.Int()), store.Guess(r.Int())
-	return deviceNote{name, at, guessed, presence.ReadSighting(&r, at)}
+	return deviceNote{name, at, guessed, presence.ReadSighting(&r, at), presence.Silence(r.Byte()), presence.ReadVitals(r.SkipFurther(), at)}
+}
+
+func (n *Node) lastVitals(id item.DeviceID, noted deviceNote) presence.Vitals {
+	if heard := n.presence.Vitals(id); heard.Known() {
+		return heard
+	}
+	return noted.vitals
 }
 
 // lastSighting prefers what this run has heard, since the times of earlier runs may rest on a wrong clock.

@@ -21,6 +21,7 @@ func (n *Node) hearUnreadable(frame []byte) {
 	m, ok := r.cipher.Mismatch(&r.plain, frame)
 	if !ok {
 		n.count("frames_foreign", 1)
+		r.strangers.hear(n.now, frame)
 		return
 	}
 	n.count("frames_other_format", 1)

@@ -112,6 +112,7 @@ type Node struct {
 	remounts             int                           // of the disk, as of the last tick
 
 	power        power
+	vitals       vitals
 	memoryWrites []memoryWrite
 	radio        radio
 	uplinks      uplinks

@@ -53,7 +53,7 @@ func (n *Node) Status(clock Clock) Status {
 		s.Risks = append(s.Risks, "Another running device has this one's name, so neither saves anything. Switch one of them off.")
 	}
 	s.Risks = append(s.Risks, n.newsRisks()...)
-	s.Releases = n.releases()
+	s.Releases, s.Strangers = n.releases(), n.radio.strangers.count(now)
 	s.Uplinks = n.uplinks.Statuses(now)
 	s.Base, s.BaseLacks = n.uplinks.Base(n.holdsWhole)
 	for _, id := range n.members() {

@@ -437,6 +437,70 @@ paths:
             application/json:
               schema: {type: object, required: [place, usng], properties: {place: {$ref: "#/components/schemas/Place"}, usng: {type: string}}}
         4XX: *refused
+  /v1/fleet:
+    get:
+      summary: List every device that this one has heard or been told of, the worst first
+      responses:
+        "200":
+          description: The devices. What is unknown is null or left out.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [devices, risks]
+                additionalProperties: false
+                properties:
+                  risks: {type: array, items: {type: string}, description: Why this view may mislead.}
+                  devices:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, state, risks, heard_ms, release, vitals]
+                      additionalProperties: false
+                      properties:
+                        name: {type: string}
+                        self: {type: boolean, description: It is the device that answers.}
+                        state:
+                          type: string
+                          description: The kind of its worst risk. Take any that you do not know for a risk.
+                          enum: [silent, twin, low-battery, disk, waiting, only-copy, unheard, away, "off", unknown, watch, revoked, well]
+                        risks: {type: array, items: {type: string}, description: "Sentences, the worst first."}
+                        heard_ms: {type: integer, nullable: true, description: "Since it was last heard of, also through others."}
+                        heard_at_least: {type: boolean}
+                        release: {type: integer, nullable: true}
+                        place: {$ref: "#/components/schemas/Place"}
+                        place_age_ms: {type: integer}
+                        place_age_at_least: {type: boolean}
+                        battery_percent: {type: integer, description: When it was last heard of.}
+                        vitals:
+                          type: object
+                          nullable: true
+                          description: What it last said of itself.
+                          required: [age_ms, room_bytes, queued, only_here]
+                          additionalProperties: false
+                          properties:
+                            age_ms: {type: integer}
+                            age_at_least: {type: boolean}
+                            charging: {type: boolean}
+                            room_bytes: {type: integer, description: "For further backups, rounded down to 250 KB."}
+                            queued: {type: integer, description: Writes in its outbox.}
+                            only_here: {type: integer, description: Saved versions that no other device is known to keep.}
+        4XX: *refused
+    put:
+      summary: Give the names of all enrolled devices, so that those never heard of are listed too
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [incident_id, devices]
+              properties:
+                incident_id: {type: string}
+                devices: {type: array, minItems: 1, maxItems: 8192, items: {type: string}}
+      responses:
+        "204": {description: "The device keeps this list, in place of any earlier one."}
+        4XX: *refused
   /v1/transfers:
     get:
       summary: Show how far the large bodies have come that this device is saving or fetching
@@ -1047,6 +1111,8 @@ components:
               place_age_ms: {type: integer, format: int64, description: Since it had that position.}
               place_age_at_least: {type: boolean, description: "That was heard before this device started, so it may be older."}
               battery_percent: {type: integer, description: When it was last heard of.}
+              battery_low: {type: boolean}
+        strangers: {type: integer, description: "Devices heard in the last minute whose frames the incident's key does not open."}
         level: {type: boolean, description: The catalog has been levelled with a neighbour's since the start.}
         behind: *flag
         storage:

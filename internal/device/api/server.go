@@ -67,6 +67,8 @@ type Device interface {
 	CallRoll(context.Context, ...core.Selection)
 	HasHeardOf(device string) bool
 	OtherDevices() []core.OtherDevice
+	Fleet() core.Fleet
+	SetEnrolled(names []string) error
 	TellPlace(item.Place)
 	Handover(to []item.DeviceID) core.HandoverProgress
 	Status() node.Status
@@ -141,6 +143,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 		"/v1/handover":     {"POST": other("to", s.handover)},
 		"/v1/displaced/":   {"GET": other("version", s.readDisplaced), "DELETE": other("version", s.discardDisplaced)},
 		"/v1/position":     {"PUT": other("at", s.tellPlace)},
+		"/v1/fleet":        {"GET": other("", packed(s.fleet)), "PUT": other("", s.setEnrolled)},
 		"/v1/status":       {"GET": other("", s.status)},
 		"/v1/openapi.yaml": {"GET": other("", describe)},
 		"/metrics":         {"GET": other("", s.metrics())},

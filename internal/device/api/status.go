@@ -19,7 +19,7 @@ func (s *Server) status(w http.ResponseWriter, _ request) error {
 }
 
 func deviceJSON(d core.OtherDevice) schema.Device {
-	device := schema.Device{Name: d.Name}
+	device := schema.Device{Name: d.Name, BatteryLow: d.BatteryLow()}
 	if d.Heard {
 		device.HeardMs = new(d.Ago.Milliseconds())
 	}
@@ -47,7 +47,7 @@ func (s *Server) describeDevice() schema.Status {
 	status := schema.Status{
 		Device: device.Device, Incident: device.Incident, IncidentID: s.device.Identity().IncidentID, Policy: device.Policy,
 		Place: placeJSON(device.Place), Hearing: schema.HearingNothing, Level: device.Level, Behind: device.Behind,
-		Group: append([]string{}, device.Group...), Neighbours: each(device.Neighbours, neighbourJSON),
+		Group: append([]string{}, device.Group...), Neighbours: each(device.Neighbours, neighbourJSON), Strangers: device.Strangers,
 		Storage: schema.Storage{
 			Items: device.Items, Copies: device.Copies, Backups: device.Backups, Queued: queued.Waiting + queued.Refused,
 			UsedBytes: device.UsedBytes, BudgetBytes: device.BudgetBytes,

@@ -89,6 +89,7 @@ type Device struct {
 
 	ownBattery, toldBattery *core.Battery // the latest readings, or nil
 	unreadBatteries         []string
+	outbox                  *outbox.Outbox // nil until FollowOutbox
 }
 
 // Open locks a data folder and starts the core on it.
@@ -245,6 +246,7 @@ func (d *Device) step(clock core.Clock) {
 	if clock.Running >= d.lastNoted+noteDevicesEvery {
 		d.lastNoted = clock.Running
 		d.core.NoteDevices(clock, false)
+		d.tellOutbox()
 	}
 	out := d.core.Step(clock)
 	// The radio comes first, so that the lab has heard of a holding before any client has.

@@ -98,6 +98,7 @@ func (d *Device) Start() {
 	folder := must(disk.Open(filepath.Join(d.DataDir, outbox.Folder)))
 	queued, listener := must(outbox.Open(folder)), d.listen()
 	queued.Resume(device)
+	device.FollowOutbox(queued)
 	air, server := d.newRadio(), api.New(device, queued, d.Access)
 
 	ctx, cancel := context.WithCancel(context.Background())

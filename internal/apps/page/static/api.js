@@ -34,13 +34,13 @@ import { reasons } from "./reasons.js";
  *   state: "waiting" | "refused", reason: string, detail: string}} QueuedWrite
  */
 /** @typedef {Item | QueuedWrite} Entry */
-/** Another device, and where it was last heard. @typedef {{name: string, heard_ms: number | null, place?: Place | null, place_age_ms?: number, place_age_at_least?: boolean, battery_percent?: number | null}} Device */
+/** Another device, and where it was last heard. @typedef {{name: string, heard_ms: number | null, place?: Place | null, place_age_ms?: number, place_age_at_least?: boolean, battery_percent?: number | null, battery_low?: boolean}} Device */
 /** @typedef {{device: string, address: string, up: boolean, problem?: string, for_ms: number, behind_ms: number}} Link */
 /** @typedef {{name: string, member: boolean, one_way?: boolean, quality: number, place: Place | null}} Neighbour */
 /**
  * @typedef {{device: string, incident: string, incident_id: string, place: Place | null, behind: boolean,
  *   group: string[], neighbours: Neighbour[], devices: Device[], risks: string[], displaced: Item[],
- *   hearing: string, links?: Link[] | null, base?: {lacking: number} | null,
+ *   hearing: string, strangers?: number, links?: Link[] | null, base?: {lacking: number} | null,
  *   battery: {percent: number | null, left_ms: number | null, charging: boolean, low: boolean} | null, at_risk: {device: {items: number, bytes: number}},
  *   storage: {items: number, copies: number, backups: number, queued: number, used_bytes: number, budget_bytes: number}}} Status
  */

@@ -7,6 +7,7 @@ import { catalogView } from "./catalog.js";
 import { deviceView } from "./device.js";
 import { byId, el, notice, show } from "./dom.js";
 import { editView, followUpView, recordView, writeView } from "./editor.js";
+import { fleetView } from "./fleet.js";
 import { ago, count, nameText } from "./format.js";
 import { itemView } from "./item.js";
 import { isAlone, reachText } from "./links.js";
@@ -24,7 +25,7 @@ import { urgentBanner } from "./urgent.js";
 const views = new Map(Object.entries({
   "#/items": catalogView, "#/item": itemView, "#/write": writeView, "#/edit": editView,
   "#/follow-up": followUpView, "#/outbox": outboxView, "#/map": mapView, "#/ready": readyView, "#/device": deviceView,
-  "#/board": boardView, "#/record": recordView, "#/deleted": deletedView,
+  "#/board": boardView, "#/record": recordView, "#/deleted": deletedView, "#/fleet": fleetView,
 }));
 
 /** @type {Status} */

@@ -15,7 +15,7 @@ import { usngOf } from "./position.js";
 export function deviceView(view) {
   const displaced = displacedVersions(view);
   keepFresh(view.signal, async () => {
-    const { device, incident, place, group, neighbours, devices, storage, risks, battery, at_risk } = view.status();
+    const { device, incident, place, group, neighbours, devices, storage, risks, battery, at_risk, strangers } = view.status();
     const inReach = [...neighbours].sort((a, b) => Number(b.member) - Number(a.member) || a.name.localeCompare(b.name));
     const beyond = devices.filter(({ name }) => name !== device && !neighbours.some((neighbour) => neighbour.name === name));
     show(view.root,
@@ -27,6 +27,7 @@ export function deviceView(view) {
         ["Position", place ? degrees(place) : "None"],
         ["USNG", await usngOf(place)],
         ["Group", count(group.length, "device")],
+        ["Strangers", !!strangers && `${count(strangers, "device")} on this channel, revoked or of another incident`],
         ["Knows of", count(storage.items, "item")],
         ["Holds", `${count(storage.copies, "item")}, with ${count(storage.backups, "backup")} for others`],
         ["Only here", at_risk.device.items > 0 ? `${count(at_risk.device.items, "item")}, ${size(at_risk.device.bytes)}. Those may be lost if this device is.` : "Nothing that is saved"],
@@ -35,7 +36,7 @@ export function deviceView(view) {
         ].filter(Boolean).join(", ")],
         ["Space", `${size(storage.used_bytes)} of ${size(storage.budget_bytes)}`],
       ]),
-      actions(linkButton("Outbox", "#/outbox"), linkButton("What is kept", "#/ready")),
+      actions(linkButton("All devices", "#/fleet"), linkButton("Outbox", "#/outbox"), linkButton("What is kept", "#/ready")),
       linkList(view.status()),
       el("h2", {}, `${count(neighbours.length, "device")} in reach`),
       el("ul", {}, ...inReach.map((neighbour) => neighbourRow(neighbour, place, devices.find(({ name }) => name === neighbour.name)))),
@@ -55,7 +56,10 @@ const neighbourRow = ({ name, member, one_way, quality, place }, here, device) =
 const lastPlace = (here, device) => (device?.place ? `was ${whereabouts(here, device.place)} ${ago(device.place_age_ms ?? 0, device.place_age_at_least)}` : "");
 
 /** @param {Device} [device] */
-const batteryText = (device) => (typeof device?.battery_percent === "number" ? `battery\u00a0${device.battery_percent}%` : "");
+function batteryText(device) {
+  const words = [typeof device?.battery_percent === "number" && `${device.battery_percent}%`, device?.battery_low && "LOW"].filter(Boolean);
+  return words.length > 0 ? ["battery", ...words].join("\u00a0") : "";
+}
 
 /** @param {Device} device @param {Place | null} here */
 function heardRow(device, here) {

@@ -36,3 +36,9 @@ func (t *Table) Close(l *Link) bool {
 func (t *Table) Far(l *Link) bool {
 	return l.Located && t.horizon.metres > 0 && l.Distance > t.horizon.metres
 }
+
+// Beside reports whether a neighbour is so near that it would take a walker a minute to leave its reach. Without a fix, its link must show that.
+func (t *Table) Beside(l *Link) bool {
+	const besideNear, besideReach = 0.8, 0.33
+	return l.Near >= besideNear && (!l.Located || l.Distance <= besideReach*t.curve.reach)
+}

@@ -20,6 +20,17 @@ type word struct {
 	session, disk   uint32
 	heardAt, lostAt time.Duration
 	sent, came      bool // whether any word of the device has gone to the far end, and come from it
+	ours            bool // this word has gone to it
+	silence         Silence
+	alarms          Signs
+	exposed         bool // versions rested on it alone
+}
+
+// lacksTrouble reports whether a device has since fallen silent, been heard again, or changed its alarms. People must not wait for that.
+func (was word) lacksTrouble(d *device, silence Silence) bool {
+	fresher := d.heardAt > was.heardAt+sameWord
+	return was.silence != Heard && fresher || silence != was.silence && (silence == Missed || was.ours) && d.heardAt > was.heardAt-sameWord ||
+		d.heardAt > was.heardAt && (d.vitals.Alarms() != was.alarms || d.vitals.OnlyHere > 0 != was.exposed)
 }
 
 // LeadsTo reports whether the far end has told of a device. It does so for all that are near it, even if this end knew of them.
@@ -42,16 +53,17 @@ func (t *Table) AppendAfar(now time.Duration, w *wire.Writer, told Told, bytes i
 			fresher = worthAiring
 		}
 		known := was.session == d.session && was.disk == d.disk && d.heardAt < was.heardAt+fresher && d.lostAt <= was.lostAt+sameLoss
-		if d.disk == 0 || known && (was.sent || !t.Near(d.id)) {
+		silence := t.Silence(now, d.id)
+		if d.disk == 0 || known && !was.lacksTrouble(d, silence) && (was.sent || !t.Near(d.id)) {
 			continue
 		} else if len(*w) >= bytes {
 			return false
 		}
-		told[d.id] = word{d.session, d.disk, d.heardAt, d.lostAt, true, was.came}
+		told[d.id] = word{d.session, d.disk, d.heardAt, d.lostAt, true, was.came, true, silence, d.vitals.Alarms(), d.vitals.OnlyHere > 0}
 		w.Fixed(uint64(d.id), 4)
 		w.Fixed(uint64(d.session), 4)
 		Disk{d.disk, d.startsNow()}.write(w)
-		w.Further(releaseField(d.releaseNow()))
+		w.Further(releaseField(d.releaseNow()) + d.vitals.Field(d.heardAt) + silence.field())
 		w.Age(now-d.heardAt+wordUnit, wordUnit) // rounded up, or it would grow younger as it goes round
 		if d.lostLately(now) {
 			w.Age(now-d.lostAt+2*wordUnit, wordUnit)
@@ -77,15 +89,18 @@ func (t *Table) ReadAfar(sentAt time.Duration, from item.DeviceID, r *wire.Reade
 		}
 		d, lostAt := t.device(id), heardAt
 		d.sighting.Merge(sighting, heardAt > d.heardAt)
-		theirs := word{session, disk.ID, heardAt, wire.LongAgo, told[id].sent, true}
+		vitals := ReadVitals(fields, heardAt)
+		theirs := word{session, disk.ID, heardAt, wire.LongAgo, told[id].sent, true, false, readSilence(fields), vitals.Alarms(), vitals.OnlyHere > 0}
 		if lostAgo > 0 {
 			lostAt = sentAt - lostAgo
 			d.lostAt, theirs.lostAt = max(d.lostAt, lostAt), lostAt
 		}
 		if told[id] = theirs; heardAt > d.heardAt {
 			d.noteTeller(teller{from, int32(heardAt / wordUnit)})
-			t.takeAfar(d, heardAt, lostAt, session, disk)
+			t.takeAfar(d, from, heardAt, lostAt, session, disk)
 		}
+		d.takeVitals(vitals)
+		t.hearSilence(d, from, heardAt, theirs.silence)
 		d.takeFields(session, fields)
 	}
 }
@@ -94,17 +109,17 @@ func (t *Table) ReadAfar(sentAt time.Duration, from item.DeviceID, r *wire.Reade
 func (t *Table) HeardAfar(sentAt time.Duration, name string, session uint32, disk Disk) {
 	d := t.sender(item.IDOf(name))
 	if d.name = name; sentAt > d.heardAt {
-		t.takeAfar(d, sentAt, sentAt, session, disk)
+		t.takeAfar(d, 0, sentAt, sentAt, session, disk)
 	}
 }
 
-func (t *Table) takeAfar(d *device, heardAt, lostAt time.Duration, session uint32, disk Disk) {
+func (t *Table) takeAfar(d *device, via item.DeviceID, heardAt, lostAt time.Duration, session uint32, disk Disk) {
 	// A device that the radio hears of too is near, though a link may be quicker.
 	f := t.farWord(d.id)
 	if d.heardAt != f.heardAt {
 		f.nearAt = d.heardAt
 	}
-	d.heardAt, d.session, f.heardAt = heardAt, session, heardAt
+	d.heardAt, d.session, f.heardAt, f.via, f.silence = heardAt, session, heardAt, via, Heard
 	if d.noteDisk(lostAt, session, disk); !d.lostLately(heardAt) && heardAt > max(f.soughtUntil, f.nearAt+nearFor) {
 		d.airedAt, d.sessionAirings, d.restartAirings = heardAt, airings, 0
 	}
@@ -115,13 +130,15 @@ func (t *Table) takeAfar(d *device, heardAt, lostAt time.Duration, session uint3
 type farWord struct {
 	heardAt, nearAt time.Duration // by a link, and before that by radio
 	soughtUntil     time.Duration
+	via             item.DeviceID // the far end that told it, unless that is the device itself
+	silence         Silence       // as that one has told, but for Missed
 }
 
 func (t *Table) farWord(id item.DeviceID) farWord {
 	if f, known := t.afar[id]; known {
 		return f
 	}
-	return farWord{wire.LongAgo, wire.LongAgo, wire.LongAgo}
+	return farWord{heardAt: wire.LongAgo, nearAt: wire.LongAgo, soughtUntil: wire.LongAgo}
 }
 
 func (t *Table) setFarWord(id item.DeviceID, f farWord) {

@@ -40,7 +40,11 @@ func (t *Table) AppendBeacon(now time.Duration, own Vouching, w *wire.Writer, cr
 		words /= 2
 	}
 	losses, others := make([]*device, 0, lossesPerBeacon), make([]*device, 0, wordsPerBeacon)
+	var alarmed *device
 	for _, d := range t.list {
+		if t.alarmDue(now, d) && (alarmed == nil || d.alarm.before(alarmed.alarm)) {
+			alarmed = d
+		}
 		switch {
 		case d.disk == 0 || d.unaired() < worthAiring && d.sessionAirings >= airings:
 		case d.lostLately(now) && d.unaired() >= worthAiring:
@@ -49,7 +53,11 @@ func (t *Table) AppendBeacon(now time.Duration, own Vouching, w *wire.Writer, cr
 			others = keepLeastAired(others, d, words)
 		}
 	}
-	for _, d := range append(losses, others...) {
+	aired := append(losses, others...)
+	if alarmed != nil && !slices.Contains(aired, alarmed) {
+		aired = append(aired, alarmed)
+	}
+	for _, d := range aired {
 		d.air(now, w, t.introduces() || d.releaseNow() != wire.Release) // one that differs is what people must know of
 	}
 }
@@ -86,7 +94,7 @@ func keepLeastAired(kept []*device, d *device, limit int) []*device {
 // air writes word of a device.
 func (d *device) air(now time.Duration, w *wire.Writer, withRelease bool) {
 	sighting := d.sighting
-	if d.unaired() < worthAiring { // a mere repeat
+	if d.unaired() < worthAiring && d.missed() != Missed { // a mere repeat
 		sighting.placed = false
 	}
 	d.sessionAirings, d.restartAirings = min(d.sessionAirings+1, airings), max(d.restartAirings, 1)-1
@@ -94,12 +102,15 @@ func (d *device) air(now time.Duration, w *wire.Writer, withRelease bool) {
 		d.airedLoss, d.lossAirings = d.lostAt, 0
 	}
 	d.airedAt = d.heardAt
+	d.alarm.aired(now)
 	w.Fixed(uint64(d.id), 4)
 	w.Fixed(uint64(d.session), 4)
 	Disk{d.disk, d.startsNow()}.write(w)
+	fields := d.vitals.Field(d.heardAt) + d.missed().field()
 	if withRelease {
-		w.Further(releaseField(d.releaseNow()))
+		fields += releaseField(d.releaseNow())
 	}
+	w.Further(fields)
 	// Rounding up keeps word from growing younger as it goes round. So the age is never zero.
 	w.Age(now-d.heardAt+wordUnit, wordUnit)
 	if d.check.at == wire.LongAgo {
@@ -190,6 +201,8 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		if d.takeFields(session, fields); told && session == d.session {
 			d.restartAirings = 0
 		}
+		d.hearTrouble(now, heardAt, ReadVitals(fields, heardAt), readSilence(fields), told)
+		d.pace.follow(now, d.heardAt)
 		t.noteRun(now, from, d, session, heardAt)
 		t.hearWord(now, d, checked, level)
 	}

@@ -38,6 +38,10 @@ type device struct {
 
 	check    check // the latest
 	sighting Sighting
+	vitals   Vitals
+	pace     pace
+	alarm    alarm
+	missedAt time.Duration // word up to then is its last, as a neighbour of its has found
 
 	*direct // nil unless its own frames have been heard
 }
@@ -48,11 +52,13 @@ type direct struct {
 	live        stream
 	proposed    stream        // frames that disagree with live, and may replace it
 	contestedAt time.Duration // when live last took its place back from a recording
+	closeAt     time.Duration // of its latest beacon, if that came from well within range
 }
 
 // Table is one device's knowledge of the others.
 type Table struct {
-	Own Sighting // what this device tells of itself
+	Own       Sighting // what this device tells of itself
+	OwnVitals Vitals
 
 	self        item.DeviceID
 	name        string
@@ -68,6 +74,7 @@ type Table struct {
 	twin        twin
 	overlaps    []Overlap
 	proofs      proofs
+	hearing     hearing
 }
 
 // New returns an empty table for the named device and its disk.
@@ -97,7 +104,7 @@ func (t *Table) device(id item.DeviceID) *device {
 		t.byID.Delete(d.id)
 	}
 	const ago = wire.LongAgo
-	*d = device{id: id, heardAt: ago, check: noCheck, airedAt: ago, lostAt: ago, airedLoss: ago}
+	*d = device{id: id, heardAt: ago, check: noCheck, airedAt: ago, lostAt: ago, airedLoss: ago, missedAt: ago}
 	t.byID.Put(id, d)
 	return d
 }
@@ -106,7 +113,7 @@ func (t *Table) device(id item.DeviceID) *device {
 func (t *Table) sender(id item.DeviceID) *device {
 	d := t.device(id)
 	if d.direct == nil {
-		d.direct = &direct{live: stream{at: wire.LongAgo}, proposed: stream{at: wire.LongAgo}, contestedAt: wire.LongAgo}
+		d.direct = &direct{live: stream{at: wire.LongAgo}, proposed: stream{at: wire.LongAgo}, contestedAt: wire.LongAgo, closeAt: wire.LongAgo}
 	}
 	return d
 }

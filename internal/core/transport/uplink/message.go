@@ -124,8 +124,8 @@ func (u *Uplinks) tellWords(l *link, d *draft) {
 	if done := u.Presence.AppendAfar(u.now, &w, l.told, d.room()); done {
 		l.wordsAt = u.now + wordsEvery
 	}
-	if len(w) > 0 {
-		d.add(kindWords, w)
+	if own := u.Presence.OwnAfar(u.now, l.told); len(w) > 0 || own != "" {
+		d.Message(wire.Message{Kind: wire.Kind(kindWords), Payload: w, Fields: own})
 	}
 }
 
@@ -205,6 +205,7 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader, fi
 		u.hearComparison(l, k, r)
 	case kindWords:
 		u.Presence.ReadAfar(sentAt, l.id, r, l.told, u.noteRun)
+		u.Presence.HearOwnAfar(sentAt, l.id, fields)
 	case kindOverlaps:
 		u.hearOverlaps(sentAt, r)
 	case kindCustody:

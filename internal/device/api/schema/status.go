@@ -38,6 +38,7 @@ type Device struct {
 	PlaceAgeMs      int64  `json:"place_age_ms,omitempty"`
 	PlaceAgeAtLeast bool   `json:"place_age_at_least,omitempty"` // that was heard before this device started
 	BatteryPercent  *int   `json:"battery_percent,omitempty"`    // when it was last heard of
+	BatteryLow      bool   `json:"battery_low,omitempty"`
 }
 
 // Storage counts what the device holds.
@@ -86,6 +87,7 @@ type Status struct {
 	Hearing       string             `json:"hearing"`
 	Group         []string           `json:"group"`
 	Neighbours    []Neighbour        `json:"neighbours"`
+	Strangers     int                `json:"strangers,omitempty"` // devices in range whose frames the incident's key does not open
 	Links         []Link             `json:"links"`
 	Base          *Base              `json:"base"` // nil unless it is one
 	LAN           *LAN               `json:"lan,omitempty"`

@@ -1,0 +1,95 @@
+package fleet
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/cairn/internal/core/peers/presence"
+)
+
+// State is a kind of risk. They run from the worst to none.
+type State uint8
+
+// The states.
+const (
+	Silent  State = iota // its neighbours miss it
+	Twin                 // two devices have its name
+	Low                  // its battery
+	Disk                 // stores nothing
+	Waiting              // writes in its outbox
+	Exposed              // saved versions rest on it alone
+	Unheard              // ever, since this device started, or since a link went down
+	Away                 // word of it has stopped, and nobody misses it
+	Off                  // it said so
+	Unknown              // it is heard of, but not its state
+	Watch                // something less
+	Revoked
+	Well
+)
+
+func (s State) String() string {
+	return [...]string{"silent", "twin", "low-battery", "disk", "waiting", "only-copy", "unheard", "away", "off", "unknown", "watch", "revoked", "well"}[s]
+}
+
+const (
+	// vitalsLag is how much older than the word of a device its vitals may be, since any of its frames counts as word.
+	vitalsLag = 2 * time.Minute
+	// lowPercent stands in for the word of a device that tells only its charge.
+	lowPercent = 10
+)
+
+type risk struct {
+	state    State
+	sentence string
+}
+
+// tellsItsState reports whether a device's vitals are about as fresh as the word of it.
+func (d *Device) tellsItsState() bool {
+	return d.Vitals.Known() && d.VitalsAgo <= d.Ago+vitalsLag && !(d.Heard && d.VitalsNoted)
+}
+
+// risksOfWord judges whether a device is still heard of.
+func (d *Device) risksOfWord() []risk {
+	switch {
+	case d.Revoked:
+		return []risk{{Revoked, "It is revoked, and no replacement has been heard of."}}
+	case !d.EverHeard:
+		return []risk{{Unheard, "It has never been heard of here."}}
+	case d.tellsItsState() && d.Vitals.Signs&presence.Stopping != 0:
+		return []risk{{Off, "It was switched off."}}
+	case d.Silence == presence.Missed:
+		return []risk{{Silent, "It fell silent all at once, close to others that went on hearing each other. It may be dead, or cut off."}}
+	case d.Silence == presence.Quiet:
+		return []risk{{Away, "Word of it has stopped, but no device near it has reported it missing. It may have gone out of reach."}}
+	case !d.Heard:
+		return []risk{{Unheard, "It has not been heard of since this device started."}}
+	case d.Silence == presence.BeyondLink:
+		return []risk{{Unheard, "Word of it came over a link, and no longer gets through."}}
+	case !d.tellsItsState():
+		return []risk{{Unknown, "Its present state is unknown. It is barely in range, or it or the devices between run an earlier release."}}
+	}
+	return nil
+}
+
+// risksOfState judges what a device last said of itself, however long ago that was.
+func (d *Device) risksOfState(latest int) (risks []risk) {
+	v := d.Vitals
+	add := func(holds bool, state State, format string, args ...any) {
+		if holds && d.Revoked { // nobody can act on it any more
+			state = Revoked
+		}
+		if holds {
+			risks = append(risks, risk{state, fmt.Sprintf(format, args...)})
+		}
+	}
+	has := func(sign presence.Signs) bool { return v.Signs&sign != 0 }
+	add(has(presence.Twinned), Twin, "Two running devices have this name, so neither saves anything. Switch one of them off.")
+	add(has(presence.LowBattery) || !d.tellsItsState() && d.HasBattery && d.Battery <= lowPercent, Low, "Its battery is low.")
+	add(has(presence.BadDisk), Disk, "Its disk is full, failing or only memory, so it keeps nothing for others.")
+	add(v.Queued > 0, Waiting, "Writes in its outbox, which may be on it alone: %d.", v.Queued)
+	add(v.OnlyHere > 0, Exposed, "Saved versions that no other device is known to keep: %d.", v.OnlyHere)
+	add(d.LostDisk && !has(presence.Twinned), Watch, "It has lately come back with an empty or an old disk.")
+	add(v.Known() && v.RoomBytes() == 0, Watch, "It has next to no room for more backups.")
+	add(d.Release != 0 && d.Release < latest, Watch, "It runs release %d, and others run %d.", d.Release, latest)
+	return risks
+}
