@@ -87,7 +87,7 @@ type catalog struct {
 	owners    stringTable
 	ownerIDs  []item.DeviceID
 	sums      map[item.DeviceID]uint64
-	types     stringTable
+	types     typeTable
 	rareTypes map[Index]string
 	proofs    proofs
 	extents   map[Index]item.Extent // apart from the entries, so that a point pays nothing for them
@@ -106,10 +106,9 @@ type catalog struct {
 func newCatalog() catalog {
 	c := catalog{
 		limits: limitsAfter(0), tables: []table{newTable(0)}, sums: map[item.DeviceID]uint64{},
-		proofs: proofs{of: map[Index]string{}}, rareTypes: map[Index]string{}, extents: map[Index]item.Extent{},
+		types: newTypeTable(), proofs: proofs{of: map[Index]string{}}, rareTypes: map[Index]string{}, extents: map[Index]item.Extent{},
 		chunkOf: map[Index]item.Key{}, chunked: map[item.Key]bool{},
 	}
-	c.types.intern(nil)
 	return c
 }
 
@@ -181,7 +180,10 @@ func (c *catalog) setType(i Index, text []byte) (changed bool) {
 		return false
 	}
 	delete(c.rareTypes, i)
-	kind, ok := c.types.intern(text)
+	if was := c.Entry(i).kind; was != rareType {
+		c.types.release(was)
+	}
+	kind, ok := c.types.use(text)
 	if !ok {
 		kind, c.rareTypes[i] = rareType, string(text)
 	}

@@ -2,24 +2,41 @@ package store
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"example.com/cairn/internal/model/item"
 )
 
-func TestAnItemKeepsItsTypeHoweverManyThereHaveBeen(t *testing.T) {
-	const types = 70_000
-	d := newDisk(1)
-	s := open(t, d)
-	var i Index
-	for n := range types {
-		kind := fmt.Sprint("text/plain; about=", n)
-		if i = must(s.Learn(Listing{Owner: self.Device, Name: "note", Type: kind, Version: item.Version(1 + n)})); s.Type(i) != kind {
-			t.Fatalf("type %d is listed as %q", n, s.Type(i))
+func TestTheCatalogKeepsOnlyTheTypesThatItsItemsHave(t *testing.T) { // bug 1622
+	const items = 50
+	c, random := newCatalog(), rand.New(rand.NewPCG(1, 2))
+	var template catalog
+	var want, wantOfTemplate [items]string
+	for step := range 100_000 {
+		i := min(step, items)
+		if i == items {
+			i = random.IntN(items)
+		}
+		want[i] = []string{"", "text/plain", fmt.Sprint("application/x-track;t=", step), want[random.IntN(items)]}[random.IntN(4)]
+		if _, err := c.Learn(Listing{Owner: "ada", Name: fmt.Sprint(i), Type: want[i], Version: item.Version(step + 1), Size: 1}); err != nil {
+			t.Fatal(err)
+		}
+		if step == 1000 {
+			template, wantOfTemplate, c = c, want, c.fork()
+		}
+		for i := range Index(min(step+1, items)) {
+			if c.Type(i) != want[i] {
+				t.Fatalf("at step %d, item %d has the type %q, and not %q", step, i, c.Type(i), want[i])
+			}
 		}
 	}
-	ok(t, s.Close())
-	if kind := open(t, d).Type(i); kind != fmt.Sprint("text/plain; about=", types-1) {
-		t.Errorf("after a restart it is %q", kind)
+	for i := range Index(items) {
+		if template.Type(i) != wantOfTemplate[i] {
+			t.Errorf("a fork has changed a template's type to %q", template.Type(i))
+		}
+	}
+	if kept := len(c.types.strings); kept > items+1 || len(c.types.numbers) > kept {
+		t.Errorf("%d items keep %d types", items, kept)
 	}
 }
