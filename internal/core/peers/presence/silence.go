@@ -15,6 +15,8 @@ import (
 const (
 	// LeastPatience outlasts many lost beacons, and a restart.
 	LeastPatience = time.Minute
+	// radioPatience is the most for word that comes by radio. However slow that is, older word says too little to pass for good news.
+	radioPatience = 5 * time.Minute
 	// MostPatience outlasts the pauses of word that crosses two links.
 	MostPatience = 3 * retoldAfar
 	// stopsWithin is how soon after a beacon from close by the last word must come. Nobody walks out of range in that time.
@@ -49,9 +51,9 @@ type pace struct {
 func (p *pace) follow(now, heardAt time.Duration) {
 	switch {
 	case p.usual == 0:
-		*p = pace{heardAt, min(max(now-heardAt, LeastPatience), MostPatience)}
+		*p = pace{heardAt, min(max(now-heardAt, LeastPatience/2), radioPatience)}
 	case heardAt > p.heardAt:
-		*p = pace{heardAt, min(max(now-p.heardAt, p.usual-p.usual/4, time.Second), MostPatience)}
+		*p = pace{heardAt, min(max(now-p.heardAt, p.usual-p.usual/4, time.Second), radioPatience)}
 	}
 }
 
@@ -102,7 +104,7 @@ func (t *Table) Silence(now time.Duration, id item.DeviceID) Silence {
 		}
 		return f.silence
 	}
-	if now > d.heardAt+min(3*d.pace.usual, MostPatience) {
+	if now > d.heardAt+min(3*d.pace.usual, radioPatience) {
 		return Quiet
 	}
 	return Heard

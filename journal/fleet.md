@@ -1,0 +1,44 @@
+# The fleet: what the command post knows of each device
+
+**Problem.** With three devices dead, 16 away and one at 4% battery, the command post's status had 134 lines and no risk. Word of devices already spread, but had only a place and a charge, and nothing judged it.
+
+## What travels
+
+A device's **vitals** are a further field of its beacon, of a link's words, and of all word of it: release, their own age, room for backups, and then signs, queued writes and versions that rest on it alone, unless all three are 0.
+A sound device's take 3 or 4 bytes, and 4 more for the field. They have their own age, because an earlier release drops them and any stray frame freshens the word. Vitals that lag their word by 2 minutes count as unknown.
+"Behind in news" was a sign at first. Every start showed it, and a link then kept it on the base's screen for 5 minutes.
+
+## Dead, or walked off?
+
+The runs are `small` (128 devices) with four devices killed, as seen from two others each minute.
+
+| Design | Living devices called dead | Killed ones found |
+| --- | --- | --- |
+| The post judges: a device that is silent *with most of its group* has walked off. Vitals carry the group's label and size | 7 to about 30 at a time, from the second minute on (seed 7) | among those |
+| A neighbour says so, if the device stopped within 15 s of a beacon from a link with a nearness of 0.8 | up to 7 at a time, three of them for 5 minutes | all |
+| **The same, for a member of its group within a third of the radio's reach** | none (seeds 7 and 8, 9 minutes each) | all 8: after 1 to 2 minutes, or once their crew was back in reach (4 to 5) |
+
+**Wrong at first:** that word crosses an island in well under a minute. A crowded beacon has one word, so that of a living device was often 4 minutes old, and the last words of a crew that left lay minutes apart. No rule about ages can work with that.
+The second design's false witnesses stood 44 to 106 m away, and were few for each device. Fading and hidden senders end such links at once.
+
+For the same reason, word of a trouble has one place of its own in a beacon: three times when it begins or ends, and every 2 minutes for half an hour, for crews that come back. It takes no place from the word that custody needs.
+A witness must have heard others throughout, so a device in a cellar accuses nobody. The price is that the last device of a pair is only `away`.
+
+`away` means that word is three times as old as it usually gets, and at least 1 and at most 5 minutes. In a busy island some devices that are present show so, up to a third at a time in these runs when crews were split. That errs on the side of unknown.
+
+## Links
+
+Word crosses a link only every 5 minutes, so the far site says at once when a device is missed, quiet or back, or its alarms change. When a link goes down, all that were heard of through it become `unheard` within about a minute, also two links away.
+None of this goes on another site's air, so a post needs a link of its own to see other sites.
+
+## Never heard of
+
+No device has the register, and the incident's folder has the signing key, so it stays off the node. `cairn fleet --incident` sends only the names, which the device keeps in its notes. Without a list, or with one that lacks a device that is heard of, the view says so.
+A list in the identity file would have been out of date at the next enrolment.
+
+## The price
+
+| Figure | Result |
+| --- | --- |
+| Bytes of presence messages in 9 minutes of `small`, seed 7 | 946,144 without, 1,263,193 with. That is 1.27 s of 1,371 s sent, or **0.09% of the air** |
+| The same with the second design | 1,349,026 |
