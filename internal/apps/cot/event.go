@@ -207,9 +207,10 @@ func (e Event) Addressees() (names []string) {
 }
 
 // Says reports whether two events differ in nothing but when they were sent, to whom, and by which way.
-func (e Event) Says(other Event) bool { return bytes.Equal(e.bare(), other.bare()) }
+func (e Event) Says(other Event) bool { return bytes.Equal(e.Bare(), other.Bare()) }
 
-func (e Event) bare() []byte {
+// Bare is what Says compares.
+func (e Event) Bare() []byte {
 	e = e.Clone()
 	e.SetTimes(time.Time{}, time.Time{})
 	e.DropDetails(flowTags, "marti")

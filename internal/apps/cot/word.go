@@ -177,7 +177,7 @@ func (w Word) Content() string { return cmp.Or(w.Says, w.id) }
 func (w Word) Key() string { return fmt.Sprint(w.Content(), w.At.UnixMilli(), w.Owner) }
 
 func (w *Word) describe(e Event) {
-	w.At, w.Says, w.Holds = e.Moment("time"), code(string(e.bare())), 0
+	w.At, w.Says, w.Holds = e.Moment("time"), code(string(e.Bare())), 0
 	switch {
 	case e.IsDeletion() || e.IsCancellation():
 		w.Kind = Ending

@@ -2,23 +2,170 @@ package tak
 
 import (
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/testing/knownbug"
+	"example.com/cairn/client"
 )
 
-func TestChatDoesNotTakeAnItemForEachMessage(t *testing.T) {
-	const messages = 12
+func chatText(number int, detail string) string {
+	return eventText(fmt.Sprintf("GeoChat.crew.%03d", number), "b-t-f", time.Now().Add(time.Duration(number)*time.Millisecond), "<remarks>hello</remarks>"+detail)
+}
+
+func chatTexts(first, end int, detail string) (texts []string) {
+	for number := first; number < end; number++ {
+		texts = append(texts, chatText(number, detail))
+	}
+	return texts
+}
+
+func (s *station) chatLogs() (logs []client.Item) {
+	for page, err := range s.api.List(s.t.Context(), client.Query{Filter: client.Filter{Prefix: chatPrefix}}) {
+		logs = append(logs, must(page, err).Items...)
+	}
+	return logs
+}
+
+// hasChat waits for the messages below a number, and checks that a later one finds each of them there once, and no other.
+func (p *phone) hasChat(first, end int) {
+	p.t.Helper()
+	eventually(p.t, "a client has all the chat", func() bool { return len(p.about("GeoChat.crew.")) >= end-first })
+	time.Sleep(2 * firstWord)
+	times := map[string]int{}
+	for _, e := range p.about("GeoChat.crew.") {
+		if isChat(e) {
+			times[e.Get("uid")]++
+		}
+	}
+	for number := first; number < end; number++ {
+		if uid := fmt.Sprintf("GeoChat.crew.%03d", number); times[uid] != 1 {
+			p.t.Errorf("it has %s %d times", uid, times[uid])
+		}
+	}
+	if len(times) != end-first {
+		p.t.Errorf("it has %d messages, and not %d", len(times), end-first)
+	}
+}
+
+// meetEarlierRelease has the server find a device that has never told its vitals.
+func (s *station) meetEarlierRelease() {
+	device := httputil.NewSingleHostReverseProxy(must(url.Parse(s.URL)))
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/fleet" {
+			device.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Cairn-Incident", must(http.Head(s.URL+"/v1/status")).Header.Get("Cairn-Incident"))
+		io.WriteString(w, `{"devices": [{"name": "old", "state": "unknown", "heard_ms": 5000, "vitals": null}]}`)
+	}))
+	s.t.Cleanup(proxy.Close)
+	s.stop()
+	s.api = must(client.New(client.Config{URL: proxy.URL}))
+	s.serve(nil)
+}
+
+// awaitVitals keeps a device that has only just been heard from passing for one of an earlier release.
+func awaitVitals(stations []*station) {
+	for _, s := range stations {
+		eventually(s.t, "all have told their vitals", func() bool {
+			told := 0
+			for _, d := range must(s.api.Fleet(s.t.Context())).Devices {
+				if d.Vitals != nil {
+					told++
+				}
+			}
+			return told == len(stations)
+		})
+	}
+}
+
+func TestChatDoesNotTakeAnItemForEachMessage(t *testing.T) { // bug 1387
+	const messages = 150
 	s := newStations(t, "ada", "bo")
-	var texts []string
-	for i := range messages {
-		texts = append(texts, eventText(fmt.Sprintf("GeoChat.crew.%02d", i), "b-t-f", time.Now(), "<remarks>hello</remarks>"))
+	awaitVitals(s)
+	sender, early := s[0].connect(), s[1].connect()
+	sender.say(s, chatTexts(0, messages, strings.Repeat("<pad/>", 50))...)
+	s[1].connect().hasChat(0, messages)
+	early.hasChat(0, messages)
+	sender.hasChat(0, 0)
+	if logs, others := s[1].chatLogs(), s[1].items(); len(logs) < 2 || len(logs) > 3 || len(others) > 0 { // an hour may have ended
+		t.Errorf("they take %d logs, and %d other items", len(logs), len(others))
 	}
-	s[0].connect().say(s, texts...)
+	for at, e := range early.about("GeoChat.crew.") {
+		if e.Get("uid") != fmt.Sprintf("GeoChat.crew.%03d", at) {
+			t.Fatalf("message %d is %s", at, e.Get("uid"))
+		}
+	}
+}
+
+func TestChatOutlastsBeingAloneARestartAndALostDisk(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	awaitVitals(s)
+	listener := s[1].connect()
+	s[0].connect().say(s, chatTexts(0, 3, "")...)
+	s[0].MoveTo(1)
+	alone := s[0].connect()
+	alone.send(chatTexts(3, 40, "")...)
+	alone.settle()
+	if queued := must(s[0].api.Outbox(t.Context())); len(queued) > 6 {
+		t.Errorf("%d writes wait", len(queued))
+	}
+	s[0].restart()
+	s[0].connect().hasChat(0, 40)
+	s[0].connect().say(s, chatText(40, ""))
+
+	s[0].stop()
+	s[0].Stop()
+	must(0, os.RemoveAll(s[0].DataDir))
+	s[0].Start()
+	s[0].serve(nil)
+	s[0].connect().say(s, chatText(41, ""))
+	for _, p := range []*phone{listener, s[0].connect(), s[1].connect()} {
+		p.hasChat(0, 42)
+	}
+}
+
+func TestChatIsShownOnceHoweverItWasStored(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy")
+	awaitVitals(s)
+	s[2].meetEarlierRelease()
+	listener, texts := s[0].connect(), chatTexts(0, 4, "")
+	s[0].connect().say(s, texts[0], texts[0], texts[1])
+	s[1].connect().say(s, texts[1])
+	s[2].connect().say(s, texts[1], texts[2])
+	s[1].connect().say(s, texts[2], texts[3])
+	if singles := s[0].items(); len(singles) != 2 {
+		t.Errorf("beside an earlier release, two messages take %d items", len(singles))
+	}
+	listener.hasChat(0, 4)
+	s[1].connect().hasChat(0, 4)
+}
+
+func TestChatForOneClientWaitsForItAndWhatIsDeletedStaysAway(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	awaitVitals(s)
+	sender := s[0].connect()
+	sender.say(s, chatText(0, ""), chatText(1, ""), chatText(2, `<marti><dest callsign="Medic"/></marti>`))
+	sender.say(s, deletion("GeoChat.crew.000", time.Now().Add(time.Second)))
+	medic := s[1].connect()
+	medic.see("GeoChat.crew.001", "hello")
+	medic.hasChat(1, 2)
+	medic.send(report("phone-7", "Medic"))
+	medic.see("GeoChat.crew.002", "hello")
+	medic.hasChat(1, 3)
+
+	for _, log := range s[0].chatLogs() {
+		must(s[0].api.Delete(t.Context(), log.Name, client.WriteOptions{}))
+	}
+	sender.say(s, chatText(3, ""))
 	late := s[1].connect()
-	eventually(t, "a later client has them all", func() bool { return len(late.about("GeoChat.crew.")) >= messages })
-	if judge := knownbug.Always(t, 1387, "^they take 12 items$"); len(s[1].items()) >= messages {
-		judge.Errorf("they take %d items", len(s[1].items()))
-	}
+	late.see("GeoChat.crew.003", "hello")
+	late.hasChat(3, 4)
 }

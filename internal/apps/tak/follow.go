@@ -17,9 +17,9 @@ import (
 // loaded is how far the picture has followed an item of the catalog.
 type loaded struct{ known, read uint64 }
 
-func (s *Server) followItems(ctx context.Context) {
+func (s *Server) keepFollowing(ctx context.Context, follow func(context.Context) error) {
 	for {
-		s.report(ctx, s.follow(ctx))
+		s.report(ctx, follow(ctx))
 		if !nap.For(ctx, retryAfter) {
 			return
 		}
@@ -35,26 +35,39 @@ func (s *Server) follow(ctx context.Context) error {
 	s.report(ctx, err)
 	// The outbox comes first: a write that has left it by now is in the catalog.
 	failed := s.followOutbox(ctx)
-	filter, cursor := client.Filter{Prefix: cot.Prefix}, ""
-	for page, err := range s.device.List(ctx, client.Query{Filter: filter, WithDeleted: true}) {
+	cursor, err := s.list(ctx, cot.Prefix, s.hear)
+	if s.markLoaded(); failed != nil || err != nil {
+		return errors.Join(failed, err)
+	}
+	return s.watch(ctx, cot.Prefix, cursor, s.hear)
+}
+
+// hearer takes an entry of the catalog.
+type hearer func(context.Context, client.Item) error
+
+// list goes through all items under a prefix, and returns where to watch from.
+func (s *Server) list(ctx context.Context, prefix string, hear hearer) (cursor string, failed error) {
+	for page, err := range s.device.List(ctx, client.Query{Filter: client.Filter{Prefix: prefix}, WithDeleted: true}) {
 		if err != nil {
-			return err
+			return "", err
 		}
 		if cursor == "" {
 			cursor = page.Cursor
 		}
 		for _, listed := range page.Items {
-			failed = errors.Join(failed, s.hear(ctx, listed))
+			failed = errors.Join(failed, hear(ctx, listed))
 		}
 	}
-	if s.markLoaded(); failed != nil {
-		return failed
-	}
-	for change, err := range s.device.Watch(ctx, filter, cursor) {
+	return cursor, failed
+}
+
+// watch returns when the items have to be listed again.
+func (s *Server) watch(ctx context.Context, prefix, cursor string, hear hearer) error {
+	for change, err := range s.device.Watch(ctx, client.Filter{Prefix: prefix}, cursor) {
 		if err != nil || change.Item == nil { // which is a reset
 			return err
 		}
-		if err := s.hear(ctx, *change.Item); err != nil {
+		if err := hear(ctx, *change.Item); err != nil {
 			return err
 		}
 	}

@@ -35,6 +35,7 @@ type Server struct {
 
 	shared   *picture // of the items
 	passing  *picture // positions and notices, which are no items
+	chat     *chat
 	sessions atomic.Int32
 	joined   chan struct{} // a client has come that needs positions
 	open     sync.Map      // every session
@@ -66,7 +67,7 @@ func NewServer(device *client.Client, name string, log io.Writer) *Server {
 	s := &Server{device: device, self: name, log: log, shared: newPicture(), passing: newPicture(), joined: make(chan struct{}, 1), loaded: make(chan struct{})}
 	s.fetching, s.patience, s.pace = semaphore.NewWeighted(packagesAtOnce), stallTimeout, pace
 	s.versions, s.unsaved, s.repeatedAt = map[itemID]loaded{}, map[string]uint64{}, map[string]time.Time{}
-	s.lastKey = map[string]string{}
+	s.lastKey, s.chat = map[string]string{}, newChat()
 	s.markLoaded = sync.OnceFunc(func() { close(s.loaded) })
 	return s
 }
@@ -80,7 +81,8 @@ func (s *Server) Serve(stopping context.Context, listener net.Listener) error {
 	defer end()
 	stopping, stop := context.WithCancel(stopping)
 	context.AfterFunc(stopping, func() { listener.Close() })
-	workers.Go(func() { s.followItems(ctx) })
+	workers.Go(func() { s.keepFollowing(ctx, s.follow) })
+	workers.Go(func() { s.keepFollowing(ctx, s.followChat) })
 	workers.Go(func() { s.watchOutbox(ctx) })
 	workers.Go(func() { s.followDevices(ctx) })
 	workers.Go(func() { s.sharePaced(stopping) })

@@ -22,6 +22,8 @@ type session struct {
 	card     event         // as this session has last shared it
 	offer    func(*entry)  // sends it when its package has come; nil if none are served
 	wake     chan struct{} // its names or its clock have changed
+	renamed  chan struct{} // its names have, for its chat
+	chat     recent
 	began    time.Time
 	memory   memory
 	receipts receipts
@@ -40,7 +42,7 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	c := &session{server: s, conn: conn, wake: make(chan struct{}, 1), shown: map[shownKey]shown{}}
+	c := &session{server: s, conn: conn, wake: make(chan struct{}, 1), renamed: make(chan struct{}, 1), shown: map[shownKey]shown{}}
 	c.began, c.memory.subjects = time.Now(), map[string]map[string]lesson{}
 	c.receipts.socket = c.socket()
 	defer c.receipts.end()
@@ -66,7 +68,12 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 			}
 		}
 	}
-	senders.Go(func() { c.follow(ctx) })
+	senders.Go(func() {
+		if c.awaitStart(ctx) {
+			senders.Go(func() { c.followChat(ctx) })
+			c.follow(ctx)
+		}
+	})
 	for e, err := range cot.Events(c.opened()) {
 		if err == nil {
 			c.isBusy.Store(true)
@@ -172,5 +179,6 @@ func (c *session) introduce(contact event) bool {
 	c.fastest.set(contact.Moment("time"))
 	c.names = []string{contact.Get("uid"), contact.Find("detail/contact", "callsign")}
 	nudge(c.wake)
+	nudge(c.renamed)
 	return true
 }

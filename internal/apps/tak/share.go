@@ -21,6 +21,9 @@ func (s *Server) take(ctx context.Context, c *session, e event) error {
 	case e.IsForServer() || e.IsEcho():
 	case e.IsContact() && c.introduce(e):
 		return s.takeOwnReport(ctx, c, e)
+	case isChat(e):
+		dropCaveats(e)
+		return s.shareChat(ctx, c, e)
 	default:
 		dropCaveats(e)
 		if err := s.markOffer(ctx, c, e); err != nil {

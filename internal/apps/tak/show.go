@@ -37,15 +37,20 @@ type shown struct {
 	toldFull string // the device that it named as refusing a feed
 }
 
-// follow sends all that is for this client, and then what changes.
-func (c *session) follow(ctx context.Context) {
+// awaitStart waits until the client may be sent anything, and reports whether it is still there.
+func (c *session) awaitStart(ctx context.Context) bool {
 	for nap.For(ctx, firstWord) && c.isBusy.Load() && time.Since(c.began) < grace {
 	}
 	select {
 	case <-c.server.loaded: // or it would be sent words that others have replaced
+		return true
 	case <-ctx.Done():
-		return
+		return false
 	}
+}
+
+// follow sends all of the pictures that is for this client, and then what changes.
+func (c *session) follow(ctx context.Context) {
 	pictures := []*picture{c.server.shared, c.server.passing}
 	var sent [2]uint64
 	var changed [2]<-chan struct{}
@@ -123,6 +128,7 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 	var out event
 	if e != nil && (lasts || !v.isOutdated()) && !e.isCard && !(e.IsContact() && slices.Contains(names, e.subject)) {
 		out, isSent = was.update(v, names, clock, lasts)
+		isSent = isSent && (key.picture != c.server.shared || !isChat(e.event) || c.chat.isNew(e.event)) // a log may have it too
 	}
 	var events []byte
 	isOffer := isSent && e.offered() != "" && c.offer != nil

@@ -1,0 +1,126 @@
+package tak
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"hash/maphash"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/cairn/internal/apps/cot"
+)
+
+const (
+	// recentChat is how many messages a session remembers at the least, to tell one that has been stored twice.
+	recentChat = 8192
+	// A log that cannot be read is tried again after retryAfter, and then ever less often.
+	longestChatRetry = time.Minute
+)
+
+// recent has the messages that a client has lately sent or been sent.
+type recent struct {
+	mu         sync.Mutex
+	young, old map[uint64]bool
+}
+
+// isNew notes a message, and reports whether the client has yet to have it.
+func (r *recent) isNew(e event) bool {
+	key := maphash.Bytes(chatSeed, e.Bare())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.young[key] || r.old[key] {
+		return false
+	}
+	if r.young == nil || len(r.young) >= recentChat {
+		r.young, r.old = map[uint64]bool{}, r.young
+	}
+	r.young[key] = true
+	return true
+}
+
+// passed is how far a session has gone through a log.
+type passed struct {
+	change uint64
+	bytes  int
+	names  []string // that the client had then
+}
+
+// followChat sends all chat that is for this client, and then what comes.
+func (c *session) followChat(ctx context.Context) {
+	done := map[itemID]passed{}
+	for pause := retryAfter; ; {
+		logs, changed := c.server.chat.all()
+		maps.DeleteFunc(done, func(id itemID, _ passed) bool { return logs[id] == chatLog{} })
+		names, byHour := c.knownAs(), map[string][]itemID{}
+		for id, log := range logs {
+			if was := done[id]; was.change != log.change || !slices.Equal(was.names, names) {
+				byHour[path.Dir(id.name)] = append(byHour[path.Dir(id.name)], id)
+			}
+		}
+		var retry <-chan time.Time
+		for _, hour := range slices.Sorted(maps.Keys(byHour)) { // so that no more than an hour's is in memory
+			var due []*entry
+			for _, id := range byHour[hour] {
+				body, err := c.server.readChat(ctx, id, logs[id])
+				if err != nil {
+					retry = time.After(pause)
+					continue
+				}
+				due = append(due, messagesFor(names, body, done[id])...)
+				done[id] = passed{logs[id].change, len(body), names}
+			}
+			if c.sendChat(due, names) != nil {
+				return
+			}
+		}
+		if retry == nil {
+			pause = retryAfter
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-c.renamed:
+		case <-retry:
+			pause = min(2*pause, longestChatRetry)
+		}
+	}
+}
+
+// messagesFor returns those of a log that are for a client, and were not when it last went through that. A broken one spoils no other.
+func messagesFor(names []string, body []byte, was passed) (due []*entry) {
+	take := func(part []byte, wanted func(*entry) bool) {
+		for e, err := range cot.Events(bytes.NewReader(part)) {
+			if err != nil || !isChat(e) {
+				continue
+			}
+			if message := newEntry(e, "", 0); message.isFor(names) && wanted(message) {
+				due = append(due, message)
+			}
+		}
+	}
+	cut := min(was.bytes, len(body))
+	if !slices.Equal(was.names, names) {
+		take(body[:cut], func(e *entry) bool { return !e.isFor(was.names) })
+	}
+	take(body[cut:], func(*entry) bool { return true })
+	return due
+}
+
+// sendChat leaves out a message that has been deleted, or that the picture has as an item of its own.
+func (c *session) sendChat(due []*entry, names []string) error {
+	slices.SortStableFunc(due, func(a, b *entry) int { return cmp.Compare(a.word.At.UnixNano(), b.word.At.UnixNano()) })
+	for _, e := range due {
+		if stands := c.server.shared.view(keyOf(e.subject), names).shown; stands != nil && (stands.IsDeletion() || stands.Says(e.event)) || !c.chat.isNew(e.event) {
+			continue
+		}
+		if err := c.send(c.itsClock().served(e, time.Time{})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
