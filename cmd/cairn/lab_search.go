@@ -46,6 +46,7 @@ func init() {
 	flags.BoolVar(&c.Holders, "holders", false, "also draw handovers, rotten chunks and full cards, and check each pin on its disk")
 	flags.BoolVar(&c.Chain, "chain", false, "add a chain of linked sites, with resets, one-way queues and devices that dial each other")
 	flags.BoolVar(&c.Sites, "sites", false, "add sites that get only their share of the news from one or two bases, and couriers")
+	flags.BoolVar(&c.Retire, "retire", false, "add two bases and orders of the office, with lost bases, old disks and splits during them")
 	flags.BoolVar(&c.Mesh, "mesh", false, "play each plan over a routed mesh with 50 Mbit/s of unicast")
 	flags.StringVar(&c.Dir, "out", "", "folder for the records and report of a single seed")
 	flags.BoolVar(&c.json, "json", false, "print the totals and failures as JSON")

@@ -80,6 +80,9 @@ func printDevice(out io.Writer, status client.Status) {
 	if behind := status.Releases.Behind; len(behind) > 0 {
 		row("upgrade", "%s behind release %d: %s", formatCount(len(behind), "device"), status.Releases.Latest, strings.Join(behind, ", "))
 	}
+	if r := status.Retirement; r != nil {
+		row("retired", "order %d; %s kept here, %d of them until two bases answer", r.Order, formatCount(r.Kept, "retired version"), r.Unconfirmed)
+	}
 	for _, r := range status.Revoked {
 		row("revoked", "%s, up to generation %d", r.Device, r.Generation)
 	}

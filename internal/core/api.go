@@ -58,6 +58,7 @@ const (
 	UnknownItem = "unknown-item"
 	CatchingUp  = "catching-up"
 	NoRoom      = "no-room"
+	Archived    = "archived"
 )
 
 // Caveats says how far a version's Age and Checked can be trusted.
@@ -96,6 +97,7 @@ const (
 	Evicted                          // the bytes made room for others
 	Dropped                          // the bytes were deleted, displaced or damaged
 	Withheld                         // it keeps them pinned, but lacks news, and so serves neither them nor such a deletion. It sends only what may be a last copy
+	PutAway                          // the same, since the office has retired it. Nor does it tell of such a deletion
 )
 
 // Holding reports a change in what the device holds. After a start, every body is reported once.
@@ -132,6 +134,7 @@ type Query struct {
 	Prefix, Owner           string
 	Contains                string // words that must all occur in the name or the owner
 	HeldOnly, WithDeleted   bool
+	WithRetired             bool       // also what is retired and still here, since the bases may lack it
 	Near                    item.Place // with WithinM, only items about places this close
 	WithinM                 float64
 	InGroupOnly, UrgentOnly bool
@@ -192,6 +195,7 @@ type Status struct {
 	Risks                    []string                 // sentences, one for each thing that puts a promise at risk
 	Revoked                  []identity.Revoked
 	Releases                 Releases
+	Retirement               Retirement
 	Unsettled                []string // own items that have a write under way
 	Battery                  Battery
 	BatteryLow               bool     // so the device hands over

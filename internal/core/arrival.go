@@ -145,7 +145,7 @@ func (n *Node) learned(now, since time.Duration, i store.Index) {
 // pursue goes after the current version of an item that is held, kept or otherwise wanted.
 func (n *Node) pursue(i store.Index, wanted bool) {
 	e := n.store.Entry(i)
-	if held, holds := n.store.Held(i); !e.Deleted && held.Version < e.Version && (wanted || holds || n.cache.Kept(i)) {
+	if held, holds := n.store.Held(i); !e.Deleted && held.Version < e.Version && !n.isHidden(i) && (wanted || holds || n.cache.Kept(i)) {
 		n.exchange.Pursue(n.now, i)
 	}
 }

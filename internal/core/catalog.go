@@ -106,7 +106,7 @@ func (n *Node) sift(index nameIndex, walk *stride, passes func(store.Index) bool
 func (n *Node) matches(q *Query, words search, i store.Index) bool {
 	e, held, urgent := n.store.Entry(i), n.holdsWhole(i), item.IsUrgent(n.store.Type(i))
 	switch {
-	case e.Version == 0, e.Deleted && !q.WithDeleted:
+	case e.Version == 0, n.isHidden(i) && !(q.WithRetired && (held || e.Deleted)), e.Deleted && !q.WithDeleted:
 	case q.HeldOnly && !held && !e.Deleted, q.NotHeld && held, q.UrgentOnly && !urgent, q.NotUrgent && urgent:
 	case q.InGroupOnly && !held && !n.inGroup(i):
 	default:
@@ -142,7 +142,7 @@ func (n *Node) byDistance(index nameIndex, area Selection, afterM float64, first
 func (n *Node) Copies(clock Clock) (usedBytes int64, copies []Listed) {
 	n.at(clock)
 	for b := range n.store.Bodies() {
-		if held, _ := n.store.Held(b.Index); held.Version == b.Version && n.holdsWhole(b.Index) && !n.store.Entry(b.Index).Deleted && !n.withholds(b.Index) {
+		if held, _ := n.store.Held(b.Index); held.Version == b.Version && n.holdsWhole(b.Index) && !n.store.Entry(b.Index).Deleted && !n.withholds(b.Index) && !n.isHidden(b.Index) {
 			copies = append(copies, n.listed(b.Index))
 		}
 	}

@@ -51,8 +51,9 @@ func (n *Node) noteArrivals(touched []store.Index) {
 	}
 }
 
+// cursor has another session after each order, so that watchers list anew.
 func (n *Node) cursor() Cursor {
-	return Cursor{n.radio.cipher.Session() | 1, n.news.Count(), n.arrivals.count}
+	return Cursor{(n.radio.cipher.Session() + 2*n.retirements.Order().Serial) | 1, n.news.Count(), n.arrivals.count}
 }
 
 // Changes returns the items whose versions or bodies have come since a cursor, the
@@ -77,7 +78,7 @@ func (n *Node) Changes(clock Clock, since Cursor, prefix, owner string, limit in
 		default:
 			return nil, nil, present, false
 		}
-		if n.selects(selection, i) && (!arrived || n.holdsWhole(i) && !n.store.Entry(i).Deleted) {
+		if n.isShown(i) && n.selects(selection, i) && (!arrived || n.holdsWhole(i) && !n.store.Entry(i).Deleted) {
 			l := n.listed(i)
 			l.Arrived = arrived
 			changes, each = append(changes, l), append(each, next)

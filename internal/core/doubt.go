@@ -17,7 +17,7 @@ import (
 const vouchedFor = 55 * time.Second
 
 // doubts reports whether a newer version of an item may have been in the island for a minute, unknown to this device.
-func (n *Node) doubts(i store.Index) bool { return n.lacksNews(i) || n.unanswered(i) }
+func (n *Node) doubts(i store.Index) bool { return n.lacksNews(i) || n.unanswered(i) || n.isHidden(i) }
 
 // lacksNews is doubts for the news that is owed to this site.
 func (n *Node) lacksNews(i store.Index) bool {
@@ -66,7 +66,7 @@ func (n *Node) withholds(i store.Index) bool {
 // withholdsBackup reports whether a version may not go even to a device that is to keep it, by radio or by link. That is
 // never so of a write, which is not held yet, or of a last copy. A chunk goes by the large version under the key of.
 func (n *Node) withholdsBackup(ref transfer.Ref, of item.Key) bool {
-	if n.doubted == nil && !n.sites.Fed() {
+	if n.doubted == nil && !n.sites.Fed() && n.store.Retired() == 0 {
 		return false
 	}
 	if of != 0 && ref.Version == item.ChunkVersion {

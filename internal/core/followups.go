@@ -42,7 +42,7 @@ func (n *Node) isThreadless(i store.Index) bool {
 // find returns the item that a read of this name would.
 func (n *Node) find(owner, name string) (store.Index, bool) {
 	i, known := n.store.Find(item.KeyOf(n.StoredName(owner, name)))
-	return i, known && n.store.Entry(i).Version > 0
+	return i, known && n.isShown(i)
 }
 
 // recordPlace returns the place of the item that a follow-up is about. An area that has a record has its follow-ups too.
@@ -71,7 +71,7 @@ func (n *Node) placeFor(s Selection, i store.Index) item.Place {
 func (n *Node) FollowUps(clock Clock, name string) (followUps []Listed) {
 	n.at(clock)
 	for _, i := range n.followUpsTo(name) {
-		if n.store.Entry(i).Version > 0 {
+		if n.isShown(i) {
 			followUps = append(followUps, n.listed(i))
 		}
 	}

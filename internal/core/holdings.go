@@ -50,6 +50,8 @@ func (n *Node) holding(i store.Index) Holding {
 	switch {
 	case n.store.IsChunk(i):
 		return Holding{}
+	case n.isHidden(i) && e.Deleted:
+		h.Version, h.Pinned, h.State = e.Version, h.Pinned && held.Version == e.Version, PutAway
 	case e.Deleted:
 		h.Version, h.Pinned = e.Version, h.Pinned && held.Version == e.Version
 		if n.doubts(i) { // a read of it is refused, as of any version
@@ -59,6 +61,8 @@ func (n *Node) holding(i store.Index) Holding {
 		return Holding{}
 	case held.Version < e.Version:
 		h.State = Retired
+	case n.isHidden(i):
+		h.State = PutAway
 	case n.withholds(i):
 		return Holding{}
 	case n.doubts(i):

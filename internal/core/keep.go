@@ -178,7 +178,7 @@ func (n *Node) markAll() {
 }
 
 func (n *Node) covered(i store.Index) (kept, expected bool) {
-	if n.plans.book.Empty() || n.store.IsChunk(i) {
+	if n.plans.book.Empty() || n.store.IsChunk(i) || n.isHidden(i) {
 		return false, false
 	}
 	kept, expected = n.plans.book.Covers(n.store.Owner(i), n.store.Name(i), n.store.Place(i))

@@ -132,6 +132,7 @@ type Node struct {
 	memory       memory
 
 	revocations revocations
+	retirements retirements
 
 	startedAt, tickDue, dutiesDue time.Duration
 	items                         int // that demand and keeps have been told of
@@ -178,6 +179,7 @@ func (n *Node) assemble() error {
 	n.links = link.New(n.self, n.rand)
 	n.links.WithholdPosition = c.WithholdPosition
 	n.startRevocations()
+	n.startRetirements()
 	n.group = group.New(n.self, n.links)
 	n.presence = presence.New(c.Identity.Device, n.countStart(), n.rand)
 	n.recall()
@@ -204,7 +206,7 @@ func (n *Node) assemble() error {
 		Dissents: func() []presence.Dissent { return n.presence.Dissents(n.now) },
 		Store:    n.store, Identity: c.Identity, Links: n.links, Air: n.air, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
 		BitsPerSecond: c.BitsPerSecond, NoRadio: c.NoRadio, FindsWithin: c.FindsWithin, Proven: n.presence.Proven, Telling: n.telling, Items: lookedUp{n},
-		Stating:    func(now time.Duration) { n.sites.TellWords(now, &n.radio.out) },
+		Retirement: retireHost{n}, Stating: n.stating,
 		Connecting: func(now, since time.Duration) bool { return n.uplinks.Connecting(now, since) },
 	}, n.now)
 	n.assembleExchange(int(scratch))
@@ -213,9 +215,16 @@ func (n *Node) assemble() error {
 		Budget: c.BudgetBytes, Reserve: scratch, Provident: n.provident, Session: n.radio.cipher.Session(), InMemory: c.InMemory, TableRows: c.TableRows,
 	}, n.now)
 	n.assembleUplinks()
+	n.assembleBases()
 	n.beacons.due = n.now + n.within(firstBeaconInterval)
 	n.reads = reads{waiting: map[item.Key][]*waiter{}, due: wire.Never}
 	return nil
+}
+
+// stating adds what must cross wherever this device's state does.
+func (n *Node) stating(now time.Duration) {
+	n.sites.TellWords(now, &n.radio.out)
+	retireHost{n}.Words(0, n.radio.out.Add)
 }
 
 // at moves the node to the driver's time.
@@ -261,7 +270,7 @@ func (n *Node) Step(clock Clock) *Output {
 		n.tick()
 	}
 	n.stepFetches()
-	wake := min(n.revocations.Step(now), n.stepRadio(), n.stepReads(), n.stepUplinks(), n.tickDue)
+	wake := min(n.revocations.Step(now), n.stepRetirements(), n.stepRadio(), n.stepReads(), n.stepUplinks(), n.tickDue)
 	if n.settleChunks(); n.fetching.due {
 		wake = now
 	}

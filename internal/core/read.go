@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/replica/bases"
 	"example.com/cairn/internal/core/transport/exchange"
 	"example.com/cairn/internal/core/transport/transfer"
 	"example.com/cairn/internal/model/item"
@@ -41,6 +42,7 @@ type waiter struct {
 	askedAt  time.Duration
 	done     bool
 	disk     diskHold
+	archive  bases.Finding
 	fetch    *fetch // of the chunks that it lacked at its last try, or nil
 	servedBy *fetch // of those that it had, or nil
 
@@ -119,14 +121,14 @@ func (n *Node) serveWaiting(s *item.Sealed) {
 // mayAnswer reports whether the catalog can be trusted for this read.
 func (n *Node) mayAnswer(w *waiter, i store.Index, known bool) bool {
 	trusted := w.HasFloor && n.news.Unvouched(n.now) || n.news.LevelIn(n.now, w.key) && !n.awaitsEchoes(w, i, known)
-	return trusted && !n.keeper.AwaitsNotices(n.now) && (w.OlderOK || !known || !n.lacksNews(i))
+	return trusted && !n.lacksOrder() && !n.keeper.AwaitsNotices(n.now) && (w.OlderOK || !known || !n.lacksNews(i))
 }
 
 // try answers a read, refuses it, or sets when to try again.
 func (n *Node) try(w *waiter, passing *item.Sealed) {
 	now := n.now
 	i, known := n.store.Find(w.key)
-	known = known && n.store.Entry(i).Version > 0
+	known = known && n.isShown(i)
 	if known && !w.counted && w.Wait > 0 { // a look at this device alone is no reason to fetch
 		w.counted = true
 		n.noteRead(i)
@@ -138,6 +140,9 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 			n.fetchMeanwhile(w, i)
 			n.askOwner(w)
 		}
+		return
+	}
+	if !known && n.awaitsRecall(w) {
 		return
 	}
 	awaitsBase := n.askAbroad(w, i, known, passing)
@@ -177,7 +182,7 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 
 // hopeUntil returns the last moment at which a read could still be on course for its deadline.
 func (n *Node) hopeUntil(w *waiter, i store.Index, known bool) time.Duration {
-	if !known && w.Min == 0 {
+	if !known && w.Min == 0 && w.archive != bases.Recalled {
 		return min(w.deadline, w.deadline-w.Wait+newsWait)
 	}
 	if !known || n.store.Entry(i).Version < w.Min || n.uplinks.Expects(i) {
@@ -194,7 +199,9 @@ func (n *Node) hopeUntil(w *waiter, i store.Index, known bool) time.Duration {
 }
 
 func (n *Node) reason(w *waiter, i store.Index, known bool) string {
-	if !known {
+	if !known && w.archive == bases.Recalled {
+		return CatchingUp
+	} else if !known {
 		return UnknownItem
 	}
 	_, held := n.store.Held(i)

@@ -78,8 +78,7 @@ func (n *Node) readiness(s Selection, withCrew bool) Readiness {
 }
 
 func (n *Node) exists(i store.Index) bool {
-	e := n.store.Entry(i)
-	return e.Version > 0 && !e.Deleted
+	return n.isShown(i) && !n.store.Entry(i).Deleted
 }
 
 // selected returns the items of a canonical selection, by name.

@@ -190,7 +190,7 @@ func (n sitesHost) Selected(s sites.Selection) iter.Seq[store.Index] {
 	return func(yield func(store.Index) bool) {
 		n.followUpIndex(nil)
 		for _, i := range n.withPrefix(s.Prefix, nil) {
-			if n.store.Entry(i).Version > 0 && n.selects(s.Selection, i) && (len(words) == 0 || words.finds(n.store.Owner(i), n.store.Name(i))) && !yield(i) {
+			if n.store.IsNews(i) && n.selects(s.Selection, i) && (len(words) == 0 || words.finds(n.store.Owner(i), n.store.Name(i))) && !yield(i) {
 				return
 			}
 		}

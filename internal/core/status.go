@@ -54,6 +54,7 @@ func (n *Node) Status(clock Clock) Status {
 	}
 	s.Risks = append(s.Risks, n.newsRisks()...)
 	s.Releases, s.Strangers = n.releases(), n.radio.strangers.count(now)
+	s.Retirement, s.Risks = n.retirement(), append(s.Risks, n.retirementRisks()...)
 	s.Uplinks = n.uplinks.Statuses(now)
 	s.Base, s.BaseLacks = n.uplinks.Base(n.holdsWhole)
 	for _, id := range n.members() {
@@ -68,7 +69,7 @@ func (n *Node) Status(clock Clock) Status {
 		})
 	}
 	for i := range store.Index(n.store.Len()) {
-		if e := n.store.Entry(i); e.Version > 0 && !e.Deleted && !n.store.IsChunk(i) {
+		if n.exists(i) && !n.store.IsChunk(i) {
 			if s.Items++; n.holdsWhole(i) {
 				s.Copies++
 			}

@@ -48,7 +48,7 @@ type uplinks struct {
 func (n *Node) assembleUplinks() {
 	n.uplinks.Uplinks = uplink.New(uplink.Config{
 		Identity: n.config.Identity, Store: n.store, News: n.news, Presence: n.presence, Transfers: n.transfers, Guard: n.revocations.Guard,
-		Sites: n.sites.Sites, Host: uplinkHost{n}, Rand: n.rand, Session: n.radio.cipher.Session(), StartedAt: n.now, Expected: n.config.Links,
+		Sites: n.sites.Sites, Retirement: retireHost{n}, Host: uplinkHost{n}, Rand: n.rand, Session: n.radio.cipher.Session(), StartedAt: n.now, Expected: n.config.Links,
 		BudgetBytes: n.view.BudgetBytes, Provident: n.provident, Count: n.count,
 	})
 	n.exchange.Afar, n.inventory.Linked, n.keeper.Placer.Far = n.comesFromAfar, n.uplinks.Working, n.isFar

@@ -23,7 +23,7 @@ func (s *Stock) Each(c *Cache, yield func(store.Index) bool) {
 	due := func(i store.Index) bool {
 		e := c.store.Entry(i)
 		held, _ := c.store.Held(i)
-		return held.Version < e.Version && !e.Deleted && !c.store.IsChunk(i) && c.Welcomes(i)
+		return held.Version < e.Version && !e.Deleted && c.store.IsNews(i) && c.Welcomes(i)
 	}
 	if c.view.Now >= s.dueAt {
 		s.lacking, s.dueAt = nil, c.view.Now+max(restockEvery, time.Duration(c.store.Len()/rankedPerSecond)*time.Second)

@@ -104,7 +104,7 @@ func (c *Cache) wishesRunOut() bool {
 func (c *Cache) wishRank(i store.Index, bar float32) float32 {
 	e := c.store.Entry(i)
 	held, holds := c.store.Held(i)
-	if held.Version >= e.Version || e.Deleted || c.store.IsChunk(i) {
+	if held.Version >= e.Version || e.Deleted || !c.store.IsNews(i) {
 		return 0
 	}
 	// Most items have no worth but the policy's gain, which is far quicker to find than all of Worth.

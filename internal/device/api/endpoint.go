@@ -9,7 +9,7 @@ import (
 )
 
 // repeatable are the only query parameters that may come more than once.
-var repeatable = []string{"min", "to", "member", "seen", "wrote"}
+var repeatable = []string{"min", "to", "member", "seen", "wrote", "owners"}
 
 // endpoint is one method of one route.
 type endpoint struct {

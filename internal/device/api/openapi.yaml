@@ -72,7 +72,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Error"}}
         "503":
           description: >-
-            Unreachable in this island. The reason is no-holder, channel-busy, only-older, unknown-item, catching-up or no-room.
+            Unreachable in this island. The reason is no-holder, channel-busy, only-older, unknown-item, catching-up, no-room or archived.
           headers:
             Retry-After: {required: true, schema: {type: integer}}
             Cairn-Moving: &moving {description: "The body is large and still crossing the air, so a repeat will get further.", schema: {type: string, enum: ["true"]}}
@@ -463,7 +463,7 @@ paths:
                         state:
                           type: string
                           description: The kind of its worst risk. Take any that you do not know for a risk.
-                          enum: [silent, twin, low-battery, disk, waiting, only-copy, unheard, away, "off", unknown, watch, revoked, well]
+                          enum: [silent, twin, low-battery, disk, waiting, only-copy, unheard, away, "off", unknown, watch, revoked, stood-down, well]
                         risks: {type: array, items: {type: string}, description: "Sentences, the worst first."}
                         heard_ms: {type: integer, nullable: true, description: "Since it was last heard of, also through others."}
                         heard_at_least: {type: boolean}
@@ -657,6 +657,47 @@ paths:
           description: The progress.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Handover"}}
+        4XX: *refused
+  /v1/retire:
+    post:
+      summary: Have two linked bases confirm what an order would retire; this retires nothing, and may take minutes
+      parameters:
+        - {name: owners, in: query, schema: {type: array, maxItems: 256, items: {type: string}}}
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: older_than_ms, in: query, schema: {type: integer, minimum: 0}}
+        - {name: stand_down, in: query, description: The owners have gone home., schema: {type: boolean}}
+        - {name: final, in: query, description: Add the text that the office signs., schema: {type: boolean}}
+      responses:
+        "200":
+          description: The draft.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [order, bases, versions, deletions, bytes, owners, examples, spared]
+                properties:
+                  order: {type: integer, minimum: 0}
+                  bases: {type: array, items: {type: string}}
+                  versions: {type: integer, minimum: 0}
+                  deletions: {type: integer, minimum: 0}
+                  bytes: {type: integer, minimum: 0}
+                  owners: {type: integer, minimum: 0}
+                  examples: {type: array, items: {type: string}}
+                  spared: {type: object, required: [records, unconfirmed, displaced], properties: {records: {type: integer, minimum: 0}, unconfirmed: {type: integer, minimum: 0}, displaced: {type: integer, minimum: 0}}}
+                  text: {type: string, description: "In base64. It is left out unless final is set, and the order would change something."}
+        "409": {description: "This is no base, has no second one, or is not ready.", content: *error}
+        4XX: *refused
+  /v1/order:
+    post:
+      summary: Take an order that the office has signed, and tell all devices
+      requestBody: {required: true, content: *bytes}
+      responses:
+        "200":
+          description: It is on the disk.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Retirement"}}
+        "409": {description: The device has that order or a later one., content: *error}
+        "507": {description: The disk failed., content: *error}
         4XX: *refused
   /v1/displaced/{owner}/{name}:
     parameters:
@@ -1012,6 +1053,11 @@ components:
         reasons: *texts
         without_backup: {type: integer, description: This device's own current versions that no second device holds yet. Send an export without versions to ask again.}
         incident_key: {type: string, description: "The incident's public key in base64, which tells its versions from another's."}
+    Retirement:
+      type: object
+      description: The latest order, the retired versions that the device still lists, and those that stay pinned until two bases answer.
+      required: [order, kept, unconfirmed]
+      properties: {order: *count, kept: *count, unconfirmed: *count}
     Handover:
       type: object
       required: [safe, items, left, bytes_left, outsiders, missing, queued, refused, leaving, full]
@@ -1144,6 +1190,7 @@ components:
           type: array
           description: Names whose keys are revoked, up to a generation.
           items: {type: object, required: [device, generation], properties: {device: *text, generation: *count}}
+        retirement: {$ref: "#/components/schemas/Retirement"}
         releases:
           type: object
           description: The releases of Cairn on this device and on those heard of in the last 10 minutes.

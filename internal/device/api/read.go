@@ -21,6 +21,7 @@ var unreachableDetails = map[string]string{
 	core.OnlyOlder:   "Only an older version is in reach; older=ok accepts this device's, unless it is below the floor.",
 	core.NoRoom:      "Backups and displaced versions leave this device no room to fetch it; read it on another, or raise --copy-budget.",
 	core.UnknownItem: "No such item is known here; it may exist beyond this island.",
+	core.Archived:    "If there is such an item, the office has retired it. The bases keep it, and none has answered; read it there, or where a link works.",
 	core.CatchingUp:  "This device's catalog is not level with its neighbours' yet; try again, with a floor such as min=0 if it is alone.",
 }
 

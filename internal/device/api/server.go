@@ -39,6 +39,7 @@ var openAPI []byte
 type Device interface {
 	recordDevice
 	threadDevice
+	retireDevice
 	Read(context.Context, core.ReadRequest) (core.ReadResult, error)
 	Write(context.Context, core.WriteRequest) (core.WriteResult, error)
 	Stage(name string, body io.Reader) (_ item.List, release func(), _ error)
@@ -141,6 +142,8 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 		"/v1/whereabouts":  {"POST": takes("", newSlots(maxLocatings).limit(locate))},
 		"/v1/battery":      {"PUT": other("percent left charging", s.tellBattery), "DELETE": other("", s.forgetBattery)},
 		"/v1/handover":     {"POST": other("to", s.handover)},
+		"/v1/retire":       {"POST": other("owners prefix older_than_ms stand_down final", s.draftOrder)},
+		"/v1/order":        {"POST": other("", s.takeOrder)},
 		"/v1/displaced/":   {"GET": other("version", s.readDisplaced), "DELETE": other("version", s.discardDisplaced)},
 		"/v1/position":     {"PUT": other("at", s.tellPlace)},
 		"/v1/fleet":        {"GET": other("", packed(s.fleet)), "PUT": other("", s.setEnrolled)},

@@ -79,9 +79,17 @@ func (j *judge) wasMeasured(read *record.Op, sent record.Ms) bool {
 		if s.Version != read.Version || s.From > read.Sent || j.anyStart(sent, s.From) || j.t.Device[s.Device].Session(s.From).To <= read.End {
 			return false
 		}
+		if s.To <= read.Sent && j.wasPutAway(read) { // its age went with its name
+			return false
+		}
 		from := read.Sent - convergeMs - j.t.Lag
 		return s.Device == read.Device || s.From <= from && s.To > read.Sent && j.linked(s.Device, read.Device, from, read.Sent)
 	})
+}
+
+// wasPutAway reports whether the office had retired a read's version.
+func (j *judge) wasPutAway(read *record.Op) bool {
+	return slices.ContainsFunc(j.it.Spans, func(s timeline.Span) bool { return s.PutAway && s.Version == read.Version && s.From <= read.Sent })
 }
 
 // startedDamaged reports whether a read's device has started on a damaged disk since a write was sent.

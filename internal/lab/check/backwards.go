@@ -90,7 +90,7 @@ func (j *judge) checkSpanOrder() {
 		for _, s := range j.it.SpansOf(device) {
 			if s.Version >= highest.Version || d.SessionAt(s.From) != d.SessionAt(highest.From) {
 				highest = s
-			} else if !s.Retired {
+			} else if !s.Retired && !s.PutAway {
 				j.flag(deviceWentBack, s.From, device, "would serve version %d, having held version %d", s.Version, highest.Version)
 			}
 		}

@@ -101,9 +101,9 @@ func (j *judge) overdue(device int32, version uint64, at record.Ms, onlyDeletion
 	if j.it.Superseded(version) > from {
 		return 0, false
 	}
-	// A deletion that a later write has superseded is sent to nobody, so it erases nothing more.
+	// A deletion that a later write has superseded, or that the office has retired, is sent to nobody, so it erases nothing more.
 	newer := func(s timeline.Span) bool {
-		return s.Version > version && (!onlyDeletions || j.it.Version(s.Version).Deletion && !s.Retired)
+		return s.Version > version && (!onlyDeletions || j.it.Version(s.Version).Deletion && !s.Retired && !s.PutAway)
 	}
 	for s := range j.it.InIsland(device, from) {
 		if heldThroughout(j.it.SpansAfter(s.Device, from), from, at, newer) && j.t.Together(device, s.Device, from, at) {

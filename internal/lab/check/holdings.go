@@ -61,7 +61,7 @@ func (j *judge) checkServed(op *record.Op) {
 
 func (j *judge) checkRefused(op *record.Op) {
 	s, d := j.steady(op), &j.t.Device[op.Device]
-	if s != nil && !s.Retired && s.Version >= op.Min && !j.mayBeSpoilt(s, op.End) && !d.BadDisk.Touch(timeline.Always, op.End) {
+	if s != nil && !s.Retired && !(s.PutAway && op.Outcome == record.Archived) && s.Version >= op.Min && !j.mayBeSpoilt(s, op.End) && !d.BadDisk.Touch(timeline.Always, op.End) {
 		j.flag(falseCopy, op.End, op.Device, "reported version %d, but answered a spot check with %s", s.Version, op.Outcome)
 	}
 }

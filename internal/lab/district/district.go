@@ -20,6 +20,7 @@ import (
 type District struct {
 	*scenario.Scenario
 	Identities []*identity.Identity // by device
+	Office     *identity.Incident
 
 	names    []string       // by device
 	devices  map[string]int // by name
@@ -62,7 +63,7 @@ func (d *District) Enrol(run string) error {
 	if err != nil {
 		return err
 	}
-	d.Identities = make([]*identity.Identity, len(d.names))
+	d.Office, d.Identities = incident, make([]*identity.Identity, len(d.names))
 	for device, name := range d.names {
 		if d.Identities[device], err = incident.Enroll(name, random); err != nil {
 			return err

@@ -68,10 +68,11 @@ const (
 	NotSaved
 	Unconfirmed
 	NoRoom // of a read
+	Archived
 )
 
 var outcomeNames = []string{"down", "ok", "deleted", "no-holder", "channel-busy", "only-older",
-	"unknown-item", "catching-up", "saved", "not-saved", "unconfirmed", "no-room"}
+	"unknown-item", "catching-up", "saved", "not-saved", "unconfirmed", "no-room", "archived"}
 
 func (o Outcome) String() string { return outcomeNames[o] }
 
@@ -127,9 +128,10 @@ const (
 	Evicted                   // the bytes made room for others
 	Dropped                   // the bytes were deleted, displaced or damaged
 	Withheld                  // it keeps them pinned, but lacks news, and so serves neither them nor such a deletion. It sends only what may be a last copy
+	PutAway                   // the same, since the office has retired it. Nor does it tell of such a deletion
 )
 
-var stateNames = []string{"", "serving", "retired", "evicted", "dropped", "withheld"}
+var stateNames = []string{"", "serving", "retired", "evicted", "dropped", "withheld", "put-away"}
 
 // Holding is a device's report of a change in what it holds. A device's reports
 // must be recorded in order. After a start it reports every body again.

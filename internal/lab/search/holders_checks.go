@@ -73,8 +73,8 @@ type card struct {
 	copiesCount bool
 }
 
-func (w *watch) cardOf(device int) card {
-	folder, _ := store.Unbundled(w.Disk(device).Synced()) // a fake disk always lists
+func (g *game) cardOf(device int) card {
+	folder, _ := store.Unbundled(g.Disk(device).Synced()) // a fake disk always lists
 	files, _ := store.BodyFiles(folder)
 	c := card{folder: folder, files: map[item.Key][]store.BodyFile{}}
 	for _, f := range files {
@@ -155,7 +155,7 @@ func (w *watch) checkSafe(device int) {
 	for other := range w.Devices() {
 		linked := slices.ContainsFunc(w.Links, func(l scenario.Link) bool { return l.A == device && l.B == other || l.A == other && l.B == device })
 		switch {
-		case other == device, !w.heard[[2]int{device, other}] && !linked, w.isLow(other):
+		case other == device, !w.heard[[2]int{device, other}] && !linked && !slices.Contains(w.plan.bases, other), w.isLow(other):
 		case w.lostAt[other] > max(w.Now()-knownWithin, 0), w.damagedAt[other] > max(w.Now()-handoverFor, 0):
 			return // it may have been true when it was said
 		default:

@@ -132,7 +132,7 @@ func (l *levels) checkMatched(device int, s *levelling) {
 	}
 	for other := range l.Devices() {
 		for _, theirs := range s.answers[other] {
-			if key := item.KeyOf(theirs.Owner, theirs.Name); s.heard[other] && known[key] < theirs.Version && !l.hasLost(other, theirs, s.answeredAt) {
+			if key := item.KeyOf(theirs.Owner, theirs.Name); s.heard[other] && known[key] < theirs.Version && !l.hasLost(other, theirs, s.answeredAt) && !l.office.covers(key, theirs.Version) {
 				n, _ := l.ItemOf(key)
 				l.flag(check.Backwards, "level-too-soon", device, n, "is level %v after its first answer, without version %d of device %d, which answered", l.Now()-s.answeredAt, theirs.Version, other)
 				return

@@ -41,6 +41,10 @@ type Plan struct {
 	Holders bool // it has the draws of withHolders, and pins are held against the disks as it goes
 	deeds   []deed
 
+	Retire  bool  // it has the draws of withRetirements
+	retired int   // versions, once it has been played
+	bases   []int // the two that take over
+
 	BacklogAt time.Duration // before then no backlog of news reaches a starting device
 
 	Wide   bool // it may have links, a large body, low batteries and devices that fail together, and has an aftermath

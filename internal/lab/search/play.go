@@ -31,7 +31,7 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 	if p.Holders {
 		g.watch = watchHolders(g)
 	}
-	g.levels = watchLevels(g)
+	g.levels, g.office = watchLevels(g), watchOffice(g)
 	if g.watchImages(); p.BacklogAt > 0 {
 		g.holdBacklogs()
 	}
@@ -41,6 +41,7 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 	if g.runTo(p.Duration()); p.Wide {
 		g.aftermath()
 	}
+	g.office.checkRetired()
 	for n := range g.audited {
 		g.readEverywhere(n)
 	}
@@ -69,6 +70,7 @@ type game struct {
 	onImages  []*onImage
 	replaced  []store.BodyFile // see followImages
 	levels    *levels
+	office    *office
 	findings  []check.Finding
 }
 
@@ -91,6 +93,7 @@ func (g *game) runTo(at time.Duration) {
 		g.checkOrder()
 		g.followImages()
 		g.levels.check()
+		g.office.step()
 		g.awaited = slices.DeleteFunc(g.awaited, func(a awaited) bool {
 			if a.call.Done {
 				a.then()
@@ -178,14 +181,18 @@ func (w Write) begin(s *sim.Sim) (call *sim.Call) {
 // readEverywhere reads an item on one running device after another.
 func (g *game) readEverywhere(item int) {
 	for device := range g.running {
-		call := g.Read(0, device, item)
-		if call.Kind, call.ReadRequest.Wait = record.Audit, auditWait; g.plan.isLarge(item) {
-			call.ReadRequest.Wait = largeWait
-		}
-		g.checkLarge(g.Await(call), sim.Span{0, math.MaxInt32})
-		if g.settled[item] && call.ReadResult.Conflict {
-			g.flag(check.Survives, "conflict-unsettled", device, item, "flags version %d, which its owner wrote to settle the conflict", call.Version)
-		}
+		g.audit(device, item)
+	}
+}
+
+func (g *game) audit(device, item int) {
+	call := g.Read(0, device, item)
+	if call.Kind, call.ReadRequest.Wait = record.Audit, auditWait; g.plan.isLarge(item) {
+		call.ReadRequest.Wait = largeWait
+	}
+	g.checkLarge(g.Await(call), sim.Span{0, math.MaxInt32})
+	if g.settled[item] && call.ReadResult.Conflict {
+		g.flag(check.Survives, "conflict-unsettled", device, item, "flags version %d, which its owner wrote to settle the conflict", call.Version)
 	}
 }
 
@@ -209,8 +216,9 @@ type Totals struct {
 	Seeds    int       `json:"seeds"`
 	Reads    int       `json:"reads"`
 	Writes   int       `json:"writes"`
-	Excused  int       `json:"excused"`  // losses and wrong ages that the promises allow
-	Failures []Failure `json:"failures"` // by seed, once the search has ended
+	Retired  int       `json:"retired,omitempty"` // versions that orders have
+	Excused  int       `json:"excused"`           // losses and wrong ages that the promises allow
+	Failures []Failure `json:"failures"`          // by seed, once the search has ended
 }
 
 func (t *Totals) add(seed uint64, r *report.Report, err error) *Failure {
@@ -242,6 +250,7 @@ type Search struct {
 	Chain   bool   // each plan gets a chain of linked sites
 	Shift   bool   // some devices of each plan have been off for hours
 	Sites   bool   // each plan gets sites whose news stays there
+	Retire  bool   // each plan gets two bases, and orders of the office
 	Mesh    bool   // the radios are a routed mesh
 	Dir     string // for the records of a single seed, or empty
 	// Progress, if set, is called after each seed, one call at a time. The failure may be nil.
@@ -268,6 +277,9 @@ func (s Search) Replay(seed uint64) string {
 	}
 	if s.Shift {
 		command += " --shift"
+	}
+	if s.Retire {
+		command += " --retire"
 	}
 	if s.Mesh {
 		command += " --mesh"
@@ -300,12 +312,16 @@ func (s Search) Run(ctx context.Context) Totals {
 			if s.Shift {
 				plan = plan.withShift()
 			}
+			if s.Retire {
+				plan = plan.withRetirements()
+			}
 			if s.Mesh {
 				plan.Radio.UnicastBitsPerS = 50_000_000
 			}
 			r, err := plan.Play(s.Dir)
 			mutex.Lock()
 			defer mutex.Unlock()
+			totals.Retired += plan.retired
 			if failure := totals.add(seed, r, err); s.Progress != nil {
 				s.Progress(totals.Seeds, failure)
 			}

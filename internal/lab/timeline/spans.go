@@ -35,6 +35,7 @@ type Span struct {
 	Device                   int32
 	Retired, Pinned, Fetched bool
 	Withheld                 bool // it is in doubt, and so not on offer
+	PutAway                  bool // it is withheld because the office has retired it
 	End                      Cause
 }
 
@@ -104,12 +105,12 @@ func (f *follower) read(h record.Holding) {
 		return
 	}
 	span := Span{Version: h.Version, Period: Period{h.At, Never}, Since: h.At, Device: h.Device,
-		Retired: h.State == record.Retired, Pinned: h.Pinned, Fetched: h.Fetched, Withheld: h.State == record.Withheld}
+		Retired: h.State == record.Retired, Pinned: h.Pinned, Fetched: h.Fetched, Withheld: h.State >= record.Withheld, PutAway: h.State == record.PutAway}
 	switch was := f.open; {
 	case was == nil:
 	case was.Version != h.Version:
 		f.close(h.At, Replaced)
-	case was.Retired == span.Retired && was.Pinned == span.Pinned && was.Withheld == span.Withheld && !h.Fetched:
+	case was.Retired == span.Retired && was.Pinned == span.Pinned && was.Withheld == span.Withheld && was.PutAway == span.PutAway && !h.Fetched:
 		return
 	default:
 		if !h.Fetched {

@@ -13,6 +13,9 @@ func SiteOf(device string) string {
 	return ""
 }
 
+// IsBase reports whether a device is enrolled for all sites. Only such devices take over backups, and keep what is retired.
+func IsBase(device string) bool { return SiteOf(device) == AllSites }
+
 // HomeOf returns a device's home site, or "" if it is at home everywhere.
 func HomeOf(device string) string {
 	if site := SiteOf(device); site != AllSites {

@@ -55,7 +55,7 @@ type Message struct {
 
 // TooNew reports whether the message's kind or one of its fields must be understood, and is not. Nothing may then be taken from it.
 func (m Message) TooNew() bool {
-	return m.Kind&field.Must != 0 && m.Kind != Feeds || !m.Fields.Understood()
+	return m.Kind&field.Must != 0 && m.Kind != Feeds && m.Kind != Orders || !m.Fields.Understood()
 }
 
 // Message appends a message.

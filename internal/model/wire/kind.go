@@ -55,12 +55,18 @@ const (
 	Feeds  Kind = 61 | field.Must
 )
 
+// The kinds of packages retire and bases. A device that skipped word of an order would serve copies whose successors are retired.
+const (
+	Orders Kind = 70 | field.Must
+	Bases  Kind = 71
+)
+
 // Purpose is what a frame's airtime is booked to.
 func (k Kind) Purpose() string {
 	switch k {
-	case Beacon, Plans, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds, Pinned, Feeds, FarTwins:
+	case Beacon, Plans, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds, Pinned, Feeds, FarTwins, Bases:
 		return "beacon"
-	case Notices, Ask, Sketch, Want, Filter, Answered, Lookup, Found, Abroad, Pages, Revocation:
+	case Notices, Ask, Sketch, Want, Filter, Answered, Lookup, Found, Abroad, Pages, Revocation, Orders:
 		return "news"
 	case Wants, Pull, Needs, Bid, Pool, Receipt:
 		return "request"

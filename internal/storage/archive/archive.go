@@ -51,7 +51,7 @@ type Order struct {
 
 // Export writes the current versions and deletions that d holds, and what it lacks. After ErrNoMatch it has written nothing.
 func Export(w io.Writer, d Device, order Order) error {
-	query := core.Query{Prefix: order.Prefix, Owner: order.Owner, WithDeleted: true, Limit: 1}
+	query := core.Query{Prefix: order.Prefix, Owner: order.Owner, WithDeleted: true, WithRetired: true, Limit: 1}
 	if order.Prefix+order.Owner != "" && len(d.List(query).Items) == 0 {
 		return ErrNoMatch
 	}

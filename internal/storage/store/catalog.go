@@ -59,6 +59,7 @@ const (
 	rewritten            // in more than its version, size and age, since the log was last written
 	unlinked             // has lost a servable body whose file is not yet gone for good
 	exposed              // and a batch has been at its files since the folder was last synced
+	retired              // see retired.go
 )
 
 // is reports whether e is in any of these states.
@@ -80,7 +81,7 @@ type catalog struct {
 	entries
 	limits    limits
 	count     int
-	deleted   int
+	deleted   int // and not retired
 	largest   int
 	tables    []table // a template's, if there is one, and then its own
 	names     namePages
@@ -101,6 +102,9 @@ type catalog struct {
 	guessed   Guess // at all starts together
 	// leavingBound is called before an item rises from a version whose age is a lower bound, once the folder is open.
 	leavingBound func(Index)
+
+	rule                                   Rule
+	retired, forgotten, forgottenNameBytes int // the forgotten are among the retired
 }
 
 func newCatalog() catalog {
@@ -116,7 +120,7 @@ func newCatalog() catalog {
 func (c *catalog) Len() int { return c.count }
 
 // items returns how many entries count towards MaxItems.
-func (c *catalog) items() int { return c.count - c.deleted - len(c.chunks) }
+func (c *catalog) items() int { return c.count - c.deleted - c.retired - len(c.chunks) }
 
 // LargestSize returns the size of the largest version that the catalog has listed since it was opened.
 func (c *catalog) LargestSize() int { return c.largest }
@@ -159,7 +163,7 @@ func PageChange(key item.Key, from, to item.Version) uint64 {
 func (c *catalog) Page(owner item.DeviceID) iter.Seq[Index] {
 	return func(yield func(Index) bool) {
 		for i := range Index(c.count) {
-			if e := c.Entry(i); e.OwnerID == owner && e.Version > 0 && !c.IsChunk(i) && !yield(i) {
+			if e := c.Entry(i); e.OwnerID == owner && c.IsNews(i) && !yield(i) {
 				return
 			}
 		}
@@ -232,7 +236,15 @@ func (c *catalog) isNamed(i Index, owner, name string) bool {
 // Learn adds an item or raises it to a higher version. At the same version it
 // takes only the type, the place and a proof; older news changes nothing.
 // It touches no disk.
-func (c *catalog) Learn(l Listing) (Index, error) {
+func (c *catalog) Learn(l Listing) (Index, error) { return c.learn(l, c.limits) }
+
+// LearnSaved is Learn for a version that is saved already. It goes on for a while after new names are refused,
+// so that crews which have filled the catalog apart can still get level.
+func (c *catalog) LearnSaved(l Listing) (Index, error) {
+	return c.learn(l, limits{min(c.limits.items+roomForSaved, MaxEntries), c.limits.owners})
+}
+
+func (c *catalog) learn(l Listing, most limits) (Index, error) {
 	if err := l.check(); err != nil {
 		return 0, err
 	}
@@ -241,7 +253,7 @@ func (c *catalog) Learn(l Listing) (Index, error) {
 		c.refusal = fmt.Errorf("%s/%s has the same key as %s", l.Owner, l.Name, c.describe(i))
 		return 0, c.refusal
 	}
-	i, changed, err := c.merge(&row, c.limits)
+	i, changed, err := c.merge(&row, most)
 	if err != nil {
 		c.refusal = err
 	}
@@ -285,10 +297,14 @@ func (c *catalog) merge(r *row, most limits) (i Index, changed difference, err e
 		c.proofs.keep(i, r.proof)
 	}
 	if r.deleted && !e.Deleted {
-		e.Deleted, e.Size, e.Packed = true, 0, 0
-		c.deleted++
+		if e.Deleted, e.Size, e.Packed = true, 0, 0; !e.is(retired) {
+			c.deleted++
+		}
 	}
 	c.mayErase = c.mayErase || r.deleted || retyped && item.RecordAfter(c.Type(i), e.Version) != 0
+	if e.Version > before.Version {
+		c.Rejudge(i)
+	}
 	switch {
 	case !known || moved || retyped || *e != before && (e.isProved() || before.isProved()):
 		changed = inMore
@@ -330,10 +346,12 @@ func (c *catalog) raise(i Index, version item.Version, hallmark item.Hallmark, s
 	if e.isProved() {
 		c.proofs.drop(i)
 	}
-	if e.Deleted {
+	if e.Deleted && !e.is(retired) {
 		c.deleted--
 	}
-	if !c.IsChunk(i) {
+	if e.isForgotten() {
+		c.recall(i)
+	} else if !c.IsChunk(i) && !e.is(retired) {
 		c.sums[e.OwnerID] ^= PageChange(e.Key, e.Version, version)
 	}
 	e.Version, e.Size, e.SavedAt, e.Deleted = version, int32(size), savedAt, false
@@ -343,7 +361,7 @@ func (c *catalog) raise(i Index, version item.Version, hallmark item.Hallmark, s
 }
 
 func (c *catalog) add(r *row, most limits) (Index, error) {
-	if c.count == MaxEntries || c.items() >= most.items && !r.deleted && !bytes.HasPrefix(r.name, []byte(item.ChunkMark)) {
+	if c.count == MaxEntries || c.items() >= most.items && !r.deleted && !bytes.HasPrefix(r.name, []byte(item.ChunkMark)) && !c.covers(r) {
 		return 0, ErrCatalogFull
 	}
 	owner, ok := c.owners.internBelow(most.owners, r.owner)

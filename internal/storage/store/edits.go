@@ -12,7 +12,7 @@ import (
 // What outdates a body that is held here does not rest on another record.
 func (f *frameWriter) change(c *catalog, i Index) {
 	e := c.Entry(i)
-	if e.is(rewritten|unlinked) || e.held != 0 || e.isProved() || c.IsChunk(i) {
+	if e.is(rewritten|unlinked|retired) || e.held != 0 || e.isProved() || c.IsChunk(i) {
 		f.entry(c, i)
 		return
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	formatName = disk.LabelFile
 	// Each format adds kinds of log record, of commit or of packed body, which a program for the one before would take for damage.
-	formatVersion = 5
+	formatVersion = 6
 	formatLine    = "cairn data format %d\n"
 	headerLines   = formatLine + "incident %s\ndevice %q\ndisk %d\ncreated %d\n"
 )

@@ -117,7 +117,7 @@ func (s *Store) Trouble() string {
 func (s *Store) Problems() []string {
 	problems := slices.Concat(s.problems, s.strayProblems())
 	if errors.Is(s.refusal, ErrCatalogFull) {
-		problems = append(problems, fmt.Sprintf("No new item can be saved or listed here, because %v: it has %d items (the limit is %d) of %d owners (%d), and %d names with the deleted ones (%d).",
+		problems = append(problems, fmt.Sprintf("No new item can be saved or listed here, because %v: it has %d items (the limit is %d) of %d owners (%d), and %d names with the deleted ones (%d). The office can retire old ones.",
 			s.refusal, s.items(), s.limits.items, len(s.ownerIDs), s.limits.owners, s.count, MaxEntries))
 	} else if s.refusal != nil {
 		problems = append(problems, fmt.Sprintf("an item is missing from the catalog: %v", s.refusal))

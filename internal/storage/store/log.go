@@ -243,13 +243,13 @@ func (s *Store) finishLog(b *Batch) {
 }
 
 func (s *Store) logIsBloated() bool {
-	return s.log.bytes > 2*max(s.neededLogBytes(), s.log.rewrittenBytes)+slackBytes
+	return s.logIsOutworn() || s.log.bytes > 2*max(s.neededLogBytes(), s.log.rewrittenBytes)+slackBytes
 }
 
 // neededLogBytes estimates the size of a log with no outdated record.
 func (s *Store) neededLogBytes() int {
 	const entryBytes, proofBytes = 64, 160
-	return s.names.bytes + entryBytes*s.count + proofBytes*len(s.proofs.of) + s.proofs.bytes + s.noteBytes
+	return s.names.bytes - s.forgottenNameBytes + entryBytes*(s.count-s.forgotten) + proofBytes*len(s.proofs.of) + s.proofs.bytes + s.noteBytes
 }
 
 func damagedLogName(log []byte) string {

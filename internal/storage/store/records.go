@@ -33,7 +33,9 @@ func (f *frameWriter) checkpoint(c checkpoint) {
 
 func (f *frameWriter) entry(c *catalog, i Index) {
 	e, kind := c.Entry(i), byte(recordHallmarked)
-	if e.Packed > 0 {
+	if e.isForgotten() {
+		return
+	} else if e.Packed > 0 {
 		kind = recordPacked
 	}
 	w := f.record(kind)

@@ -165,7 +165,7 @@ func (s *Store) listBody(body *slot, key item.Key) (Index, error) {
 		return 0, err
 	}
 	listing, guess := s.listingOf(body, sealed)
-	i, err := s.Learn(listing)
+	i, err := s.LearnSaved(listing)
 	if err == nil && body.Role != Pending {
 		s.SetGuess(i, guess)
 	}

@@ -51,6 +51,7 @@ func (s *Store) takeLongLogWork(othersWait bool) *logWork {
 func (s *Store) encodeUpTo(end Index) frameWriter {
 	f := frameWriter{out: make([]byte, 0, s.neededLogBytes()/max(s.count, 1)*int(end-s.draft.next))}
 	if s.draft.next == 0 {
+		s.stillLogged = 0
 		f.header(s.header)
 		f.checkpoint(s.clock)
 	}

@@ -56,6 +56,7 @@ type Store struct {
 	wantCheckpoint bool
 	compactDue     bool
 	draft          logDraft
+	stillLogged    int // entries that have been forgotten since the last draft began
 	foundCopied    bool
 	guessedUntil   time.Duration // the latest version of this run whose age came as a guess
 

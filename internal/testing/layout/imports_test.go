@@ -8,9 +8,9 @@ import (
 
 var (
 	// protocol is what only core may drive.
-	protocol = internal("core/catalog/news core/catalog/claims core/catalog/sites core/peers/presence core/transport/air core/transport/transfer core/transport/exchange core/cache core/cache/inventory core/catalog/revoke core/transport/uplink")
+	protocol = internal("core/catalog/news core/catalog/claims core/catalog/sites core/peers/presence core/transport/air core/transport/transfer core/transport/exchange core/cache core/cache/inventory core/catalog/revoke core/catalog/retire core/replica/bases core/transport/uplink")
 	// logic is the node's state machine. It runs unchanged in a process and in the simulator.
-	logic = slices.Concat(protocol, internal("core core/replica/chunks core/replica/custody core/write/writing core/replica/holding core/replica/holding/aim core/replica/holding/life model/history core/write/order core/cache/plan core/cache/camp core/peers/fleet core/peers/link core/peers/group core/cache/demand core/cache/policy storage/store model/wire model/wire/field model/item core/transport/erasure core/transport/delta model/sparse"))
+	logic = slices.Concat(protocol, internal("core core/replica/chunks core/replica/custody core/write/writing core/replica/holding core/replica/holding/aim core/replica/holding/life model/history core/write/order core/cache/plan core/cache/camp core/peers/fleet core/peers/link core/peers/group core/cache/demand core/cache/policy storage/store model/wire model/wire/field model/item model/retirement core/transport/erasure core/transport/delta model/sparse"))
 	// ports are how the logic reaches keys and files that its driver has opened, the coders that a process shares, and the processor's caches.
 	ports = internal("model/identity storage/disk storage/disk/bundle storage/pack model/prefetch")
 	judge = internal("lab/check lab/timeline lab/record lab/report")

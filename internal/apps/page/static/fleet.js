@@ -23,7 +23,8 @@ const pageRows = 50;
 const states = new Map(Object.entries({
   silent: ["Silent", "urgent"], twin: ["Name in use twice", "urgent"], "low-battery": ["Low battery", "urgent"], disk: ["Disk", "urgent"],
   waiting: ["Writes wait", "queued"], "only-copy": ["Only copy", "doubted"], unheard: ["Not heard of", "doubted"], away: ["Away", "out-of-reach"],
-  off: ["Switched off", "out-of-reach"], unknown: ["Unknown", "doubted"], watch: ["Watch", "doubted"], revoked: ["Revoked", "out-of-reach"], well: ["Well", "closed"],
+  off: ["Switched off", "out-of-reach"], unknown: ["Unknown", "doubted"], watch: ["Watch", "doubted"], revoked: ["Revoked", "out-of-reach"],
+  "stood-down": ["Stood down", "closed"], well: ["Well", "closed"],
 }));
 
 /** @param {string} state @param {string} [suffix] */

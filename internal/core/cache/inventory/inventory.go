@@ -98,7 +98,7 @@ func New(c Config) *Table {
 // Update follows a change to an item in the catalog or the store.
 func (t *Table) Update(i store.Index) {
 	e := t.Store.Entry(i)
-	if e.Version == 0 || t.Store.IsChunk(i) { // the neighbours have other chunks in their catalogs
+	if !t.Store.IsNews(i) { // the neighbours have other chunks and retired items in their catalogs
 		return
 	}
 	t.pages[pageOf(e.Key)].add(i, e.Key)
@@ -108,6 +108,15 @@ func (t *Table) Update(i store.Index) {
 		t.held.set(i, holds)
 		t.change(i)
 	}
+}
+
+// Renumber follows a retirement, which takes items out of the pages.
+func (t *Table) Renumber() {
+	t.pages, t.held, t.live, t.fresh = [pages]page{}, nil, nil, 2*pages
+	for i := range store.Index(t.Store.Len()) {
+		t.Update(i)
+	}
+	t.changes, t.told = nil, 0
 }
 
 // Superseded forgets who held an item, since that was an older version. The neighbours do so too, so this device tells them again.

@@ -136,7 +136,9 @@ func (n *News) beats(i store.Index, v *notice) bool {
 // younger, since that may have been saved after whatever bent the neighbour's.
 func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
 	mine, savedAt, by := n.Store.Guess(i), n.Store.Entry(i).SavedAt, n.disagreement(now, i, v)
-	same := func(other store.Index) bool { return n.isGuessed(other) && n.Store.Guess(other) == mine }
+	same := func(other store.Index) bool {
+		return (n.isGuessed(other) || n.Store.IsRetired(other)) && n.Store.Guess(other) == mine
+	}
 	if n.ages.surveyAt = now; v.guess != store.Measured { // the next beacon shows whether there is more to gain
 		n.redate(now, func(other store.Index) bool { return same(other) && n.Store.Entry(other).SavedAt <= savedAt }, by, v.remarks)
 		return

@@ -221,7 +221,7 @@ func (n *News) stepGaps(now time.Duration) {
 	if now < gs.due || n.compare.due != wire.Never {
 		return
 	}
-	if n.fills() {
+	if n.fills() || now < n.fullUntil {
 		gs.due = now + n.turn(0.2, 1)
 		return
 	}

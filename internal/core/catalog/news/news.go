@@ -59,6 +59,8 @@ type Config struct {
 	Learned func(now, since time.Duration, i store.Index)
 	// Telling is called for each notice that this device is about to send first, or in answer, unless it is part of a backlog.
 	Telling func(i store.Index)
+	// Retirement, unless nil, says which versions are no news.
+	Retirement Retirement
 	// Stating, unless nil, adds what must cross wherever this device's state does. That follows it.
 	Stating func(now time.Duration)
 }
@@ -126,6 +128,7 @@ type News struct {
 	verdict      verdict       // the same
 	doubted      claims.Owners // the same
 	tooNewUntil  time.Duration
+	fullUntil    time.Duration   // see full.go
 	retellings   int             // of the state, that are owed ahead of the next beacon
 	wantsProof   bool            // of the sender of the last state
 	deafAhead    []item.DeviceID // neighbours that have more, and have long heard nobody
@@ -182,8 +185,16 @@ func (n *News) learn(now, since time.Duration, l store.Listing, guess store.Gues
 	} else if n.Store.Type(i) != l.Type || n.Store.Place(i) != l.Place {
 		with |= relabelled
 	}
-	if i, err = n.Store.Learn(l); err != nil || n.Store.IsChunk(i) { // which is no news
+	retiredAt := n.retiredVersion(l)
+	if i, err = n.Store.LearnSaved(l); err != nil || n.Store.IsChunk(i) { // which is no news
+		n.noteRefusal(now, err)
 		return i, false, err
+	}
+	if l.Version <= retiredAt {
+		guess = n.Store.Guess(i)
+	}
+	if n.staysRetired(now, i, retiredAt, guess) {
+		return i, false, nil
 	}
 	n.rose(now, since, i, old, guess, with)
 	return i, true, nil

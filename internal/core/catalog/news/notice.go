@@ -36,6 +36,7 @@ type notice struct {
 	form          form
 	key           item.Key
 	labelCheck    uint32 // of a bare one
+	sparedBy      uint32 // see retired.go
 	remarks
 }
 
@@ -65,7 +66,10 @@ func (n *News) writeWaited(w *wire.Writer, last *notice, now time.Duration, i st
 
 func (n *News) writeColumns(w columns[wire.Writer], last *notice, now time.Duration, i store.Index, f form, waited time.Duration) {
 	e, proof := n.Store.Entry(i), n.Store.Proof(i)
-	if e.Packed > 0 { // a signed notice has no size, so this costs the others nothing
+	if e.Version == 0 { // it has been retired and forgotten while it waited
+		return
+	}
+	if w.head.Further(n.sparing(i)); e.Packed > 0 { // a signed notice has no size, so this costs the others nothing
 		writeHead(w.head, e.Packed, signed)
 	}
 	if proof != nil {
@@ -141,7 +145,7 @@ func readNotice(r *wire.Reader, last *notice, now time.Duration) notice {
 // readColumns fails the column of heads for a notice that is wrong as a whole.
 func readColumns(c columns[wire.Reader], last *notice, now time.Duration) (v notice) {
 	r := c.head
-	r.Further()
+	v.sparedBy = readSparing(r.Further())
 	if v.Size, v.form = readHead(r); v.form == signed && v.Size > 0 {
 		v.Packed = v.Size
 		v.Size, v.form = readHead(r)
@@ -233,6 +237,9 @@ func (n *News) merge(now, since time.Duration, i store.Index, v notice) (store.I
 		}
 		l = store.ListingOf(&item.Sealed{Commit: *l.Proof}, l.SavedAt)
 		l.Packed = v.Packed
+	}
+	if n.dateRetired(now, i, &v); n.Retirement != nil && !n.Retirement.Takes(l, v.sparedBy) {
+		return i, false
 	}
 	i, fresh, _ := n.learn(now, since, l, v.guess, with) // the store checks the text, and reports a refusal
 	if fresh {

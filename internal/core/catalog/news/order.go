@@ -90,7 +90,7 @@ func newOrder(catalog *store.Store) *order {
 	}
 	o.bytes = maxDigestBytes
 	for i := range store.Index(catalog.Len()) {
-		if catalog.Entry(i).Version > 0 && !catalog.IsChunk(i) {
+		if catalog.IsNews(i) {
 			o.raise(i, 0)
 		}
 	}

@@ -73,7 +73,7 @@ func (n *News) includedOf(theirs *tally) (included owners) {
 		c := n.changeBack(back)
 		e := n.Store.Entry(c.index)
 		lot := claims.LotOf(e.OwnerID)
-		if included.has(e.OwnerID) {
+		if included.has(e.OwnerID) || c.to == 0 {
 			continue
 		}
 		if sums[lot] ^= item.VersionHash(e.Key, c.to); c.from > 0 {

@@ -95,7 +95,7 @@ func (s *Sites) Unanswered(i store.Index) bool {
 }
 
 func (s *Sites) version(key item.Key) item.Version {
-	if i, known := s.Store.Find(key); known {
+	if i, known := s.Store.Find(key); known && !s.Store.IsRetired(i) {
 		return s.Store.Entry(i).Version
 	}
 	return 0

@@ -15,6 +15,7 @@ import (
 type Device struct {
 	Name                    string
 	Self, Enrolled, Revoked bool // Revoked is false once a replacement has been heard of
+	StoodDown               bool
 
 	Heard, EverHeard bool // of, since this device started; at all
 	Ago              time.Duration

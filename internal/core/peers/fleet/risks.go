@@ -24,11 +24,12 @@ const (
 	Unknown              // it is heard of, but not its state
 	Watch                // something less
 	Revoked
+	StoodDown
 	Well
 )
 
 func (s State) String() string {
-	return [...]string{"silent", "twin", "low-battery", "disk", "waiting", "only-copy", "unheard", "away", "off", "unknown", "watch", "revoked", "well"}[s]
+	return [...]string{"silent", "twin", "low-battery", "disk", "waiting", "only-copy", "unheard", "away", "off", "unknown", "watch", "revoked", "stood-down", "well"}[s]
 }
 
 const (
@@ -48,11 +49,18 @@ func (d *Device) tellsItsState() bool {
 	return d.Vitals.Known() && d.VitalsAgo <= d.Ago+vitalsLag && !(d.Heard && d.VitalsNoted)
 }
 
+// hasGoneHome is false for a device that has been stood down, and is still heard of.
+func (d *Device) hasGoneHome() bool {
+	return d.StoodDown && !d.Self && (!d.Heard || d.Silence != 0 || d.Vitals.Signs&presence.Stopping != 0)
+}
+
 // risksOfWord judges whether a device is still heard of.
 func (d *Device) risksOfWord() []risk {
 	switch {
 	case d.Revoked:
 		return []risk{{Revoked, "It is revoked, and no replacement has been heard of."}}
+	case d.hasGoneHome():
+		return []risk{{StoodDown, "The office has stood it down."}}
 	case !d.EverHeard:
 		return []risk{{Unheard, "It has never been heard of here."}}
 	case d.tellsItsState() && d.Vitals.Signs&presence.Stopping != 0:
@@ -77,6 +85,8 @@ func (d *Device) risksOfState(latest int) (risks []risk) {
 	add := func(holds bool, state State, format string, args ...any) {
 		if holds && d.Revoked { // nobody can act on it any more
 			state = Revoked
+		} else if holds && d.hasGoneHome() && state != Waiting && state != Exposed { // those it has taken along
+			state = StoodDown
 		}
 		if holds {
 			risks = append(risks, risk{state, fmt.Sprintf(format, args...)})

@@ -169,9 +169,13 @@ func (d *member) Word(id item.DeviceID) (time.Duration, uint32, uint32, bool) {
 func (d *member) Starts(item.DeviceID) (uint16, time.Duration) { return 0, wire.LongAgo }
 
 func (d *member) LevelIn(item.Key) bool { return d.Level() }
-func (d *member) Level() bool           { return len(d.words) > 0 && !d.lagging }
-func (d *member) Alone() bool           { return len(d.neighbours()) == 0 }
-func (d *member) BitsPerSecond() int    { return 2_000_000 }
+func (d *member) Recalls(string) bool   { return false }
+
+func (d *member) RetiredUpTo(string) item.Version { return 0 }
+
+func (d *member) Level() bool        { return len(d.words) > 0 && !d.lagging }
+func (d *member) Alone() bool        { return len(d.neighbours()) == 0 }
+func (d *member) BitsPerSecond() int { return 2_000_000 }
 
 func (d *member) Doubts(store.Index) bool { return false }
 

@@ -64,7 +64,7 @@ func (h *handover) isCurrentCopy(b store.Body) bool {
 func (h *handover) listCopies() {
 	h.yielded, h.copies = false, map[store.Index]store.Body{}
 	for b := range h.Store.Bodies() {
-		if (b.Role == store.Copy || h.shelf.isThird(b)) && !h.Chunks.Lacks(b) {
+		if (b.Role == store.Copy && !h.Store.IsRetired(b.Index) || h.shelf.isThird(b)) && !h.Chunks.Lacks(b) {
 			b.Role = store.Copy
 			h.copies[b.Index] = b
 		}

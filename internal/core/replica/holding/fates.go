@@ -113,7 +113,7 @@ func (s *Shelf) Apply(b store.Body, fate history.Fate) error {
 	}
 	if fate == history.Displaced {
 		owner := s.Store.Entry(b.Index).OwnerID
-		if b.Partner == owner { // an owner that writes over a version unseen has lost it
+		if b.Partner == owner || b.Partner == theBases { // an owner that writes over a version unseen has lost it
 			b.Partner, b.PartnerDisk, b.Since = 0, 0, s.Now
 		}
 		s.toCompare = append(s.toCompare, owner)

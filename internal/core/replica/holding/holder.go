@@ -29,6 +29,9 @@ type Holder struct {
 	mending  *mending  // fetches damaged backups again
 	Auditor  *auditor  // compares holdings with partners
 
+	// OnBases, if set, takes the messages of package bases. Direct ones have not been relayed.
+	OnBases func(m *Heard, direct bool, reply func([]byte))
+
 	learned   []store.Index   // items whose news awaits the next step
 	relayed   map[uint64]bool // the tokens of hops that have been taken
 	recheckAt time.Duration

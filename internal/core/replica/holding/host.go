@@ -38,6 +38,10 @@ type Host interface {
 	Revoked(i store.Index) bool
 	// Flags reports whether a version is the write of such a key.
 	Flags(c *item.Commit) bool
+	// RetiredUpTo returns the highest version of an own item that the office may have retired, or 0.
+	RetiredUpTo(name string) item.Version
+	// Recalls has a base bring back an own item that may be retired, and reports whether that is under way.
+	Recalls(name string) bool
 	// Level reports whether the catalog has been levelled since the start.
 	Level() bool
 	// LevelIn reports whether it has in one own item, which may then be written. If not, it sees to that.

@@ -136,6 +136,8 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 
 func (h *Holder) hearFromAnyDistance(m *Heard) {
 	switch m.Op {
+	case OpBases:
+		h.hearOfBases(m)
 	case OpClaim:
 		h.Auditor.hearClaim(m)
 	case OpShow:

@@ -387,7 +387,7 @@ func (n *notices) hearShare(m *Heard) {
 		switch id, state := readVersionID(&r), min(notice(r.Byte()), hidden); {
 		case !r.OK() || n.shareOf(id) != s:
 			tookAll = false
-		case n.Highest(id.Key) != 0:
+		case n.Highest(id.Key) != 0, n.Store.HasRule() && len(n.States) < n.Store.Len()+maxEarly: // a retired name never comes
 			n.take(id, state)
 		default:
 			tookAll = n.keepEarly(id, state) && tookAll

@@ -110,7 +110,7 @@ func (s *Shelf) Bodies() []store.Body {
 		b = s.weighed(b)
 		if s.record(b); b.Role == store.Replaced {
 			s.replaced = append(s.replaced, b)
-		} else {
+		} else if !s.AtBases(b) {
 			s.kept = append(s.kept, b)
 		}
 	}

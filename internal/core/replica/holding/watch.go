@@ -82,7 +82,7 @@ func bySize(a, b store.Body) int { return cmp.Compare(a.Bytes, b.Bytes) }
 func (s *Shelf) bodiesOf(items []store.Index) (bodies []store.Body) {
 	for _, i := range items {
 		for _, r := range s.Records[i] {
-			if b, _ := s.Store.Body(i, r.version); b.Role != store.Copy && b.Role != store.Replaced && !s.Store.IsChunk(i) {
+			if b, _ := s.Store.Body(i, r.version); b.Role != store.Copy && b.Role != store.Replaced && !s.Store.IsChunk(i) && !s.AtBases(b) {
 				bodies = append(bodies, s.weighed(b))
 			}
 		}

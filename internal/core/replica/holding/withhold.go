@@ -6,7 +6,11 @@ import (
 )
 
 // withheld reports whether a version may be outdated, and can wait for the news. One that may be the last copy cannot.
+// Nor can a handover wait for a base.
 func (s *spread) withheld(b store.Body) bool {
+	if s.Store.IsRetired(b.Index) && s.handover.needs(b) {
+		return false
+	}
 	return s.Host.Doubts(b.Index) && (!s.shelf.Bound(b) || b.Partner != 0 && !s.fadesAway(b))
 }
 

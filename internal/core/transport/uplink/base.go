@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -94,7 +95,7 @@ func (u *Uplinks) beginPass() {
 func (u *Uplinks) survey(each func(store.Index)) (spare int64) {
 	spare = u.BudgetBytes
 	for i := range store.Index(u.Store.Len()) {
-		if e := u.Store.Entry(i); e.Version == 0 || e.Deleted || u.Store.IsChunk(i) {
+		if e := u.Store.Entry(i); e.Version == 0 || e.Deleted || u.Store.IsChunk(i) || u.Store.IsRetired(i) && !item.IsBase(u.Identity.Device) {
 			continue
 		}
 		if spare -= u.roomFor(i); spare < 0 {

@@ -74,7 +74,7 @@ func (u *Uplinks) beginComparison(l *link) {
 	site := sites.Between(u.Identity.Device, l.Peer.Device)
 	c.rows = make([]row, 0, u.Store.Len()+1)
 	for i := range store.Index(u.Store.Len()) {
-		if e := u.Store.Entry(i); e.Version != 0 && !u.Store.IsChunk(i) {
+		if e := u.Store.Entry(i); u.Store.IsNews(i) {
 			c.rows = append(c.rows, row{key: e.Key, at: u.placeInComparison(site, i), version: e.Version, index: i})
 		}
 	}
@@ -216,7 +216,7 @@ func (u *Uplinks) hearList(l *link, s span, r *wire.Reader) {
 	for r.More() {
 		key, version := item.Key(r.Fixed(8)), item.Version(r.Version())
 		var mine item.Version
-		if i, known := u.Store.Find(key); known {
+		if i, known := u.Store.Find(key); known && u.Store.IsNews(i) {
 			mine = u.Store.Entry(i).Version
 		}
 		if theirs[key] = version; mine < version {

@@ -31,7 +31,7 @@ func (u *Uplinks) spansNearby(now time.Duration) numberSpans {
 	for i := range store.Index(u.Store.Len()) {
 		e := u.Store.Entry(i)
 		word := words[e.OwnerID]
-		if word.Disk >= word.Run || u.Store.IsChunk(i) {
+		if word.Disk >= word.Run || !u.Store.IsNews(i) {
 			continue
 		}
 		s, begun := found[e.OwnerID]
@@ -97,7 +97,7 @@ func (u *Uplinks) hearSpans(l *link, r *wire.Reader) {
 		}
 	}
 	for i := range store.Index(u.Store.Len()) {
-		if e := u.Store.Entry(i); heard[e.OwnerID].has(e.Version) && !u.Store.IsChunk(i) && (!b.compared || b.placeOf(i).lane == dueNews) {
+		if e := u.Store.Entry(i); heard[e.OwnerID].has(e.Version) && u.Store.IsNews(i) && (!b.compared || b.placeOf(i).lane == dueNews) {
 			b.add(wire.LongAgo, i, place{lane: ownNews})
 		}
 	}

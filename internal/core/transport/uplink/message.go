@@ -40,7 +40,9 @@ const (
 // The kinds of share.go have the radio's numbers.
 const kindAbroad, kindFeeds = kind(wire.Abroad), kind(wire.Feeds)
 
-func (k kind) known() bool { return k < kinds || k == kindAbroad || k == kindFeeds }
+func (k kind) known() bool {
+	return k < kinds || k == kindAbroad || k == kindFeeds || k.isOfRetirement()
+}
 
 const (
 	maxErrands = 4096
@@ -91,6 +93,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 	}
 	if u.now >= l.standing.dueAt(l) {
 		u.tellFeeds(l, d)
+		u.tellRetirement(l, d)
 		if u.tellStanding(l, d); l.far != nil {
 			u.tellOverlaps(d)
 		}
@@ -185,6 +188,9 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader, fi
 		return
 	case k == kindFeeds:
 		u.Sites.HearWords(u.now, l.peer(), r)
+		return
+	case k.isOfRetirement():
+		u.hearRetirement(l, k, r)
 		return
 	case l.far == nil && k == kindStanding:
 		return // it serves only to time the round trip

@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/core/catalog/news"
 	"example.com/cairn/internal/model/identity"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/retirement"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/model/wire/field"
 	"example.com/cairn/internal/storage/store"
@@ -68,6 +69,7 @@ type backlog struct {
 	downAt    time.Duration // when its link was last heard, if that is down
 	compare   comparison
 	filling   filling
+	order     retirement.ID // the latest that both are known to have
 
 	places []place // by item
 	queues [lanes]queue
@@ -178,7 +180,7 @@ func (u *Uplinks) listOwn(b *backlog) {
 	}
 	var own []store.Index
 	for i := range store.Index(u.Store.Len()) {
-		if u.Store.Entry(i).Version > 0 && !u.Store.IsChunk(i) && u.Store.Owner(i) == b.peer.Device {
+		if u.Store.IsNews(i) && u.Store.Owner(i) == b.peer.Device {
 			own = append(own, i)
 		}
 	}
@@ -222,7 +224,9 @@ func (u *Uplinks) Learned(now, since time.Duration, i store.Index, urgent bool) 
 			u.addDue(b, since, i, to)
 		}
 	}
-	u.Sites.Told(i)
+	if u.Retirement == nil || u.Retirement.SparedBy(i) == 0 { // one that is recalled is no successor of itself, so a promise stands
+		u.Sites.Told(i)
+	}
 	u.asking.learned(i)
 	u.asking.base.learned(i, u.roomFor(i))
 	u.Stir()

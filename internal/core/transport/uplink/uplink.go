@@ -87,18 +87,19 @@ type Host interface {
 
 // Config joins the links to the rest of a device.
 type Config struct {
-	Identity  *identity.Identity
-	Store     *store.Store
-	News      *news.News
-	Sites     *sites.Sites
-	Presence  *presence.Table
-	Transfers *transfer.Transfers
-	Guard     *revoke.Guard
-	Host      Host
-	Rand      *rand.Rand
-	Session   uint32 // this run's, as other devices know it
-	StartedAt time.Duration
-	Expected  Expected
+	Identity   *identity.Identity
+	Store      *store.Store
+	News       *news.News
+	Sites      *sites.Sites
+	Presence   *presence.Table
+	Transfers  *transfer.Transfers
+	Guard      *revoke.Guard
+	Retirement Retirement
+	Host       Host
+	Rand       *rand.Rand
+	Session    uint32 // this run's, as other devices know it
+	StartedAt  time.Duration
+	Expected   Expected
 	// BudgetBytes is the room for copies. With Provident, a device whose room holds the whole catalog is a base, and fetches all of it.
 	BudgetBytes int64
 	Provident   bool

@@ -91,6 +91,9 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		Wall: time.Unix(w.placement.Clock, 0), Random: wr.Rand.Uint64(),
 		Sent: time.Unix(min(w.placement.Clock, wr.Wall.Unix()), 0).Add(w.timing.At - wr.Now),
 	}
+	if w.ticket.IsNewIn(wr.run) && !w.ticket.Restore { // it is later than all that is retired, whatever the clock says
+		s.Highest = max(s.Highest, wr.Host.RetiredUpTo(w.Name))
+	}
 	var parents, restored []*item.Commit
 	for _, p := range slices.Backward(t.passed) { // a disk that is gone may have saved those too
 		if s.Highest = max(s.Highest, p.version, p.ticket.Ceiling()); p.sealed != nil {

@@ -57,6 +57,7 @@ const (
 	BaseRequired     = "base required"
 	DateRequired     = "date required"
 	Busy             = "busy"
+	NotRetired       = "not retired"
 	Internal         = "internal error"
 	Unreachable      = "unreachable in this island"
 	NotSaved         = "not saved"

@@ -105,6 +105,7 @@ type Status struct {
 	Displaced     []Item             `json:"displaced"`
 	Revoked       []Revoked          `json:"revoked"`
 	Releases      Releases           `json:"releases"`
+	Retirement    *Retirement        `json:"retirement,omitempty"` // once there is an order
 }
 
 // Releases says which releases of Cairn are in use, among the devices that have lately been heard of.

@@ -11,7 +11,7 @@ import (
 type Tag byte
 
 // Must is the bit of a tag, or of a message's kind, which says that a device would break a promise if it skipped this.
-// No tag of this release has it, and of the kinds only wire.Feeds.
+// No tag of this release has it, and of the kinds only wire.Feeds and wire.Orders.
 const Must = 0x80
 
 // List is any number of fields, each a tag, its length as a varint, and so many bytes.

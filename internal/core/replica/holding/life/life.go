@@ -41,6 +41,7 @@ const (
 	Release                  // its owner has enough other holders
 	Shed                     // the same, and the disk is full
 	Discard                  // a person has it forgotten
+	Retire                   // the office has retired it, and two bases have it or a successor
 )
 
 // Side says whose body it is.
@@ -95,6 +96,7 @@ var table = [...]transition{
 	Release:     {Holder, Pinned, Copy, onTwoOthers},
 	Shed:        {Holder, Pinned, Absent, onTwoOthers},
 	Discard:     {either, Displaced | Replaced, Absent, unwanted},
+	Retire:      {either, Pinned, Absent, onTwoOthers},
 }
 
 // Next returns the state to which an event moves a body, and whether it may, given the facts that do not hold.

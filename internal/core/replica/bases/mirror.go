@@ -1,0 +1,137 @@
+package bases
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/cairn/internal/model/retirement"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
+)
+
+// A base that has restarted may have an old or empty disk, or be another computer. So its mate goes through all that the two have
+// taken over, until it has pinned every one. Once it lists all that may be retired, it is told that it is whole.
+
+// Each round that leaves as many as the one before is followed by twice the pause.
+const shortestRest, longestRest = 2 * time.Second, time.Minute
+
+type mirror struct {
+	mate        string
+	session     uint32
+	order       retirement.ID
+	wasWhole    bool // this base, when it listed what to go through
+	mateIsWhole bool // by its own word
+
+	round        *round // nil between two
+	again        []store.Index
+	unlisted     int // of those
+	lacked       int // at the end of the last round
+	rest, nextAt time.Duration
+}
+
+func (b *Bases) stepMirror() {
+	m := &b.mirror
+	mate, session := b.Host.Mate()
+	if mate == "" {
+		return
+	}
+	outdated := m.order != b.Book.Order().ID || !m.wasWhole
+	if mate != m.mate || session != m.session || outdated && !m.mateIsWhole && b.Book.IsWhole() && b.Book.Order().Serial > 0 {
+		*m = mirror{mate: mate, session: session, order: b.Book.Order().ID, wasWhole: b.Book.IsWhole(), again: b.shared()}
+		b.tellAges(m.again)
+	}
+	if m.round == nil && b.now >= m.nextAt && (len(m.again) > 0 || !m.mateIsWhole && m.wasWhole && m.order.Serial > 0) {
+		m.round = &round{left: m.again, claim: b.mirrorClaim, take: b.takeMirrored, ask: func(q question, then func([]verdict)) { b.askMate(q, then) }}
+		m.again, m.unlisted = nil, 0
+	}
+	if m.round == nil || !b.advance(m.round) {
+		return
+	}
+	if m.rest = min(max(2*m.rest, shortestRest), longestRest); len(m.again) != m.lacked {
+		m.rest = shortestRest
+	}
+	m.round, m.lacked, m.nextAt = nil, len(m.again), b.now+m.rest
+	if m.unlisted == 0 && m.wasWhole && !m.mateIsWhole {
+		b.callMate(opWhole, func(w *wire.Writer) {
+			m.order.Write(w)
+			w.Fixed(uint64(m.session), 4)
+		}, func(*wire.Reader) {})
+	}
+}
+
+// shared returns the items that are at rest, and all of which an earlier version may be retired.
+func (b *Bases) shared() (items []store.Index) {
+	for i := range store.Index(b.Store.Len()) {
+		e := b.Store.Entry(i)
+		if held, _ := b.Store.Held(i); b.Holder.Shelf.AtBases(held) || e.Version > 0 && b.Book.Order().UpTo(e.OwnerID, b.Store.Name(i)) > 0 {
+			items = append(items, i)
+		}
+	}
+	return items
+}
+
+// tellAges shows the mate the ages of a few retired versions. By one it corrects all that have come through the same starts.
+func (b *Bases) tellAges(shared []store.Index) {
+	const samples = 32
+	for at := 0; at < len(shared); at += 1 + len(shared)/samples {
+		if b.Store.IsRetired(shared[at]) {
+			b.Host.TellRetired(b.mate(), shared[at])
+		}
+	}
+}
+
+func (b *Bases) mirrorClaim(i store.Index) (claim, bool) {
+	e := b.Store.Entry(i)
+	c := claim{key: e.Key, version: e.Version}
+	if held, _ := b.Store.Held(i); b.Holder.Shelf.AtBases(held) || b.Store.IsRetired(i) {
+		c.stake = aName
+	}
+	return c, true
+}
+
+func (b *Bases) takeMirrored(i store.Index, _ claim, v verdict) {
+	m := &b.mirror
+	if v == kept || v == spent {
+		return
+	}
+	if m.again = append(m.again, i); v != lacking {
+		m.unlisted++
+	}
+	if v >= unlisted && b.Store.IsRetired(i) {
+		b.Host.TellRetired(b.mate(), i)
+	}
+}
+
+// Risks returns a sentence for each way in which what the bases have taken over is in danger, or out of reach.
+func (b *Bases) Risks() (risks []string) {
+	if !b.isBase {
+		return nil
+	}
+	if !b.Book.IsWhole() {
+		risks = append(risks, "This base is not known to have all that is retired, so it serves none of that. Link it to a base that has.")
+	}
+	atRest := 0
+	for pin := range b.Store.Bodies() {
+		if b.Holder.Shelf.AtBases(pin) {
+			atRest++
+		}
+	}
+	if m := &b.mirror; atRest > 0 && b.mate() == 0 {
+		risks = append(risks, fmt.Sprintf("Versions that handhelds have left to the bases, while no second base is linked: %d. "+
+			"If the other is lost, start a new one and link it to this.", atRest))
+	} else if unsure := m.unsure(); unsure > 0 {
+		risks = append(risks, fmt.Sprintf("Versions that %s has yet to show that it keeps: %d.", m.mate, unsure))
+	}
+	return risks
+}
+
+func (m *mirror) unsure() int {
+	count := len(m.again)
+	if m.round != nil {
+		count += len(m.round.left)
+		for _, f := range m.round.flying {
+			count += len(f.items)
+		}
+	}
+	return count
+}

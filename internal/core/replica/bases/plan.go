@@ -1,0 +1,224 @@
+package bases
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/cairn/internal/core/replica/holding"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/retirement"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
+)
+
+const (
+	// A version that is not confirmed is tried so often, since its chunks may still be syncing.
+	planRounds, planPause = 3, time.Second
+	// A number further ahead of the clock is not retired, or all of its owner's later writes would have to pass it.
+	mostAhead = 24 * time.Hour
+	examples  = 10
+)
+
+// Reasons why no order is drafted.
+var (
+	ErrNoBase   = errors.New("this device is no base: orders are drafted on one that is enrolled as NAME@" + item.AllSites)
+	ErrNoMate   = errors.New("no second base is linked to this one, and only what two bases have confirmed can be retired")
+	ErrNotReady = errors.New("the two bases are still catching up, with the sites or with each other; try again once their status shows no risk")
+	ErrChanged  = errors.New("a base has restarted, or another order or plan has come meanwhile; try again")
+)
+
+// Selection says what to retire. A version must meet all of it.
+type Selection struct {
+	Owners    []string // none stands for all
+	Prefix    string
+	OlderThan time.Duration
+	StandDown bool // the owners' crews have gone home
+	// Final says that the draft is to be signed. The bases note its plan, by which they will know the order.
+	Final bool
+}
+
+// Draft is what an order would do.
+type Draft struct {
+	Text   []byte // for the office to sign; nil unless it is final, and changes something
+	Serial uint32
+	Mate   string
+
+	Versions, Deletions int // that it retires. The second are among the first
+	Bytes               int64
+	Owners              int
+	Examples            []string
+
+	// These are selected, and stay.
+	Records, Unconfirmed, Displaced int
+}
+
+// Planning is a draft that is under way.
+type Planning struct {
+	Checked, Selected int
+	Done              bool
+	Draft             Draft
+	Err               error
+}
+
+type planning struct {
+	*Planning
+	Selection
+	after     retirement.ID
+	session   uint32
+	round     *round
+	rounds    int
+	nextAt    time.Duration
+	again     []store.Index
+	confirmed map[store.Index]item.Version
+	drafted   bool
+}
+
+// Plan begins a draft in place of any other. The steps that follow bring it to its end.
+func (b *Bases) Plan(now time.Duration, wall time.Time, s Selection) (*Planning, error) {
+	mate, session := b.Host.Mate()
+	switch b.now = now; {
+	case !b.isBase:
+		return nil, ErrNoBase
+	case mate == "":
+		return nil, ErrNoMate
+	case !b.Book.IsWhole() || !b.mirror.mateIsWhole || b.Host.Behind():
+		return nil, ErrNotReady
+	}
+	b.endPlan(ErrChanged)
+	p := &planning{Planning: &Planning{Draft: Draft{Mate: mate}}, Selection: s, after: b.Book.Order().ID, session: session, confirmed: map[store.Index]item.Version{}}
+	highest := min(item.Version(max(wall.Add(mostAhead).Unix(), 0))<<item.VersionRandomBits, item.MaxUnsignedVersion/2)
+	for i := range store.Index(b.Store.Len()) {
+		switch e := b.Store.Entry(i); {
+		case !b.Store.IsNews(i) || !b.selects(s, i):
+		case retirement.NeverRetired(b.Store.Name(i)):
+			p.Draft.Records++
+		case b.Holder.Displaced(e.Key) != 0:
+			p.Draft.Displaced++
+		case e.Version > highest:
+			p.Draft.Unconfirmed++
+		default:
+			p.again = append(p.again, i)
+		}
+	}
+	b.plan, p.Selected = p, len(p.again)
+	return p.Planning, nil
+}
+
+func (b *Bases) selects(s Selection, i store.Index) bool {
+	return b.now-b.Store.Entry(i).SavedAt >= s.OlderThan && strings.HasPrefix(b.Store.Name(i), s.Prefix) &&
+		(len(s.Owners) == 0 || slices.Contains(s.Owners, b.Store.Owner(i)))
+}
+
+func (b *Bases) endPlan(err error) {
+	if p := b.plan; p != nil {
+		p.Done, p.Err, b.plan = true, err, nil
+	}
+}
+
+func (b *Bases) stepPlan() {
+	p := b.plan
+	if p == nil {
+		return
+	}
+	switch mate, session := b.Host.Mate(); {
+	case mate == "":
+		b.endPlan(ErrNoMate)
+	case mate != p.Draft.Mate || session != p.session || b.Book.Order().ID != p.after, p.drafted && b.now > p.nextAt:
+		b.endPlan(ErrChanged)
+	case p.drafted:
+	case p.round != nil:
+		if b.advance(p.round) {
+			p.round, p.nextAt = nil, b.now+planPause
+		}
+	case len(p.again) == 0 || p.rounds == planRounds:
+		b.draft(p)
+	case b.now >= p.nextAt:
+		p.round = &round{left: p.again, ask: b.confirm, claim: func(i store.Index) (claim, bool) { return b.planClaim(p, i) }, take: p.take}
+		p.again, p.rounds = nil, p.rounds+1
+		b.advance(p.round)
+	}
+}
+
+func (b *Bases) planClaim(p *planning, i store.Index) (claim, bool) {
+	e := b.Store.Entry(i)
+	return claim{key: e.Key, version: e.Version, stake: aName}, b.selects(p.Selection, i) // it may have been edited
+}
+
+func (p *planning) take(i store.Index, c claim, v verdict) {
+	if v == kept {
+		p.confirmed[i] = c.version
+	} else {
+		p.again = append(p.again, i)
+	}
+	p.Checked = len(p.confirmed)
+}
+
+// draft sets each owner's limit at the highest version that is confirmed, and spares all below that which are not.
+func (b *Bases) draft(p *planning) {
+	d, last := &p.Draft, b.Book.Order()
+	next := last.Next(b.Holder.NewToken())
+	goes := func(i store.Index) bool {
+		e := b.Store.Entry(i)
+		return p.confirmed[i] == e.Version && b.Holder.Displaced(e.Key) == 0
+	}
+	for i, version := range p.confirmed {
+		if goes(i) {
+			next.Extend(b.Store.Entry(i).OwnerID, retirement.Limit{Prefix: p.Prefix, UpTo: version})
+		}
+	}
+	for i := range store.Index(b.Store.Len()) {
+		switch e := b.Store.Entry(i); {
+		case !b.Store.IsNews(i) || e.Version > next.UpTo(e.OwnerID, b.Store.Name(i)):
+		case goes(i):
+			next.Sums[e.OwnerID] ^= item.VersionHash(e.Key, e.Version)
+			b.count(d, i)
+		default:
+			next.Spared[e.Key] = e.Version
+		}
+	}
+	for _, owner := range p.Owners {
+		if p.StandDown {
+			next.StandDown(item.IDOf(owner))
+		}
+	}
+	d.Serial, d.Owners, d.Unconfirmed = next.Serial, len(next.Sums), d.Unconfirmed+len(p.again)
+	text, err := next.Encode()
+	if err != nil || !p.Final || d.Versions == 0 && len(next.StoodDown) == len(last.StoodDown) {
+		b.endPlan(err)
+		return
+	}
+	p.drafted, p.nextAt = true, b.now+answerWithin
+	b.Book.NotePlan(next.Plan)
+	b.Holder.AfterFlush(func(err error) {
+		if err == nil {
+			b.sharePlan(p, next.Plan, text)
+		} else if b.plan == p {
+			b.endPlan(err)
+		}
+	})
+}
+
+func (b *Bases) sharePlan(p *planning, plan uint64, text []byte) {
+	b.callMate(opPlan, func(w *wire.Writer) {
+		p.after.Write(w)
+		w.Fixed(plan, 8)
+	}, func(r *wire.Reader) {
+		if agrees := holding.ReadFlag(r); b.plan == p && agrees {
+			p.Draft.Text = text
+			b.endPlan(nil)
+		} else if b.plan == p {
+			b.endPlan(ErrNotReady)
+		}
+	})
+}
+
+func (b *Bases) count(d *Draft, i store.Index) {
+	e := b.Store.Entry(i)
+	if d.Versions, d.Bytes = d.Versions+1, d.Bytes+int64(e.Size); e.Deleted {
+		d.Deletions++
+	} else if len(d.Examples) < examples {
+		d.Examples = append(d.Examples, b.Store.Owner(i)+"/"+b.Store.Name(i))
+	}
+}

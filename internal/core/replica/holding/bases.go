@@ -1,0 +1,95 @@
+package holding
+
+import (
+	"math"
+	"slices"
+
+	"example.com/cairn/internal/core/replica/holding/life"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
+)
+
+// Package bases has two bases take over versions. A base's pin of such a version, and its owner's, are at rest: no review
+// looks at them while they are current. Once one is outranked, it gets its fate like any other.
+
+// OpBases is the op of that package's messages.
+const OpBases Op = 60
+
+// theBases is the partner of a body that is at rest.
+const theBases item.DeviceID = math.MaxUint32
+
+func (h *Holder) hearOfBases(m *Heard) {
+	if h.OnBases != nil {
+		h.OnBases(m, m.via == m.From, m.reply)
+	}
+}
+
+// AtBases reports whether a body is at rest.
+func (s *Shelf) AtBases(b store.Body) bool { return b.Partner == theBases && s.current(b) }
+
+// Rest pins an item's current version for the bases. It returns its commit, or nil if it is not here whole, or the disk is busy.
+func (h *Holder) Rest(i store.Index) *item.Commit {
+	s := h.Shelf
+	b := s.Find(VersionID{h.KeyOf(i), h.Store.Entry(i).Version})
+	sealed := h.Store.Tombstone(i)
+	if sealed == nil || b.Role == store.Pinned {
+		sealed = s.ReadWhole(b)
+	}
+	switch rested := (store.Body{Index: i, Version: b.Version, Role: store.Pinned, Partner: theBases, Since: h.Now}); {
+	case sealed == nil, b.Role != store.Copy && b.Role != store.Pinned:
+		return nil
+	case b.Role == store.Copy:
+		if s.Install(rested, life.Place, sealed) != nil {
+			return nil
+		}
+	case b.Partner != theBases:
+		h.spread.endAll(h.KeyOf(i))
+		s.markThird(s.idOf(b), false)
+		s.fellows.set(b, nil)
+		s.setPartner(rested)
+	}
+	s.record(store.Body{Index: i, Version: sealed.Version}).commit = nil // a base has millions
+	return &sealed.Commit
+}
+
+// Replaces reports whether a commit, or a witness here, proves that an earlier version of its item is spent.
+func (h *Holder) Replaces(head *item.Commit, version item.Version, line uint32) bool {
+	old := &item.Commit{Line: line, Version: version}
+	return head.Follows(old) && !h.Host.Flags(head) || h.Shelf.Witness(head.Key(), old) != nil
+}
+
+// IsBusy reports whether an item is being written or placed, or has a body that is pending or set aside.
+func (h *Holder) IsBusy(i store.Index) bool {
+	held, _ := h.Store.Held(i)
+	if written, _ := h.owner.UnderWay(h.KeyOf(i)); written || h.Store.Writing(i) {
+		return true
+	}
+	return slices.ContainsFunc(h.Shelf.Records[i], func(r *record) bool {
+		b, _ := h.Store.Body(i, r.version)
+		return b.Role != store.Copy && b.Version != held.Version
+	})
+}
+
+// LeaveToBases unpins another owner's version that two bases have confirmed.
+func (h *Holder) LeaveToBases(b store.Body) {
+	h.spread.endAll(h.KeyOf(b.Index))
+	h.Shelf.release(b)
+}
+
+// DropRetired removes an item's held body, which two bases have confirmed or have a successor of.
+func (h *Holder) DropRetired(i store.Index) {
+	h.spread.endAll(h.KeyOf(i))
+	if held, holds := h.Store.Held(i); holds && held.Role == store.Copy {
+		h.Shelf.Drop(held, life.Evict)
+	} else if holds {
+		h.Shelf.Drop(held, life.Retire)
+	}
+	h.Shelf.Of(i) // which forgets its records
+}
+
+// IsShortOfRoom reports whether backups and thirds have reached the share beyond which no third is taken.
+func (h *Holder) IsShortOfRoom() bool {
+	const nearly = 0.9
+	backups, thirds := h.Shelf.pinnedBytes()
+	return float64(backups+thirds) > nearly*copyShare*float64(h.budget)
+}

@@ -1,0 +1,19 @@
+package search
+
+import (
+	"testing"
+
+	"example.com/cairn/internal/testing/longtest"
+)
+
+func TestSeedsWithRetirementsBreakNoPromise(t *testing.T) {
+	longtest.Slow(t)
+	if totals := (Search{First: 1, Seeds: 3, Retire: true, Workers: 1}).Run(t.Context()); totals.Retired == 0 {
+		t.Error("nothing was retired")
+	}
+	expectNoFailure(t, Search{First: 1, Seeds: 12, Retire: true})
+	expectNoFailure(t, Search{First: 1088, Seeds: 1, Retire: true})              // an owner's old disk
+	expectNoFailure(t, Search{First: 1177, Seeds: 1, Retire: true})              // a displaced version that the bases had not heard of
+	expectNoFailure(t, Search{First: 4122, Seeds: 1, Retire: true, Order: true}) // a recall crosses a link before its order
+	expectNoFailure(t, Search{First: 6031, Seeds: 1, Retire: true, Sites: true}) // a recall uses up no promise to a site
+}
