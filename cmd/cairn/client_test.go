@@ -42,7 +42,7 @@ func TestClientCommands(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"device": scriptDevice, "exits": scriptExits, "until": scriptUntil, "fill": scriptFill, "capture": scriptCapture, "noise": scriptNoise,
-			"another-incident": scriptAnotherIncident,
+			"another-incident": scriptAnotherIncident, "no-warning": scriptNoWarning,
 		},
 	})
 }
@@ -109,6 +109,13 @@ func scriptUntil(ts *testscript.TestScript, _ bool, args []string) {
 		}
 	}
 	ts.Fatalf("never printed %s", args[0])
+}
+
+// scriptNoWarning wants nothing on stderr but the progress that a save shows on a slow machine.
+func scriptNoWarning(ts *testscript.TestScript, _ bool, _ []string) {
+	if said := regexp.MustCompile(`(?m)^Saving \S+ \(\d+ s\)\n`).ReplaceAllString(ts.ReadFile("stderr"), ""); said != "" {
+		ts.Fatalf("it says %q", said)
+	}
 }
 
 // scriptFill is "fill FILE BYTES", with every byte value in turn.
