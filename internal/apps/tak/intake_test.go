@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -67,6 +71,36 @@ func TestWhatHasArrivedIsStoredThoughTheDeviceStops(t *testing.T) {
 	s.restart()
 	if queued := must(s.api.Outbox(t.Context())); len(queued) != 41 {
 		t.Errorf("%d of 41 are stored", len(queued))
+	}
+}
+
+// Bug 2001. The feed goes on sending, faster than its events are stored.
+func TestAStopLastsForAsLongAsStoringWhatHasArrivedTakes(t *testing.T) {
+	s := newStations(t, "ada")[0]
+	const events, storingTakes = 40, 300 * time.Millisecond
+	s.stop()
+	device := must(url.Parse(s.URL))
+	slowCard := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			time.Sleep(storingTakes)
+		}
+		httputil.NewSingleHostReverseProxy(device).ServeHTTP(w, r)
+	}))
+	t.Cleanup(slowCard.Close)
+	s.api, s.stopPatience = must(client.New(client.Config{URL: slowCard.URL})), events*storingTakes*3/4
+	s.serve(nil)
+	feed := s.connect()
+	feed.settle()
+	pileUp(s, feed.conn, func() { go s.stop() })
+	go func() {
+		for n, err := 0, error(nil); err == nil; n++ {
+			_, err = io.WriteString(feed.conn, marker(fmt.Sprint("later", n), "victim", time.Now()))
+			time.Sleep(storingTakes / 2)
+		}
+	}()
+	s.stop()
+	if queued := must(s.api.Outbox(t.Context())); len(queued) < events {
+		t.Errorf("%d of %d are stored", len(queued), events)
 	}
 }
 

@@ -150,6 +150,7 @@ func (s *Server) writeWaiting(ctx context.Context) error {
 			if err := s.write(ctx, e); err != nil {
 				return err
 			}
+			nudge(s.stored)
 		}
 	}
 	return nil

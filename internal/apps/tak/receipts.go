@@ -93,7 +93,7 @@ func (all *receipts) end() {
 
 // Read takes the client's hanging up for a sign of life too: one that leaves anything unread sends a reset instead.
 func (c *session) Read(p []byte) (int, error) {
-	n, err := c.conn.Read(p)
+	n, err := c.receive(p)
 	all := &c.receipts
 	all.mu.Lock()
 	defer all.mu.Unlock()

@@ -1,6 +1,7 @@
 package tak
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -40,6 +41,8 @@ type station struct {
 	stop    func()
 	hasty   bool // from its next start, its server soon gives up on a package
 	noTurns bool // likewise, it writes what takes turns only when the test says so
+
+	stopPatience time.Duration // likewise, unless it is 0
 }
 
 // newStations starts devices in one island.
@@ -67,6 +70,7 @@ func (s *station) serveOn(listener net.Listener) {
 	if s.noTurns {
 		server.pace = time.Hour
 	}
+	server.stopPatience = cmp.Or(s.stopPatience, stopPatience)
 	if s.hasty {
 		server.patience = 200 * time.Millisecond
 	}

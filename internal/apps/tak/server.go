@@ -21,8 +21,8 @@ import (
 const (
 	maxSessions = 64 // further clients wait
 	retryAfter  = 2 * time.Second
-	// stopWithin is the time that a stop leaves for storing what has arrived.
-	stopWithin = 20 * time.Second
+	// stopPatience is how long a stop waits for the next of what has arrived to be stored.
+	stopPatience = 20 * time.Second
 )
 
 // Server joins TAK clients to one device.
@@ -47,9 +47,12 @@ type Server struct {
 	loaded     chan struct{} // closed once the items have been gone through
 	markLoaded func()
 	started    time.Time
+	stored     chan struct{} // an event has been, or needs no storing
 
 	fetching *semaphore.Weighted // packages for offers
 	patience time.Duration       // with a package that does not come, or that a client has stopped sending or taking
+
+	stopPatience time.Duration
 
 	sharing         sync.Mutex // held while the shared picture is changed, and guards the rest
 	versions        map[itemID]loaded
@@ -68,6 +71,7 @@ func NewServer(device *client.Client, name string, log io.Writer) *Server {
 	s.fetching, s.patience, s.pace = semaphore.NewWeighted(packagesAtOnce), stallTimeout, pace
 	s.versions, s.unsaved, s.repeatedAt = map[itemID]loaded{}, map[string]uint64{}, map[string]time.Time{}
 	s.lastKey, s.chat = map[string]string{}, newChat()
+	s.stored, s.stopPatience = make(chan struct{}, 1), stopPatience
 	s.markLoaded = sync.OnceFunc(func() { close(s.loaded) })
 	return s
 }
@@ -91,7 +95,7 @@ func (s *Server) Serve(stopping context.Context, listener net.Listener) error {
 	}
 	defer func() {
 		stop()
-		defer time.AfterFunc(stopWithin, end).Stop()
+		workers.Go(func() { s.awaitStall(ctx); end() })
 		sessions.Wait()
 		s.report(context.WithoutCancel(ctx), errors.Join(ctx.Err(), s.writeWaiting(ctx)))
 	}()
@@ -108,6 +112,19 @@ func (s *Server) Serve(stopping context.Context, listener net.Listener) error {
 		}
 	}
 	return nil
+}
+
+// awaitStall returns once events are no longer being stored. A slow card makes a stop longer, and costs none of them.
+func (s *Server) awaitStall(ctx context.Context) {
+	for {
+		select {
+		case <-s.stored:
+		case <-time.After(s.stopPatience):
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func (s *Server) report(ctx context.Context, err error) {

@@ -1,9 +1,11 @@
 package tak
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -15,10 +17,15 @@ import (
 // stallTimeout ends a connection that takes nothing. The client connects again, and is brought up to date.
 const stallTimeout = 30 * time.Second
 
+// maxArrived is the most that Linux lets wait in a socket, by default.
+const maxArrived = 6 << 20
+
 // session is one client's connection.
 type session struct {
 	server   *Server
 	conn     net.Conn
+	stopping context.Context
+	rest     *bytes.Reader // what had arrived at the stop, once that has come
 	card     event         // as this session has last shared it
 	offer    func(*entry)  // sends it when its package has come; nil if none are served
 	wake     chan struct{} // its names or its clock have changed
@@ -42,7 +49,7 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	context.AfterFunc(ctx, func() { conn.Close() })
-	c := &session{server: s, conn: conn, wake: make(chan struct{}, 1), renamed: make(chan struct{}, 1), shown: map[shownKey]shown{}}
+	c := &session{server: s, conn: conn, stopping: stopping, wake: make(chan struct{}, 1), renamed: make(chan struct{}, 1), shown: map[shownKey]shown{}}
 	c.began, c.memory.subjects = time.Now(), map[string]map[string]lesson{}
 	c.receipts.socket = c.socket()
 	defer c.receipts.end()
@@ -80,6 +87,7 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 			err = s.take(ctx, c, e)
 		}
 		c.isBusy.Store(false)
+		nudge(s.stored)
 		if ctx.Err() != nil {
 			return
 		}
@@ -89,6 +97,18 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 			c.complain(ctx, fmt.Sprintf("The event %.80q", e.Get("uid")), err)
 		}
 	}
+}
+
+// receive takes all that has arrived at once when the server stops. Linux goes on accepting bytes, so a feed could put the stop off for ever.
+func (c *session) receive(p []byte) (int, error) {
+	if c.rest == nil && c.stopping.Err() != nil {
+		arrived, _ := io.ReadAll(io.LimitReader(c.conn, maxArrived)) // an error is its end too
+		c.rest = bytes.NewReader(arrived)
+	}
+	if c.rest != nil {
+		return c.rest.Read(p)
+	}
+	return c.conn.Read(p)
 }
 
 func nudge(signal chan<- struct{}) {

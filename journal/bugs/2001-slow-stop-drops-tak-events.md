@@ -1,0 +1,11 @@
+# 2001. A stop dropped the TAK events that took over 20 s to store
+
+**Fixed.** **Found** by a chance failure of `TestWhatHasArrivedIsStoredThoughTheDeviceStops` on a busy machine. With 90 copies of that test on one core, each stored 18 to 23 of its 41 events. A slow card does the same.
+
+**Cause.** [A stop](1102-tak-closing-client-loses-events.md) had 20 s for all that had arrived. It needed some limit, since Linux goes on accepting bytes on a socket that is shut for reading, so a feed could put it off for ever.
+
+**Fix.** At a stop each session takes what has arrived into memory at once, and reads no more. The stop goes on while events are being stored, and gives up only after 20 s without one.
+
+**Left.** A service manager kills a node that stops slowly: systemd after 90 s, and OpenWrt's after 30 s.
+
+**Test.** `TestAStopLastsForAsLongAsStoringWhatHasArrivedTakes`, with a slow device and a feed that goes on. It fails without either half of the fix. All 90 copies of the first test now pass.
