@@ -42,3 +42,22 @@ A list in the identity file would have been out of date at the next enrolment.
 | --- | --- |
 | Bytes of presence messages in 9 minutes of `small`, seed 7 | 946,144 without, 1,263,193 with. That is 1.27 s of 1,371 s sent, or **0.09% of the air** |
 | The same with the second design | 1,349,026 |
+| Memory | 64 bytes more for each device that is heard of: 320 KB at 5,000, and 1.6 GB in a simulation of that many that all hear of each other |
+| `cairn fleet` with 5,000 devices, whose word came as made-up frames | 173 to 200 ms. The API's answer takes 70 to 78 ms, and has 92 KB packed |
+| The screen with those, in Chromium, from a reload | 325 to 356 ms. It draws 50 rows at a time |
+
+The simulated figures are from before `away` got its limit of 5 minutes, which changes nothing on the air.
+
+## Among real processes
+
+`cairn lab up` played 120 devices in eight crews, 100 m apart, with no load. One crew walked off from second 30. At 70 s one device was killed and one told 4%, and at 80 s a deafened one queued a write.
+
+| At | The first device's list began with | Of the 15 that left, `away` |
+| --- | --- | --- |
+| 90 s | the low battery | 1 |
+| 120 s | the low battery, the waiting write | 2 |
+| 150 s | the dead device, the low battery, the waiting write | 3 |
+| 300 s | the same | 10 |
+
+None of that crew was called dead. But five of it were still `well` at 300 s, since their word had always come slowly. Word that a crew has left, from those who saw it go, would be quicker, and is not built.
+With every second of 32 devices on the build before this one, those 16 were `unknown`.
