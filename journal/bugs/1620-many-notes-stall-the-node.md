@@ -18,4 +18,7 @@ A later run, in its tenth minute and at a load of 127, gave 3 and 230 ms, 0.8 s 
 **What remains.** The node is not idle in those seconds. Moving the lab's 40,000 loose files into bundles took a third of its time in the later run, and a tenth in the earlier.
 In its fifth minute it still fetches 70 copies a second, and takes 19% of a core. Of that, collecting garbage is 27%, the review 15, checking signatures 11, `firmThirds` 5, and packing bodies anew to send them 5.
 
+On quiet cores, seconds 30 to 50 took 33% of a core. Of that, writing, syncing and bundling files were 25%, collecting garbage 16, Go's monitor thread 12, the review 11, and signatures 11, mostly for audits.
+The signatures alone are over two thirds of the 5% that are asked for, so cheaper loops cannot meet it while the node is still fetching and auditing.
+
 **Tests.** `TestALargeShelfIsLookedOverSeldomButAtOnceWhenAHolderGoes`, `TestEveryVersionOfALargeShelfIsToppedUp`.
