@@ -16,4 +16,5 @@ The fix also applies wherever exactly a third of those at hand go silent, such a
 
 **No test.** A vehicle that goes from a good link to none in a few beacons is hard to tell from a death, so this may be the right price.
 
-Since the fix of [1349](1349-last-copies-evicted.md), a party that has driven off for half an hour may also have its copies pinned. `TestACrewThatDrivesOffAtOnceHasNoCopyPinned` shows that on seed 2, and is marked for it. It was not traced.
+Since the fix of [1349](1349-last-copies-evicted.md), a party that has driven off for half an hour may also have its copies pinned. `TestACrewThatDrivesOffAtOnceHasNoCopyPinned` shows that on seed 2, and is marked for it.
+That is the rule of 1349 itself, which takes any mate that is long unheard for dead. On 11 seeds of the first 12 some who stayed pin the version. The story looks at one device alone, which is among them on seeds 2, 9 and 11, so its passes are chance.

@@ -9,5 +9,6 @@ Here the words came about 50 s old, and 3 to 16 s apart. Then, after 91 s of non
 We did not trace where that word had waited, or whether its time had only drifted on the way round.
 
 **Not tried.** A word could count as fresh only while its age is near that of the words before it. It must still count when a live twin's path grows longer.
+Letting each word add only the time by which it is later fails that: a live twin would go unreported for longer, which is worse than a needless refusal.
 
 **Test.** The story's last write is marked, and only for a refusal while the twin is reported.
