@@ -1,6 +1,6 @@
 # News and doubt by owner
 
-**This is the plan. [claims.md](claims.md) says how doubt was then built, and where that differs, and [news-at-its-site.md](news-at-its-site.md) the same of sites.** This is a trace of today's catching up, rules for the next design, a model that tries them (`internal/lab/newsmodel`), and a plan for building them.
+**This is the plan. [claims.md](claims.md) says how doubt was then built, and where that differs, and [news-at-its-site.md](news-at-its-site.md) the same of sites.** This is a trace of today's catching up, rules for the next design, a model that tries them (`internal/lab/newsmodel`, since removed; 7df07213 has it), and a plan for building them.
 **M** marks what was measured, in one run each in virtual time. **E** marks arithmetic.
 
 ## The problem
