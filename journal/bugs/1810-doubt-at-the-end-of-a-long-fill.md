@@ -1,10 +1,15 @@
-# 1810. Every site doubts towards the end of a shift's backlog
+# 1810. Every site doubts during a shift's backlog
 
-**Open.** **Found** in the scale study's `shift4`, at 90f4b10e. No answer was wrong.
+**Found** in the scale study's `shift4`, at 90f4b10e. **Fixed**, as far as it could be played again. No answer was wrong.
 
-**Trace.** For 240 s after 32 devices come back, those at work refuse 0.2% of their reads. From 260 s on doubt spreads, and from 280 s to the run's end at 300 s they refuse 81%, and the quiet site 93%. The stream should end at about 220 to 240 s.
+**Showed** from 260 s after 32 devices came back: those at work refused 81% of their reads, and the quiet site 93%. That run was not traced. The same spell came at 55 s in one run of `mid`, and at 78 s in another, which was.
 
-**Cause.** Not traced. A device stops being a copier when it is level and no neighbour leads, when its anchor's link is lost, or when a write of its own is unconfirmed for 12 s (`news/proof.go`). If it then still lacks blocks, nobody can explain its state, and no new proof begins while it fills.
-The smaller `mid` shift has no such spell. But there five devices dropped the bit for unconfirmed writes during the second pass, just after their first mates had got level, so look at that first.
+**Cause.** Each start makes claims on its level neighbours, which level devices answer at once. In a jam they are told too slowly to take each other's place, so a start had up to 21 ripe ones.
+A jammed state has room for two. One that had had no turn for 12 s was told as a claim on nobody, of all owners, which no catalog can answer and every site obeys.
 
-**Test.** None yet. See [backlog-stream](../backlog-stream.md) for the rig.
+**Fix.** Claims take the full 500 bytes before it comes to that.
+A start also repeats the question about its own write about twice as often. Five had ceased to be copiers for want of an answer, which adds claims.
+
+**Wrong guess.** That the end of the fill was to blame. In a run with a trace, all 32 ceased to be copiers only once they were level, and nobody doubted.
+
+**Test.** `TestClaimsThatAJamsRoomLeavesUntoldTakeMoreRoomBeforeTheyStandForAll`.

@@ -15,6 +15,8 @@ const (
 	leastTellings, fewClaims = 2, 3
 	// MaxListed is how many owners a claim names one by one as it travels.
 	MaxListed = 48
+	// Room leaves a state room for calls, a tally and a quote.
+	Room = 500
 )
 
 // settle decides what a claim that has just been heard leaves to be told.
@@ -64,8 +66,13 @@ func (t *Table) PressingSince(at time.Duration) bool {
 }
 
 // Tell returns the claims that are due by radio, as far as they fit so many bytes, and counts them as told.
+// Nobody can answer doubt of all, so they take up to Room before it comes to that.
 func (t *Table) Tell(now time.Duration, room int) []Claim {
-	told := t.fit(now, now-Lasts/2, room, func(e *entry) bool { return e.owed > 0 || e.pressed && e.leads(now) })
+	due := func(e *entry) bool { return e.owed > 0 || e.pressed && e.leads(now) }
+	told, folded := t.fit(now, now-Lasts/2, room, due)
+	if folded {
+		told, _ = t.fit(now, now-Lasts/2, max(room, Room), due)
+	}
 	t.toldAt = now
 	t.doubted, _ = t.doubt(now)
 	for _, e := range t.entries {
@@ -82,12 +89,13 @@ func (t *Table) Tell(now time.Duration, room int) []Claim {
 
 // TellSince is Tell for a link, which loses nothing, and was last told at a time.
 func (t *Table) TellSince(now, at time.Duration, room int) []Claim {
-	return t.fit(now, wire.Never, room, func(e *entry) bool { return e.changedAt >= at })
+	told, _ := t.fit(now, wire.Never, room, func(e *entry) bool { return e.changedAt >= at })
+	return told
 }
 
 // fit names owners by their lots if that is what it takes, and then lets claims take turns.
 // A doubt that has had none since a time is told as doubt of all.
-func (t *Table) fit(now, since time.Duration, room int, due func(*entry) bool) (told []Claim) {
+func (t *Table) fit(now, since time.Duration, room int, due func(*entry) bool) (told []Claim, folded bool) {
 	var list []*entry
 	casting := 0
 	for _, e := range t.entries {
@@ -118,8 +126,8 @@ func (t *Table) fit(now, since time.Duration, room int, due func(*entry) bool) (
 			told = append(told, c)
 		} else if w = w[:before]; at < casting && e.airedAt < since {
 			latest := slices.MaxFunc(list[at:casting], func(a, b *entry) int { return cmp.Compare(a.Renewed, b.Renewed) })
-			return append(told, Alarm(latest.Renewed, allLots, item.MaxVersion))
+			return append(told, Alarm(latest.Renewed, allLots, item.MaxVersion)), true
 		}
 	}
-	return told
+	return told, false
 }
