@@ -2,7 +2,7 @@
 
 **M** marks what was measured, in one run each in virtual time.
 
-**Rule 3 was taken out again**, since it served older versions ([bug 1920](bugs/1920-silence-taken-for-an-answer.md)). The figures below for 32 starts rest on it, and no longer hold.
+**Rule 3 was taken out again**, since it served older versions ([bug 1920](bugs/1920-silence-taken-for-an-answer.md)). The figures below for 32 starts rest on it, and no longer hold. [covered-neighbours.md](covered-neighbours.md) has what took its place.
 
 ## The problem
 

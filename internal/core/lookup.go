@@ -23,7 +23,7 @@ func (n lookedUp) ForgoDisplaced(of func(item.DeviceID) bool) { n.keeper.ForgoNo
 func (n lookedUp) AwaitsDisplaced() bool { return n.keeper.AwaitsNotices(n.now) }
 
 func (n lookedUp) FollowUps(i store.Index) []store.Index {
-	return slices.DeleteFunc(slices.Clone(n.followUpsTo(n.store.Name(i))), func(followUp store.Index) bool { return n.store.Entry(followUp).Version == 0 })
+	return slices.DeleteFunc(slices.Clone(n.followUpsTo(n.store.Name(i))), func(followUp store.Index) bool { return !n.store.IsNews(followUp) })
 }
 
 func (n lookedUp) Holds(i store.Index) bool { return n.inventory.Holds(i) && !n.withholds(i) }
@@ -37,6 +37,8 @@ func (n lookedUp) Checked(i store.Index) {
 	n.stir(n.store.Entry(i).Key)
 }
 
-func (n custodyHost) LevelIn(key item.Key) bool { return n.news.LevelToWrite(n.now, key) }
+func (n custodyHost) LevelIn(key item.Key) bool {
+	return n.news.LevelToWrite(n.now, key) && !n.lacksOrder()
+}
 
 func (n lookedUp) HeldBy(id item.DeviceID, i store.Index) { n.inventory.NoteHolder(id, i) }

@@ -1,6 +1,6 @@
 # 1920. In a crowd of starts, a neighbour's silence is taken for an answer
 
-**Found** by [an outside check](../outside-check-of-sites.md). **Fixed**, at a high price.
+**Found** by [an outside check](../outside-check-of-sites.md). **Fixed**, at a high price, which [covers](../covered-neighbours.md) have since won back.
 
 **Showed** as an older version than d600f253 gives. Eight or nine devices start beside two level ones, and one neighbour alone has an edit. Of 60 seeds on the air of the `news` tests, so many were level in the item without it:
 
@@ -34,4 +34,4 @@ The rig is `mid` with old disks: 32 start beside 16 at work, in a jam. The figur
 
 A lookup needs about 25 answers, and the jam allows four rounds in 2.5 s. A few are always missing, mostly of level neighbours at the edge of range. **The wrong guess** was that the answers' bytes were the trouble.
 
-**What could win it back** is word that is given once for each start, and not for each item. A level device could tell the time up to which it has all the news of each neighbour. A start could tell whom it has handed its old catalog to, and from whom it has copied since. Neither is built.
+**What could win it back** is word that is given once for each start, and not for each item. A level device could tell the time up to which it has all the news of each neighbour. A start could tell whom it has handed its old catalog to, and from whom it has copied since.

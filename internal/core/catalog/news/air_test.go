@@ -97,7 +97,11 @@ func newAir(t testing.TB, seed uint64, catalogs ...[]store.Listing) *air {
 }
 
 func (a *air) start(listings []store.Listing) *device {
-	d, id := &device{}, enroll(fmt.Sprint("device-", len(a.devices)))
+	return a.startAs(enroll(fmt.Sprint("device-", len(a.devices))), listings)
+}
+
+func (a *air) startAs(id *identity.Identity, listings []store.Listing) *device {
+	d := &device{}
 	catalog := must(store.Open(fake.NewPool().NewDisk(1), id, time.Unix(0, 0), 1))
 	for _, l := range listings {
 		must(catalog.Learn(l))
@@ -196,7 +200,7 @@ func (d *device) hearMessage(now time.Duration, from item.DeviceID, m wire.Messa
 	case wire.Notices:
 		d.HearNotices(now, now, from, &r)
 	case wire.Pages:
-		d.HearPages(now, now, from, &r)
+		d.HearPages(now, now, from, &r, m.Fields)
 	default:
 		d.Hear(now, from, m, &r)
 	}

@@ -43,10 +43,11 @@ func (n *News) writeBlock(now time.Duration, s stretch, items []store.Index) (w 
 		w.Bytes(pack.Pack(column))
 		fits = fits && len(column) <= maxColumnBytes
 	}
+	n.ownSources(now).write(now, &w)
 	return w, fits && len(w) <= maxBlockBytes
 }
 
-// readBlock takes one that was written at a time. It fails r unless all of it can be read.
+// readBlock takes one that was written at a time, but leaves its sources. It fails r unless all of it can be read.
 func readBlock(r *wire.Reader, writtenAt time.Duration) (b block) {
 	b.stretch, b.standing = readStretch(r, aboveAll), r.Fixed(massBytes)
 	var unread [blockColumns]wire.Reader

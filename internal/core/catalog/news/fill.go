@@ -179,7 +179,7 @@ func (n *News) hearPiece(now, heardAt time.Duration, from item.DeviceID, r *wire
 	}
 	content := wire.NewReader(whole.bytes)
 	if b := readBlock(&content, whole.writtenAt); content.OK() {
-		n.takeBlock(now, from, b)
+		n.takeBlock(now, from, b, n.readSourcesOf(now, from, &content))
 		n.passBlockOn(whole, b.stretch)
 	} else if f.lacks, f.restUntil = nil, now+stalledAfter; content.TooNew() {
 		r.FailTooNew()
@@ -203,7 +203,7 @@ func (f *fill) arrivingOf(id uint32, size int) *arriving {
 	return a
 }
 
-func (n *News) takeBlock(now time.Duration, from item.DeviceID, b block) {
+func (n *News) takeBlock(now time.Duration, from item.DeviceID, b block, of sources) {
 	f, h := &n.pages.fill, hearing{from: from, full: true} // with no audience, so nothing is passed on
 	f.tookAt = now
 	confirms := n.takesWord(from, b.standing)
@@ -213,7 +213,10 @@ func (n *News) takeBlock(now time.Duration, from item.DeviceID, b block) {
 			n.hearNewer(now, &h, i, v)
 			i, mine = n.find(v.key)
 		}
-		if confirms && mine > 0 {
+		if mine == 0 {
+			continue
+		}
+		if n.trace(i, v.Version, of); confirms {
 			n.pages.proof.confirm(i, v.Version, mine)
 		}
 	}

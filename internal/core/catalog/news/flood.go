@@ -169,6 +169,7 @@ func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wi
 			}
 			n.hearRepeat(&h, n.flood.waiting[i], v.form)
 		}
+		n.traceNotice(now, from, &v)
 	}
 	if h.full {
 		n.flood.quietUntil = now + wire.Between(n.Rand, n.hop(), 5*n.hop()) // those who have a backlog take turns

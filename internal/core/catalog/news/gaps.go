@@ -26,8 +26,9 @@ const (
 // gap is open while this catalog is not known to include a neighbour's.
 type gap struct {
 	peer     item.DeviceID
-	theirs   state  // as last heard
-	run      uint32 // of the device that told it
+	theirs   state         // as last heard
+	run      uint32        // of the device that told it
+	runAt    time.Duration // when a state first showed that run
 	heardAt  time.Duration
 	count    uint64 // of this device's changes at the time
 	greeting bool   // it is starting itself
@@ -63,6 +64,7 @@ type gaps struct {
 type inclusion struct {
 	fingerprint, mass uint64
 	at                time.Duration // when it was heard
+	source            source
 }
 
 func newGaps() gaps {
@@ -114,7 +116,10 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 		gs.list, gs.byPeer[from] = append(gs.list, g), g
 	}
 	if l := n.Links.Link(from); l != nil {
-		if g.run, _ = l.Run(); !l.OneWay() {
+		if run, _ := l.Run(); run != g.run {
+			g.run, g.runAt = run, now
+		}
+		if !l.OneWay() {
 			g.calls = 0
 		}
 	}
@@ -147,7 +152,7 @@ func (n *News) askDelay(now time.Duration, g *gap) time.Duration {
 
 // include notes that this catalog includes a neighbour's state.
 func (n *News) include(now time.Duration, peer item.DeviceID, theirs *state, heardAt time.Duration) {
-	n.gaps.included[peer] = inclusion{theirs.fingerprint(), theirs.mass, heardAt}
+	n.gaps.included[peer] = inclusion{theirs.fingerprint(), theirs.mass, heardAt, n.sourceOfState(peer, heardAt)}
 	n.closeGap(now, peer, theirs.mass)
 }
 
@@ -158,7 +163,7 @@ func (n *News) closeGap(now time.Duration, peer item.DeviceID, mass uint64) {
 	}
 	if g := n.gaps.byPeer[peer]; g != nil { // a sketch names no state, but the next gap must not be dated back beyond it
 		last := n.gaps.included[peer]
-		last.at = max(last.at, min(g.since, g.heardAt))
+		last.at, last.source = max(last.at, min(g.since, g.heardAt)), n.sourceOfState(peer, g.since)
 		n.gaps.included[peer] = last
 	}
 	n.start.match(peer, mass)

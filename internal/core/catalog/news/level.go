@@ -48,6 +48,9 @@ type start struct {
 	answered        []item.DeviceID              // the same, but kept once it is level
 	unmatched       []item.DeviceID              // those of them whose first echo showed news that is still lacking
 	neighbours      map[item.DeviceID]*neighbour // see way.go
+	streamed        bool                         // its backlog comes as a stream
+	covers          map[source]word              // see awaited.go
+	answers         map[answered]time.Duration   // the same
 	echoes          []uint32                     // tokens to echo
 	echoMass        uint64                       // this catalog's, when the first of them came
 }
@@ -55,13 +58,17 @@ type start struct {
 func newStart(now time.Duration, random *rand.Rand) start {
 	return start{
 		at: now, dialledFrom: now, linkedAt: now, helloDue: now + time.Duration(random.Int64N(int64(helloInterval))), token: random.Uint32(),
-		heardAt: wire.LongAgo, echoAt: wire.LongAgo, gatherUntil: wire.Never, joinedAt: wire.Never, matchedAt: wire.Never,
+		heardAt: wire.LongAgo, echoAt: wire.LongAgo, gatherUntil: wire.Never, joinedAt: wire.Never, matchedAt: wire.Never, covers: map[source]word{},
 	}
 }
 
 // Resume starts the levelling again, after the device has stood still for a while.
 func (n *News) Resume(now time.Duration) {
+	if n.start.level {
+		n.pedigree = newPedigree(now, &n.order.state)
+	}
 	n.start, n.lookups = newStart(now, n.Rand), lookups{}
+	n.start.streamed = n.fills()
 	clear(n.lifelines)
 	n.claims.Resume(now)
 	for _, g := range n.gaps.list {
@@ -143,6 +150,8 @@ func (n *News) stepStart(now time.Duration) {
 func (n *News) becomeLevel(now time.Duration) {
 	s := &n.start
 	s.level, s.helloDue, s.echoers, s.neighbours, n.order.copied = true, wire.Never, nil, nil, false
+	n.pedigree = pedigree{}
+	s.covers, s.answers = map[source]word{}, nil
 	for _, c := range n.gaps.list {
 		c.since = now // so that they are asked about in turn, and not all as overdue
 	}

@@ -58,6 +58,7 @@ type lookup struct {
 	passedOn          []passedOn
 
 	answers   map[item.DeviceID]item.Version
+	backers   []backer
 	highest   item.Version
 	displaced bool
 	holders   []item.DeviceID // of the highest version
@@ -72,10 +73,11 @@ type lookup struct {
 
 // lookups are this device's, and those of its neighbours that it has yet to answer.
 type lookups struct {
-	own     []*lookup
-	sentAt  time.Duration
-	checker item.DeviceID // that last answered as was needed
-	owed    owedLookups
+	own         []*lookup
+	sentAt      time.Duration
+	checker     item.DeviceID // that last answered as was needed
+	owed        owedLookups
+	uncoveredAt time.Duration // when this device, or one whose questions it passes on, last had to ask others than the checker
 }
 
 // LevelIn reports whether this catalog has, since the start, been brought level with the neighbours' in an item that is read. If not, it sees to that.
@@ -110,7 +112,7 @@ func (n *News) Backed(key item.Key) bool {
 func (n *News) Confirmed(now time.Duration, i store.Index) bool {
 	e := n.Store.Entry(i)
 	l := n.lookups.find(e.Key)
-	return l != nil && l.readable && now < l.confirmedAt+confirmedFor && e.Version >= l.highest && !n.mayBeBeyondAsking(e.OwnerID, 0)
+	return l != nil && l.readable && now < l.confirmedAt+confirmedFor && e.Version >= l.highest && !n.mayBeBeyondBackers(l, e)
 }
 
 func (n *News) lookUp(now time.Duration, key item.Key) *lookup {
@@ -174,7 +176,11 @@ func (n *News) stepOwnLookups(now time.Duration) time.Duration {
 			asks = append(asks, l)
 		}
 	}
-	if now >= ls.sentAt+max(helloInterval, n.round()/16) {
+	pause := max(helloInterval, n.round()/16)
+	if slices.ContainsFunc(asks, func(l *lookup) bool { return len(l.passedOn) > 0 && l.tries == 0 }) {
+		pause = tokenStep // its asker has gathered its questions already
+	}
+	if now >= ls.sentAt+pause {
 		n.askAbout(now, asks)
 	}
 	return due
@@ -195,7 +201,7 @@ func (n *News) settle(now time.Duration, l *lookup) {
 		l.due = now
 	}
 	l.foundAt = min(l.foundAt, now)
-	l.writable = l.writable || now >= l.firstBacked+n.round()/4 && !n.awaitsAnswers(now, l)
+	l.writable = l.writable || (now >= l.firstBacked+n.round()/4 || n.allHaveSpoken(l)) && !n.awaitsAnswers(now, l)
 	if i, mine := n.find(l.key); l.writable && mine > 0 && l.firstSure != wire.Never {
 		l.readable = true
 		n.Items.Checked(i)
@@ -220,7 +226,12 @@ func (n *News) lapses(now time.Duration, l *lookup) bool {
 
 // lacksAnswer is false while a lookup only waits for time to pass.
 func (n *News) lacksAnswer(now time.Duration, l *lookup) bool {
-	return n.needsChecker(now, l) || len(n.unanswered(l)) > 0
+	return n.needsChecker(now, l) || n.needsOthers(l)
+}
+
+func (n *News) needsOthers(l *lookup) bool {
+	wanted := max(l.readAt, l.writtenAt) > wire.LongAgo || slices.ContainsFunc(l.passedOn, func(p passedOn) bool { return !p.forSource })
+	return wanted && len(n.unanswered(l)) > 0
 }
 
 func (n *News) needsChecker(now time.Duration, l *lookup) bool {
@@ -277,10 +288,16 @@ func (n *News) askAbout(now time.Duration, open []*lookup) {
 	}
 	for _, l := range open {
 		l.due, l.tries = now+4*n.hop()*time.Duration(1+min(l.tries/patientAfter, 3)), l.tries+1
+		if l.tries > 2 { // a hidden sender may be in the way
+			l.due = min(l.due, n.Air.NextHush(now))
+		}
 	}
 	fields := n.wayField(now)
 	if now-deafAfter >= n.start.joinedAt {
 		fields = fields.With(tagHasWaited, "")
+	}
+	if n.start.streamed && (now < n.lookups.uncoveredAt+lookupLife || len(n.start.covers) == 0 || len(n.beyondAsking) > 0) {
+		fields = fields.With(tagWantsCover, "")
 	}
 	if !n.inCrowd() {
 		n.sendLookup(now, n.writeLookups(now, open, n.withUnanswered(open, checker)), fields)
@@ -289,8 +306,9 @@ func (n *News) askAbout(now time.Duration, open []*lookup) {
 	if first := slices.DeleteFunc(slices.Clone(open), func(l *lookup) bool { return !n.needsChecker(now, l) }); len(first) > 0 {
 		n.sendLookup(now, n.writeLookups(now, first, []item.DeviceID{checker}), fields.With(tagOnlyAsked, ""))
 	}
-	if rest := slices.DeleteFunc(open, func(l *lookup) bool { return l.foundAt == wire.Never || len(n.unanswered(l)) == 0 }); len(rest) > 0 {
-		n.sendLookup(now, n.writeLookups(now, rest, n.withUnanswered(rest)), "") // with no way, it names no checker
+	if rest := slices.DeleteFunc(open, func(l *lookup) bool { return l.foundAt == wire.Never || !n.needsOthers(l) }); len(rest) > 0 {
+		named := n.withUnanswered(rest)
+		n.sendLookup(now, n.writeLookups(now, rest, named), n.wordsField(now, named)) // with no way, it names no checker
 	}
 }
 
@@ -307,14 +325,22 @@ func (n *News) withUnanswered(open []*lookup, asked ...item.DeviceID) []item.Dev
 }
 
 func (n *News) writeLookups(now time.Duration, open []*lookup, asked []item.DeviceID) *wire.Writer {
-	w := n.beginLookup(n.start.token+uint32((now-n.start.at)/tokenStep), asked...)
+	w := n.beginLookup(n.tokenAt(now), asked...)
 	for _, l := range open {
-		_, mine := n.find(l.key)
-		w.Fixed(uint64(l.key), 8)
-		w.Uint(uint64(mine))
-		w.Uint(n.followUpsSum(l.key))
+		n.writeLookup(w, l.key)
 	}
 	return w
+}
+
+func (n *News) writeLookup(w *wire.Writer, key item.Key) {
+	_, mine := n.find(key)
+	w.Fixed(uint64(key), 8)
+	w.Uint(uint64(mine))
+	w.Uint(n.followUpsSum(key))
+}
+
+func (n *News) tokenAt(now time.Duration) uint32 {
+	return n.start.token + uint32((now-n.start.at)/tokenStep)
 }
 
 func (n *News) beginLookup(token uint32, asked ...item.DeviceID) *wire.Writer {
@@ -334,7 +360,8 @@ func (n *News) sendLookup(now time.Duration, w *wire.Writer, fields field.List) 
 
 func (n *News) hearFound(now time.Duration, from item.DeviceID, fields field.List, r *wire.Reader) {
 	mask, _ := fields.Value(tagBacked)
-	answersOwn := false
+	value, _ := fields.Value(tagBackers)
+	backers, answersOwn := wire.NewReader([]byte(value)), false
 	for at := 0; r.More(); at++ {
 		token, key, found := uint32(r.Fixed(4)), item.Key(r.Fixed(8)), r.Uint(uint64(item.MaxVersion+1)<<foundBits-1)
 		a := finding{from: from, version: item.Version(found >> foundBits), flags: found, followUps: r.Uint(math.MaxUint64)}
@@ -342,11 +369,16 @@ func (n *News) hearFound(now time.Duration, from item.DeviceID, fields field.Lis
 			return
 		}
 		a.backed = found&isSure != 0 || at/8 < len(mask) && mask[at/8]>>(at%8)&1 != 0
+		if backers.Len() >= 8 {
+			a.backer = source(backers.Fixed(8))
+		}
 		if o := &n.lookups.owed; found&isHeld != 0 {
 			o.list = slices.DeleteFunc(o.list, func(owed owedLookup) bool { return owed == owedLookup{token: token, key: key} })
 		}
-		if i, mine := n.find(key); a.backed && mine > a.version {
+		if i, mine := n.find(key); mine > a.version && (a.backed || a.backer != 0) {
 			n.flood.addAsked(i, n.objectionDue(now), from, false, true)
+		} else if mine > 0 && a.backer != 0 {
+			n.trace(i, a.version, sources{a.backer: now})
 		}
 		a.askedAt = n.start.at + time.Duration(token-n.start.token)*tokenStep
 		if l := n.lookups.find(key); a.askedAt <= now && l != nil {
@@ -366,6 +398,7 @@ type finding struct {
 	version          item.Version
 	flags, followUps uint64
 	backed           bool
+	backer           source
 }
 
 // hearBacking takes what comes with a level device's word.
@@ -390,6 +423,10 @@ func (n *News) takeFinding(now time.Duration, l *lookup, a finding) {
 	}
 	if len(l.answers) < link.MaxLinks {
 		l.answers[a.from] = max(l.answers[a.from], a.version)
+	}
+	if a.backer != 0 {
+		l.backers = slices.DeleteFunc(l.backers, func(b backer) bool { return b.source == a.backer && b.askedAt <= a.askedAt })
+		l.backers = append(l.backers[max(len(l.backers)+1-maxEchoes, 0):], backer{a.backer, a.version, a.askedAt})
 	}
 	if a.backed {
 		l.firstBacked, l.backedAt = min(l.firstBacked, now), max(l.backedAt, a.askedAt)

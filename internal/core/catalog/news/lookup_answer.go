@@ -20,8 +20,10 @@ const (
 
 // owedLookups are the neighbours' lookups that this device has yet to answer.
 type owedLookups struct {
-	list []owedLookup
-	due  time.Duration
+	list   []owedLookup
+	due    time.Duration
+	told   []owedLookup
+	toldAt time.Duration
 }
 
 type owedLookup struct {
@@ -30,15 +32,19 @@ type owedLookup struct {
 	asked, hasWaited bool
 	// Of one that has been passed on: a level device has answered since, and would serve that version.
 	backed, sure bool
+	backer       source
+	version      item.Version // that one's
+	wantsCover   bool
 }
 
 // passedOn is a neighbour's question that waits for the answer to this device's own.
 type passedOn struct {
-	from      item.DeviceID
-	token     uint32
-	heardAt   time.Duration
-	has       item.Version
-	followUps uint64
+	from                  item.DeviceID
+	token                 uint32
+	heardAt               time.Duration
+	has                   item.Version
+	followUps             uint64
+	forSource, wantsCover bool
 }
 
 func (o *owedLookups) add(owed owedLookup, due time.Duration) {
@@ -48,6 +54,15 @@ func (o *owedLookups) add(owed owedLookup, due time.Duration) {
 	if len(o.list) < keptLookups && !slices.Contains(o.list, owed) {
 		o.list, o.due = append(o.list, owed), min(o.due, due)
 	}
+}
+
+// repeat lets the last answers that were asked for ride with the next, if those follow soon. In a jam a quarter of them is lost.
+func (o *owedLookups) repeat(now time.Duration) {
+	asked := slices.DeleteFunc(slices.Clone(o.list), func(owed owedLookup) bool { return !owed.asked })
+	if now < o.toldAt+confirmedFor/2 && len(o.list)+len(o.told) <= maxLookups {
+		o.list = append(o.list, o.told...)
+	}
+	o.told, o.toldAt = asked, now
 }
 
 // hearLookup has every neighbour tell its higher versions, unless another does so first. Those that are asked answer besides, and so does one holder.
@@ -68,17 +83,22 @@ func (n *News) hearLookup(now time.Duration, from item.DeviceID, fields field.Li
 	} else if checks {
 		due = now + n.hop()
 	}
+	if value, wants := fields.Value(tagWantsPedigree); wants && asked {
+		age := wire.NewReader([]byte(value))
+		n.wantPedigree(now, now-age.Age(tokenStep))
+	}
+	wantsCover := asked && (fields.Has(tagWantsCover) || fields.Has(tagWantsPedigree))
 	for r.More() {
 		key, theirs, theirFollowUps := item.Key(r.Fixed(8)), item.Version(r.Uint(uint64(item.MaxVersion))), r.Uint(math.MaxUint64)
 		if !r.OK() {
 			return
 		}
-		if checks && !n.start.level && n.passOn(now, key, passedOn{from, token, now, theirs, theirFollowUps}) {
+		if checks && !n.start.level && n.passOn(now, key, passedOn{from, token, now, theirs, theirFollowUps, fields.Has(tagForSource), wantsCover}) {
 			continue
 		}
 		n.tellHigher(key, theirs, theirFollowUps, from, due)
 		if i, mine := n.find(key); asked || mine >= max(theirs, 1) && n.Items.Holds(i) {
-			n.lookups.owed.add(owedLookup{token: token, key: key, asked: asked, hasWaited: asked && fields.Has(tagHasWaited)}, due)
+			n.lookups.owed.add(owedLookup{token: token, key: key, asked: asked, hasWaited: asked && fields.Has(tagHasWaited), wantsCover: wantsCover}, due)
 		}
 	}
 }
@@ -106,6 +126,9 @@ func (n *News) passOn(now time.Duration, key item.Key, p passedOn) bool {
 		return false
 	}
 	l := n.lookUp(now, key)
+	if p.wantsCover {
+		n.lookups.uncoveredAt = now
+	}
 	if len(l.passedOn) == 0 {
 		l.due, l.tries = min(l.due, now), 0
 	}
@@ -118,17 +141,24 @@ func (n *News) passOn(now time.Duration, key item.Key, p passedOn) bool {
 // answerPassedOn answers the neighbours' questions that are older than a level device's word. They can then date that word by their own tokens.
 func (n *News) answerPassedOn(now time.Duration, l *lookup) {
 	l.passedOn = slices.DeleteFunc(l.passedOn, func(p passedOn) bool { return now > p.heardAt+confirmedFor*2 })
-	if !l.writable || n.Overlooked(now, l.key) || !n.hasFound(l) || n.Items.AwaitsDisplaced() {
+	if !n.hasFound(l) {
 		return
 	}
 	i, mine := n.find(l.key)
+	backed := (l.writable || n.start.streamed && len(n.unanswered(l)) == 0) && !n.Overlooked(now, l.key) && !n.Items.AwaitsDisplaced()
 	l.passedOn = slices.DeleteFunc(l.passedOn, func(p passedOn) bool {
-		if l.backedAt < p.heardAt {
+		if l.backedAt < p.heardAt || !backed && !p.forSource {
 			return false
 		}
 		n.tellHigher(l.key, p.has, p.followUps, p.from, now)
-		sure := mine > 0 && l.confirmedAt >= p.heardAt && !n.mayBeBeyondAsking(n.Store.Entry(i).OwnerID, 0)
-		n.lookups.owed.add(owedLookup{token: p.token, key: l.key, asked: true, backed: true, sure: sure}, now)
+		owed := owedLookup{token: p.token, key: l.key, asked: true, backed: backed, wantsCover: p.wantsCover}
+		owed.sure = backed && mine > 0 && l.confirmedAt >= p.heardAt && !n.mayBeBeyondBackers(l, n.Store.Entry(i))
+		for _, b := range l.backers {
+			if b.askedAt >= p.heardAt && b.version == mine {
+				owed.backer, owed.version = b.source, b.version
+			}
+		}
+		n.lookups.owed.add(owed, now)
 		return true
 	})
 }
@@ -141,22 +171,35 @@ func (n *News) answerLookups(now time.Duration) time.Duration {
 	} else if now < o.due {
 		return o.due
 	}
+	o.repeat(now)
 	var backed [(maxLookups + 7) / 8]byte
+	var backers wire.Writer
+	var covers []source
 	w, caughtUp, count := n.writer(), n.start.level && !n.catchingUp(now), min(len(o.list), maxLookups)
 	for at, owed := range o.list[:count] {
 		i, mine := n.find(owed.key)
 		flags, level := 0, caughtUp || owed.hasWaited && n.Level() && !n.Items.AwaitsDisplaced()
+		if n.start.level {
+			owed.backer, owed.version = n.ownSource(), mine
+		}
 		if mine > 0 {
 			sure := owed.sure || level && !n.Doubts(n.Store.Entry(i).OwnerID)
 			flags = isSure*b2i(sure) | isDisplaced*b2i(n.Items.Displaced(i)) | isHeld*b2i(n.Items.Holds(i))
 		}
 		backed[at/8] |= byte(b2i(level || owed.backed)) << (at % 8)
+		if owed.wantsCover && owed.backer != 0 {
+			covers = append(covers, owed.backer)
+		}
+		backers.Fixed(uint64(owed.backer)*uint64(b2i(owed.version == mine)), 8)
 		w.Fixed(uint64(owed.token), 4)
 		w.Fixed(uint64(owed.key), 8)
 		w.Uint(uint64(mine)<<foundBits | uint64(flags))
 		w.Uint(n.followUpsSum(owed.key))
 	}
-	n.Out.AddWith(wire.Found, *w, n.foundFields(now, backed[:(count+7)/8]))
+	n.Out.AddWith(wire.Found, *w, n.foundFields(now, backed[:(count+7)/8]).With(tagBackers, string(backers)))
+	for _, by := range covers {
+		n.tellCover(now, by)
+	}
 	if o.list = slices.Delete(o.list, 0, count); len(o.list) > 0 {
 		return now
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	Out      *wire.Outbox
 	// BitsPerSecond is the channel's rate.
 	BitsPerSecond int
+	// Run tells this run of the device from its others, as its frames do.
+	Run uint32
 	// NoRadio says that the device has only links over IP.
 	NoRadio bool
 	// FindsWithin is how long a virtual radio may take to find the rest of its island. A real one hears its neighbours at once.
@@ -110,6 +112,7 @@ type News struct {
 	insisting []insistence
 	compare   comparison
 	start     start
+	pedigree  pedigree
 	greeters  greeters
 	filling   filling
 	pages     pages
@@ -141,7 +144,7 @@ func New(c Config, now time.Duration) *News {
 	n.flood, n.gaps, n.claims = newFlood(), newGaps(), claims.Table{Beyond: n.beyond, Rand: c.Rand}
 	n.order.copied, n.order.wasEmpty, n.pages = n.order.items() == 0, n.order.items() == 0, newPages()
 	n.compare, n.levelDue = comparison{due: wire.Never, fedAt: wire.LongAgo, farAt: wire.LongAgo}, wire.Never
-	n.start, n.calls.due = newStart(now, c.Rand), wire.Never
+	n.start, n.pedigree, n.calls.due = newStart(now, c.Rand), newPedigree(now, &n.order.state), wire.Never
 	n.lateness = lateness{arrivals: map[store.Index]arrival{}, copy: arrival{wire.LongAgo, wire.Never}, last: arrival{wire.LongAgo, wire.LongAgo}}
 	n.tallies = tallies{askedAt: wire.LongAgo, sentAt: wire.LongAgo}
 	n.lifelines, n.tellings = map[item.DeviceID]*lifeline{}, 1
@@ -218,6 +221,7 @@ func (n *News) rose(now, since time.Duration, i store.Index, old item.Version, g
 	}
 	n.order.raise(i, old)
 	n.pages.noteRise(i, old)
+	n.pedigree.doubt(i, now)
 	n.insist(now, i)
 	n.Learned(now, since, i)
 }

@@ -53,6 +53,8 @@ func (n *News) hearOffer(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		f.senders = map[item.DeviceID]*sender{from: {heardAt: now}}
 		f.wantAt = now + n.turn(0, 0.5)
 		n.compare.due, n.compare.lacked = wire.Never, nil
+		n.start.streamed = true
+		n.wantPedigree(now, now)
 		n.beginProof(now, from, o)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -18,6 +19,8 @@ const (
 	opSums
 	opSheet
 	opVerdicts
+	opPedigree
+	opCover
 )
 
 // pages is what a device does about catalogs that differ too much for a digest.
@@ -42,7 +45,7 @@ func (n *News) beginPages(op byte) *wire.Writer {
 }
 
 // HearPages takes a message of kind Pages from a neighbour that is known to be live. Its ages count up to heardAt.
-func (n *News) HearPages(now, heardAt time.Duration, from item.DeviceID, r *wire.Reader) {
+func (n *News) HearPages(now, heardAt time.Duration, from item.DeviceID, r *wire.Reader, fields field.List) {
 	switch r.Byte() {
 	case opWantHeads:
 		n.hearWantHeads(now, r)
@@ -59,7 +62,11 @@ func (n *News) HearPages(now, heardAt time.Duration, from item.DeviceID, r *wire
 	case opSheet:
 		n.hearSheet(now, from, r)
 	case opVerdicts:
-		n.hearVerdicts(now, from, r)
+		n.hearVerdicts(now, from, r, fields)
+	case opPedigree:
+		n.hearPedigree(now, heardAt, from, r)
+	case opCover:
+		n.hearCover(now, heardAt, r)
 	}
 }
 
@@ -67,5 +74,5 @@ func (n *News) HearPages(now, heardAt time.Duration, from item.DeviceID, r *wire
 func (n *News) stepPages(now time.Duration, frames int) time.Duration {
 	n.askForHeads(now)
 	n.sendHeads(frames)
-	return min(n.stepProof(now, frames), n.sendVerdicts(now, frames), n.stepFill(now), n.stepStream(now, frames))
+	return min(n.stepPedigree(now), n.stepProof(now, frames), n.sendVerdicts(now, frames), n.stepFill(now), n.stepStream(now, frames))
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -82,8 +83,6 @@ func (p *proof) goesFirst(now time.Duration) bool {
 func (p *proof) isOpen(sum uint64) bool {
 	return slices.ContainsFunc(p.open, func(s sheet) bool { return s.sum == sum })
 }
-
-func (p *proof) isUnconfirmed(i store.Index) bool { return p.unconfirmed[i] }
 
 // noteRise follows each change of the catalog.
 func (ps *pages) noteRise(i store.Index, old item.Version) {
@@ -277,7 +276,7 @@ func (n *News) listAwaited(now time.Duration) time.Duration {
 	if n.order.copied = now < oldest+unconfirmedFor; now < max(p.laterAt, oldest+listAfter) {
 		return max(p.laterAt, oldest+listAfter)
 	}
-	p.laterAt = now + wire.Between(n.Rand, n.patience(), 2*n.patience())
+	p.laterAt = now + wire.Between(n.Rand, 4*n.hop(), n.patience()) // in a jam, half of such questions fail
 	if peer := n.bestFeeder(now, true); peer != 0 {
 		var entries []slot
 		for _, a := range p.awaited[:min(len(p.awaited), sheetBytes/(2*fullKey)-1)] {
@@ -297,12 +296,14 @@ func (n *News) yieldProof(now time.Duration, to item.DeviceID) {
 	}
 }
 
-func (n *News) hearVerdicts(now time.Duration, from item.DeviceID, r *wire.Reader) {
+func (n *News) hearVerdicts(now time.Duration, from item.DeviceID, r *wire.Reader, fields field.List) {
 	p, standing, ends := &n.pages.proof, r.Fixed(massBytes), item.DeviceID(r.Fixed(4))
 	if !p.active() || standing <= p.mass {
 		return
 	}
-	open := len(p.open)
+	value, _ := fields.Value(tagSources)
+	told := wire.NewReader([]byte(value))
+	open, of := len(p.open), n.readSourcesOf(now, from, &told)
 	for r.More() {
 		sum := r.Fixed(8)
 		found := sheetVerdict{rest: sum}
@@ -313,17 +314,19 @@ func (n *News) hearVerdicts(now time.Duration, from item.DeviceID, r *wire.Reade
 		if at := slices.IndexFunc(p.open, is); r.OK() && sum == p.whole && found.rest == sum && n.takesWord(from, standing) {
 			p.open, p.listing, p.asked = nil, nil, 0
 		} else if r.OK() && at >= 0 && n.takesWord(from, standing) {
-			n.takeVerdict(now, p.open[at], found, true)
+			n.takeVerdict(now, p.open[at], found, nil)
 			n.pages.verdicts.keep(sum, found)
 			p.open, p.listing, p.asked = slices.Delete(p.open, at, at+1), slices.DeleteFunc(p.listing, is), p.asked-b2i(at < p.asked)
 		} else if r.OK() && is(p.later) && n.takesWord(from, standing) {
-			n.takeVerdict(now, p.later, found, false)
+			n.takeVerdict(now, p.later, found, of)
 			p.later, p.laterAt = sheet{}, min(p.laterAt, now+n.patience()*time.Duration(b2i(len(found.lacked) > 0)))
 		}
 	}
 	if len(p.open) < open {
 		n.pages.fill.aliveAt = now
 		n.pages.fill.senderOf(now, from)
+		n.pedigree.restOn(of)
+		n.pedigree.proved = n.pedigree.proved || len(p.open) == 0 && p.beganAt >= n.pedigree.at
 	}
 	switch {
 	case ends == n.self && from == p.peer && len(p.listing) == 0:
@@ -338,8 +341,8 @@ func (n *News) hearVerdicts(now time.Duration, from item.DeviceID, r *wire.Reade
 }
 
 // takeVerdict hands over what the other lacks. If the rest do not add up, the top of a key has stood for another's, and all are in question.
-func (n *News) takeVerdict(now time.Duration, s sheet, found sheetVerdict, old bool) {
-	p, rest := &n.pages.proof, s.sum
+func (n *News) takeVerdict(now time.Duration, s sheet, found sheetVerdict, of sources) {
+	p, rest, old := &n.pages.proof, s.sum, of == nil
 	lacked := func(place int) bool { return slices.Contains(found.lacked, byte(place)) }
 	for place, e := range s.entries {
 		if lacked(place) {
@@ -351,9 +354,11 @@ func (n *News) takeVerdict(now time.Duration, s sheet, found sheetVerdict, old b
 		case rest == found.rest && !lacked(place):
 			if !old {
 				p.confirm(e.index, e.version, n.order.version(e.index))
+				n.trace(e.index, e.version, of)
 			}
 		case old:
 			p.await(e, now-listAfter)
+			n.pedigree.doubt(e.index, n.pedigree.at)
 		default:
 			q := n.flood.add(e.index, now, false)
 			q.forced, q.describe = true, true

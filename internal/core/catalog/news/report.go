@@ -223,7 +223,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader, 
 	if !r.OK() {
 		return false
 	}
-	n.noteStarting(from, echo.starting)
+	n.noteStarting(now, from, echo.starting)
 	for r.More() {
 		n.hearEcho(now, from, uint32(r.Fixed(4)), &theirs, echo)
 	}

@@ -135,7 +135,7 @@ func (n *News) beginBlock(now time.Duration) bool {
 			items, next.low = items[beyond:], n.order.slot(items[beyond]).bound()
 		}
 		told := append(slices.Clone(items), n.freshSince(now, s.counts[keptBlocks-1], most/8)...)
-		b.bytes, fits = n.writeBlock(now, next, slices.DeleteFunc(told, n.pages.proof.isUnconfirmed))
+		b.bytes, fits = n.writeBlock(now, next, slices.DeleteFunc(told, n.isUnconfirmed))
 	}
 	copy(s.written[1:], s.written[:])
 	copy(s.counts[1:], s.counts[:])
@@ -204,7 +204,7 @@ func (s *stream) next(lacks stretches) (next stretch, ok bool) {
 // The flood brings them without names, and a filling device cannot ask for those.
 func (n *News) freshSince(now time.Duration, count uint64, most int) (items []store.Index) {
 	for back := 0; back < int(min(n.count-count, rememberedChanges)) && len(items) < most; back++ {
-		if c := n.changeBack(back); now < c.savedAt+maxClaim && c.to == n.order.version(c.index) {
+		if c := n.changeBack(back); now < c.savedAt+maxClaim && c.to != 0 && c.to == n.order.version(c.index) {
 			items = append(items, c.index)
 		}
 	}

@@ -117,7 +117,7 @@ func (g *gap) catchUp(n *News, now time.Duration, p pastState) {
 		n.include(now, g.peer, &g.theirs, g.heardAt)
 		return
 	}
-	n.gaps.included[g.peer] = inclusion{p.fingerprint(), p.mass, p.heardAt}
+	n.gaps.included[g.peer] = inclusion{p.fingerprint(), p.mass, p.heardAt, n.sourceOfState(g.peer, p.heardAt)}
 	g.from = max(g.from, p.heardAt)
 	g.trail.dropUpTo(p.heardAt)
 }

@@ -83,7 +83,7 @@ func (n *News) hearSheet(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		version += item.Version(r.Uint(uint64(item.MaxVersion - version)))
 		i, known := n.findListed(r.Fixed(keyBytes), keyBytes)
 		has := known && n.order.version(i) >= version
-		if has && !n.pages.proof.isUnconfirmed(i) {
+		if has && !n.isUnconfirmed(i) {
 			found.rest ^= item.VersionHash(n.Store.Entry(i).Key, version)
 			continue
 		}
@@ -119,7 +119,8 @@ func (n *News) sendVerdicts(now time.Duration, frames int) time.Duration {
 	v := &n.pages.verdicts
 	for ; frames > 0 && now >= v.due; frames-- {
 		var body wire.Writer
-		for ; len(v.owed) > 0 && len(body) < sheetBytes-300; v.owed = v.owed[1:] {
+		fields := sourcesField(now, n.ownSources(now))
+		for ; len(v.owed) > 0 && len(fields)+len(body) < sheetBytes-300; v.owed = v.owed[1:] {
 			found, known := v.bySum[v.owed[0]]
 			if !known {
 				continue
@@ -138,7 +139,7 @@ func (n *News) sendVerdicts(now time.Duration, frames int) time.Duration {
 		w.Fixed(n.standing(), massBytes)
 		w.Fixed(uint64(ends), 4)
 		w.Raw(body)
-		if n.Out.Add(wire.Pages, *w); len(body) > 0 {
+		if n.Out.AddWith(wire.Pages, *w, fields); len(body) > 0 {
 			n.repeatOffer(now)
 		}
 	}

@@ -14,13 +14,19 @@ import (
 // When a whole shift starts, only some hear a level device. The others have their lookups passed on by those who do.
 // So a starting device tells its way to a level one with each greeting and lookup.
 
-// The further fields of Hello, Lookup and Found.
+// The further fields of Hello, Lookup and Found, and of verdicts.
 const (
 	tagWay       field.Tag = 1 // empty if the sender has none
 	tagBacked    field.Tag = 2 // a bit for each entry of Found that rests on a level device's word
 	tagOnlyAsked field.Tag = 3 // the others will be asked later, and need not speak before
 	tagDisplaced field.Tag = 4 // the sender's Items.DisplacedSum
 	tagHasWaited field.Tag = 5 // the asker has waited as long as any start does for a neighbour that is catching up
+	// tagBackers has, for each entry of Found, the level device that has just that version, or 0.
+	tagBackers       field.Tag = 6
+	tagWantsPedigree field.Tag = 7  // of those whom the question names, as of so long ago
+	tagWantsCover    field.Tag = 8  // of the level device that answers
+	tagForSource     field.Tag = 9  // only that one's version is wanted
+	tagSources       field.Tag = 10 // of verdicts
 )
 
 const (
@@ -43,6 +49,12 @@ var noWay = way{heardAt: wire.LongAgo}
 type neighbour struct {
 	level bool
 	way   way // if it is not
+
+	// See awaited.go.
+	source   source
+	metAt    time.Duration
+	pedigree word
+	covered  map[source]time.Duration
 }
 
 func (n *News) neighbour(id item.DeviceID) *neighbour {
@@ -63,15 +75,24 @@ func (n *News) neighbour(id item.DeviceID) *neighbour {
 	return added
 }
 
-// noteStarting follows each state.
-func (n *News) noteStarting(from item.DeviceID, starting bool) {
+// noteStarting follows each state. A neighbour that has restarted or been away may have any news.
+func (n *News) noteStarting(now time.Duration, from item.DeviceID, starting bool) {
 	if n.start.level {
 		return
 	}
-	if known := n.neighbour(from); starting && known.level {
-		*known = neighbour{way: noWay}
-	} else {
-		known.level = !starting
+	known, l, its := n.neighbour(from), n.Links.Link(from), n.sourceAt(from)
+	if starting && known.level {
+		known.way, known.source = noWay, 0
+	}
+	metAt := now
+	if l != nil && (known.source == its || known.covered == nil) {
+		metAt = max(now-l.Age, n.start.at)
+	}
+	if known.level = !starting; known.source != its || metAt > known.metAt+ListenFor {
+		known.source, known.metAt, known.pedigree, known.covered = its, metAt, word{}, map[source]time.Duration{}
+		if starting && its != 0 && n.start.streamed {
+			n.wantPedigree(now, now+gatherFor)
+		}
 	}
 }
 
@@ -85,7 +106,7 @@ func (n *News) hearWay(now time.Duration, from item.DeviceID, fields field.List)
 	if !r.OK() {
 		w = noWay
 	}
-	n.noteStarting(from, w.cost > 0 || w == noWay)
+	n.noteStarting(now, from, w.cost > 0 || w == noWay)
 	n.neighbour(from).way = w
 }
 
