@@ -118,6 +118,11 @@ func (n *Node) ListAbroad(clock Clock, s Selection, contains string) Reach {
 	return n.sites.List(n.at(clock), sites.Selection{Selection: s.Canonical(), Contains: contains})
 }
 
+// ReachAbroad is ListAbroad for what is urgent or held nearby, of one owner or with "" of all. That needs a link, but no question.
+func (n *Node) ReachAbroad(clock Clock, owner string) Reach {
+	return n.sites.Unasked(n.at(clock), Selection{Owner: owner}.Canonical().Owner)
+}
+
 // lacksAbroad reports whether a base may know of more in a canonical selection. With no link, the island has all that it can have.
 func (n *Node) lacksAbroad(s Selection) bool {
 	return n.sites.Fed() && n.sites.List(n.now, sites.Selection{Selection: s}) != ReachWhole

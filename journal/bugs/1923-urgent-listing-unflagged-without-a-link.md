@@ -1,7 +1,11 @@
 # 1923. With no link, a listing of urgent or held items is not `behind`
 
-**Found** by [an outside check](../outside-check-of-sites.md), on real processes. **Open.** It breaks no promise, since the sites are islands then.
+**Found** by [an outside check](../outside-check-of-sites.md), on real processes. **Fixed.** It broke no promise, since the sites are islands then.
 
-**Shows** 70 s after a named site has lost its link. `/v1/items?urgent=true` has another site's urgent item that was deleted meanwhile, with `behind` false. So does `held=true` with older versions. Other listings say `unreached`, and docs/sites.md says that any which may lack such items does.
+**Showed** 70 s after a named site had lost its link. `/v1/items?urgent=true` had another site's urgent item that was deleted meanwhile, with `behind` false. So did `held=true` with older versions. Other listings said `unreached`, and docs/sites.md says that any which may lack such items does.
 
-**Cause.** `listAbroadFor` asks nothing for these, and so never learns that nobody can be asked.
+**Cause.** `listAbroadFor` asks nothing for these, and so never learned that nobody can be asked.
+
+**Fix.** It still asks the base nothing, but looks whether word of the base is coming (`sites.Unasked`). From 15 s after its last word the listing is `behind` and `unreached`, unless it is of one owner of this site.
+
+**Tests.** `TestAListingOfUrgentOrHeldItemsNeedsALinkButNoAnswer`, and `TestASiteWithNoLinkServesWhatItHasAndSaysWhatItCannotKnow`.

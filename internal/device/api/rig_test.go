@@ -39,6 +39,7 @@ type scripted struct {
 	write   core.WriteResult
 	page    core.Page
 	reach   core.Reach
+	unasked core.Reach
 	status  node.Status
 	keepErr error
 	waiting writing.Waiting
@@ -66,6 +67,8 @@ func (d *scripted) Write(_ context.Context, request core.WriteRequest) (core.Wri
 	}
 	return d.write, nil
 }
+
+func (d *scripted) ReachAbroad(string) core.Reach { return d.unasked }
 
 func (d *scripted) ListAbroad(core.Selection, string) core.Reach { return d.reach }
 

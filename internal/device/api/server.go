@@ -60,6 +60,7 @@ type Device interface {
 	Withdraw(plan.ID) error
 	Plans() []core.Plan
 	ListAbroad(s core.Selection, contains string) core.Reach
+	ReachAbroad(owner string) core.Reach
 	Readiness(core.Selection) core.Readiness
 	Library() core.Library
 	NameCrew(names []string) error

@@ -30,6 +30,9 @@ func (s *Server) listAbroad(ctx context.Context, selection core.Selection, conta
 // listAbroadFor asks nothing for a listing of what is held nearby, or is urgent and so comes unasked.
 func (s *Server) listAbroadFor(r request, q core.Query, inText bool) (otherSites string) {
 	if q.HeldOnly || q.InGroupOnly || q.UrgentOnly {
+		if s.device.ReachAbroad(q.Owner) != core.ReachWhole {
+			return schema.OtherSitesUnreached
+		}
 		return ""
 	}
 	if inText { // its words need not be in a name

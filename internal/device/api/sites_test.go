@@ -18,8 +18,19 @@ func TestListingsTheBoardAndTheMapSayWhenTheyMayLackOtherSites(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Bug 1923.
+func TestAListingOfUrgentOrHeldItemsNeedsALinkButNoAnswer(t *testing.T) {
+	r, d := newScripted(t, Access{})
 	d.reach = core.ReachUnreached
-	if got := r.want(200, "GET /v1/items?held=true", "").Body.String(); strings.Contains(got, "other_sites") {
-		t.Errorf("a listing of what is held gave %s", got)
+	for reach, behind := range map[core.Reach]bool{core.ReachWhole: false, core.ReachUnreached: true} {
+		d.unasked = reach
+		for _, path := range []string{"/v1/items?held=true", "/v1/items?urgent=true"} {
+			got := r.want(200, "GET "+path, "").Body.String()
+			if strings.Contains(got, `behind":true`) != behind || strings.Contains(got, `other_sites":"unreached`) != behind {
+				t.Errorf("with the reach %d, %s gave %s", reach, path, got)
+			}
+		}
 	}
 }

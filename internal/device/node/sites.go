@@ -7,3 +7,9 @@ func (d *Device) ListAbroad(s core.Selection, contains string) (reach core.Reach
 	d.do(func(clock core.Clock) { reach = d.core.ListAbroad(clock, s, contains) })
 	return reach
 }
+
+// ReachAbroad says whether the other sites' news that comes unasked can get here.
+func (d *Device) ReachAbroad(owner string) (reach core.Reach) {
+	d.do(func(clock core.Clock) { reach = d.core.ReachAbroad(clock, owner) })
+	return reach
+}

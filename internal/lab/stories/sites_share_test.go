@@ -195,11 +195,20 @@ func TestASiteWithNoLinkServesWhatItHasAndSaysWhatItCannotKnow(t *testing.T) {
 	sc.Items[1].Exists = false
 	s := beginFed(t, sc)
 	s.Expect(s.ReadPatiently(eastReader, 0), record.OK)
+	expectUnasked := func(owner string, want core.Reach) {
+		if reach := s.Node(eastReader).ReachAbroad(s.Clock(eastReader), owner); reach != want {
+			t.Errorf("at %v, a listing of the urgent items of %q has the reach %d", s.Now(), owner, reach)
+		}
+	}
+	expectUnasked("", core.ReachWhole)
 	s.Play(eastVan, scenario.Unlink)
 	s.Save(owner, 1)
-	for range 20 {
+	for round := range 20 {
 		s.Get(eastReader, 0)
-		s.RunFor(5 * time.Second)
+		if s.RunFor(5 * time.Second); round > 3 {
+			expectUnasked("", core.ReachUnreached)
+			expectUnasked(s.NameOf(eastMate), core.ReachWhole)
+		}
 	}
 	if got := s.Await(s.Read(eastReader, eastReader, 1)).ReadResult; got.Reason != core.UnknownItem || !strings.Contains(got.Detail, "another site") {
 		t.Errorf("a read of the west's new item gave %q, %q", got.Reason, got.Detail)

@@ -65,11 +65,26 @@ type listing struct {
 	wholeAt         time.Duration // when the answer came that the catalog last matched
 }
 
+// within reports whether all that a selection of an owner, or with "" of anybody, can have is at home at a site.
+func within(owner, site string) bool { return owner != "" && item.AtHome(owner, item.Look(site)) }
+
+// Unasked is the reach of a listing of what a base tells unasked, such as urgent items and the successors of copies.
+func (s *Sites) Unasked(now time.Duration, owner string) Reach {
+	if home := item.HomeOf(s.Device); len(s.feeds) == 0 && home != "" && !within(owner, home) {
+		return Unreached
+	}
+	for _, f := range s.feeds {
+		if f.silent(now) && !within(owner, f.site) {
+			return Unreached
+		}
+	}
+	return Whole
+}
+
 // List asks for the other sites' items of a selection, unless it has lately had them.
 func (s *Sites) List(now time.Duration, sel Selection) (worst Reach) {
-	within := func(site string) bool { return sel.Owner != "" && item.AtHome(sel.Owner, item.Look(site)) }
-	if home := item.HomeOf(s.Device); len(s.feeds) == 0 && home != "" && !within(home) {
-		return Unreached
+	if len(s.feeds) == 0 {
+		return s.Unasked(now, sel.Owner)
 	}
 	if len(sel.Contains) > maxContainsBytes {
 		sel.Contains = ""
@@ -78,7 +93,7 @@ func (s *Sites) List(now time.Duration, sel Selection) (worst Reach) {
 	sel.write(&w)
 	about := subject{item.KeyOf("", string(w)), &sel} // no owner has an empty name
 	for _, f := range s.feeds {
-		if !within(f.site) {
+		if !within(sel.Owner, f.site) {
 			worst = max(worst, s.reach(now, f, about, len(w) <= maxSelectionBytes))
 		}
 	}
