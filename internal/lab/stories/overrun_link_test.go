@@ -10,7 +10,6 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
@@ -42,12 +41,18 @@ func TestALinkThatOneWriterOverrunsSparesTheItemsOfOthersUntilTheyAreEdited(t *t
 					s.RunFor(time.Second)
 				}
 			}
-			writeFor(100)
+			for second := range 100 {
+				read := s.Read(eastReader, eastReader, note)
+				read.ReadRequest.Wait, read.Unrecorded = 0, true
+				if writeFor(1); !read.Served() {
+					t.Fatalf("after %d s a current note is refused as %v", second, read.Outcome)
+				}
+			}
 			if !s.Status(eastReader).Behind {
 				t.Fatal("the link keeps up, so this shows nothing")
 			}
 			if got := s.peek(eastReader, note); !got.Served() {
-				knownbug.Expect(t, 1463, "^a current note is refused as catching-up$").Errorf("a current note is refused as %v", got.Outcome)
+				t.Errorf("a current note is refused as %v", got.Outcome)
 			}
 			edit := s.Save(owner, note)
 			if writeFor(58); s.servesOlderThan(edit, eastReader) {

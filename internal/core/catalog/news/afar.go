@@ -45,6 +45,9 @@ func (n *News) weighFarEnds(now time.Duration, v *verdict) {
 			continue
 		}
 		g := claims.Gap{Peer: f.subject(), From: max(f.levelAt, f.metAt) + now - heardAt, HeardAt: heardAt}
+		if heardAt < f.statedAt+farSlack { // a claim that reached further would be of all owners until the next state
+			g.HeardAt = min(heardAt, f.statedAt)
+		}
 		if f.late.version > 0 {
 			g.Late = []claims.Late{{Since: now - behind, At: f.late.namedAt}}
 		}
@@ -131,6 +134,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, f
 	if skipAcquittals(r); !r.OK() {
 		return FarState{}
 	}
+	f.statedAt = sentAt
 	n.Items.HearDisplacedSum(f.peer, theirs.displaced, !n.Level())
 	if f.levelAt = max(f.levelAt, sentAt-owed); f.theirsAt <= f.levelAt || sentAt > f.theirsAt+digestSpan {
 		f.theirs, f.theirsAt = theirs, sentAt

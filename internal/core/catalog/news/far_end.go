@@ -35,6 +35,7 @@ type FarEnd struct {
 	theirsAt    time.Duration
 	late        lateVersion   // the oldest news that it has, by its last word, if that is lacking
 	owed        claims.Bounds // whose news it has said that it owes
+	statedAt    time.Duration // of its last state, which bounds nothing that it has had since
 	toldAt      time.Duration // when it was last told the claims
 	secondLooks []secondLook  // that it is owed
 	// It was met before this device was level; and when it, or one beyond it, last lacked news that its own start waits for.
@@ -121,6 +122,7 @@ func (n *News) Meet(peer item.DeviceID, since, openedAt time.Duration) *FarEnd {
 	f := &FarEnd{
 		peer: peer, metAt: since, levelAt: wire.LongAgo, settledAt: wire.LongAgo, ownAt: wire.LongAgo, theirsAt: wire.LongAgo,
 		lastHeard: wire.Never, partedAt: wire.Never, ofStart: !n.start.levelAfar, lackingAt: wire.LongAgo, toldAt: wire.LongAgo,
+		statedAt: wire.LongAgo,
 	}
 	n.farEnds = append(n.farEnds, f)
 	n.parted = slices.DeleteFunc(n.parted, n.handOn)
