@@ -12,6 +12,8 @@ const (
 	slack = 2 * time.Second
 	// inFlightFor is how long late news may take over one more hop before it gets a claim there.
 	inFlightFor = 3 * time.Second
+	// A claim that nobody has renewed ends pressLasts after its maker's gap. By then any other that hears its subject has renewed it.
+	pressLasts = 2 * RenewEvery
 )
 
 // Gap is what a device knows at first hand of a catalog that it does not include.
@@ -30,14 +32,19 @@ type Late struct{ Since, At time.Duration }
 // Press makes the claims on a gap that no other device has made.
 // It reports whether they are to be renewed.
 func (t *Table) Press(now time.Duration, g Gap) bool {
+	for _, e := range t.entries {
+		if e.Subject == g.Peer && e.untilPressed != 0 {
+			e.untilPressed = now + pressLasts
+		}
+	}
 	if t.Jammed && t.isOutranked(now, g) {
 		return false
 	}
 	for first := max(g.From, now-DoubtAfter); now > first+MakeAfter; {
 		asOf := min(first+span, g.HeardAt)
-		if e := t.covering(now, g, first, min(first+time.Second, g.HeardAt-slack), All()); e != nil {
+		if e := t.covering(now, g, first, min(first+time.Second, g.HeardAt-slack)); e != nil {
 			asOf = e.AsOf
-		} else if e := t.make(now, g, first, asOf, All()); e != nil {
+		} else if e := t.make(now, g, first, asOf); e != nil {
 			e.whole = true
 		}
 		if asOf >= g.HeardAt-slack {
@@ -46,15 +53,7 @@ func (t *Table) Press(now time.Duration, g Gap) bool {
 		first = asOf
 	}
 	for _, late := range g.Late {
-		t.pressLate(now, g, late, All())
-	}
-	// A teller that no longer lacks a claim's news has it, and it is as late as it was.
-	for _, e := range t.entries {
-		for _, w := range e.words {
-			if w.teller == g.Peer && e.Subject != g.Peer && e.leads(now) {
-				t.pressLate(now, g, Late{e.First, w.at}, e.Lacking.Without(w.lacking))
-			}
-		}
+		t.pressLate(now, g, late)
 	}
 	return true
 }
@@ -69,7 +68,7 @@ func (t *Table) isOutranked(now time.Duration, g Gap) bool {
 	left := t.Beyond(g.Peer, asOf)
 	for _, e := range t.entries {
 		timely := e.First <= first+slack && now < e.Renewed+Lasts/2 && (e.Ripe || now < first+DoubtAfter)
-		if (e.Subject < g.Peer || e.Subject > g.Peer && !named) && e.leads(now) && timely && e.Below >= below {
+		if (e.Subject < g.Peer || e.Subject > g.Peer && !named) && e.leads(now) && !e.isHeldBy(g.Peer) && timely && e.Below >= below {
 			if left = left.Without(e.Lacking); left.IsEmpty() {
 				return true
 			}
@@ -78,37 +77,37 @@ func (t *Table) isOutranked(now time.Duration, g Gap) bool {
 	return false
 }
 
-func (t *Table) pressLate(now time.Duration, g Gap, late Late, of Owners) {
+func (t *Table) pressLate(now time.Duration, g Gap, late Late) {
 	since := max(late.Since, now-DoubtAfter)
 	if now <= since+MakeAfter || now < late.At+inFlightFor {
 		return
 	}
-	if t.covering(now, g, since, late.At-ageUnit, of) != nil {
+	if t.covering(now, g, since, late.At-ageUnit) != nil {
 		return
 	}
 	// Where the gap is as old by its own clock, late news may keep coming. One claim then takes in all of a span.
 	if g.From <= since+slack {
-		if late.At = max(late.At, g.HeardAt); t.covering(now, g, since, now-span, of) != nil {
+		if late.At = max(late.At, g.HeardAt); t.covering(now, g, since, now-span) != nil {
 			return
 		}
 	}
-	t.make(now, g, since, late.At, of)
+	t.make(now, g, since, late.At)
 }
 
-// covering returns the furthest claim that dates some owners' news at a peer back to first, and reaches asOf.
-func (t *Table) covering(now time.Duration, g Gap, first, asOf time.Duration, of Owners) (best *entry) {
+// covering returns the furthest claim that dates the news at a peer back to first, and reaches asOf.
+func (t *Table) covering(now time.Duration, g Gap, first, asOf time.Duration) (best *entry) {
 	for _, e := range t.entries {
 		counts := e.stands(now) || e.pressed && e.Lacking.IsEmpty()
 		if e.Subject == g.Peer && (e.OneWay || g.Below == nil) && counts && e.First <= first+slack && e.AsOf >= asOf && (best == nil || e.AsOf > best.AsOf) &&
-			(e.pressed && e.of.Covers(of) || e.Lacking.Covers(of.And(t.Beyond(g.Peer, e.AsOf)))) {
+			(e.pressed || e.Lacking.Covers(t.Beyond(g.Peer, e.AsOf))) {
 			best = e
 		}
 	}
 	return best
 }
 
-func (t *Table) make(now time.Duration, g Gap, first, asOf time.Duration, of Owners) *entry {
-	c := Claim{Subject: g.Peer, First: first, AsOf: asOf, Lacking: of.And(t.Beyond(g.Peer, asOf)), Below: item.MaxVersion, Renewed: now - RenewEvery}
+func (t *Table) make(now time.Duration, g Gap, first, asOf time.Duration) *entry {
+	c := Claim{Subject: g.Peer, First: first, AsOf: asOf, Lacking: t.Beyond(g.Peer, asOf), Below: item.MaxVersion, Renewed: now - RenewEvery}
 	if c.Lacking.IsEmpty() {
 		return nil
 	}
@@ -116,15 +115,18 @@ func (t *Table) make(now time.Duration, g Gap, first, asOf time.Duration, of Own
 		c.Below, c.Renewed = g.Below(asOf), min(c.Renewed, g.HeardAt)
 	}
 	e := t.add(now, c, c.lapsesAt(now))
-	e.pressed, e.of = true, of
+	if e.pressed = true; !c.OneWay {
+		e.untilPressed = now + pressLasts
+	}
 	return e
 }
 
 // Renew says that a subject is still in the island. Unless it is said again within lasts, by any device, the claims on it end.
+// Those whose news it has got stay too. So a claim follows its news from hop to hop, and those who have answered it are not asked again.
 func (t *Table) Renew(now time.Duration, subject item.DeviceID, lasts time.Duration) {
 	for _, e := range t.entries {
 		switch ripe := now >= e.First+DoubtAfter; {
-		case e.Subject != subject || !e.leads(now):
+		case !e.leads(now) || e.Subject != subject && !e.follow(now, subject):
 		case e.OneWay:
 			t.renew(now, e, now, ripe, now+Lasts, false)
 		default:
@@ -143,13 +145,27 @@ func (t *Table) RenewOneWay(now time.Duration, subject item.DeviceID, below func
 	}
 }
 
+// isHeldBy reports whether a teller has said that it has news of the claim, which may not have got here.
+func (e *entry) isHeldBy(teller item.DeviceID) bool {
+	return slices.ContainsFunc(e.words, func(w word) bool { return w.teller == teller })
+}
+
+// follow reports whether that news has had the time to come. The teller then stands for the subject, so its word is kept.
+func (e *entry) follow(now time.Duration, teller item.DeviceID) bool {
+	at := slices.IndexFunc(e.words, func(w word) bool { return w.teller == teller && now >= w.at+inFlightFor })
+	if at >= 0 {
+		e.words[at].followed = true
+	}
+	return at >= 0
+}
+
 // Hold renews the claims whose news a teller has got, though it is no subject for a claim of its own. It reports whether there are any.
 func (t *Table) Hold(now time.Duration, teller item.DeviceID) (any bool) {
 	for _, e := range t.entries {
 		if !e.leads(now) {
 			continue
 		}
-		if any = any || e.teller == teller && now > e.First+MakeAfter+span; slices.ContainsFunc(e.words, func(w word) bool { return w.teller == teller }) {
+		if any = any || e.teller == teller && now > e.First+MakeAfter+span; e.isHeldBy(teller) {
 			t.renew(now, e, now, now >= e.First+DoubtAfter, now+Lasts, false)
 		}
 	}

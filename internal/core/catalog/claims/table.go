@@ -38,11 +38,13 @@ type entry struct {
 	until   time.Duration // it lapses then,
 	ends    bool          // or ends, if this device has renewed it
 	whole   bool          // this device has made it, of all that its subject then had
-	pressed bool          // this device has made it,
-	of      Owners        // of these owners
-	teller  item.DeviceID // the last to tell it as open
-	words   []word
-	heir    *entry // a later one that casts all its doubt
+	pressed bool          // this device has made it
+	// Until anybody has renewed it, its maker ends it at this time, or 0. Otherwise a subject that has left and comes back would ripen it.
+	untilPressed time.Duration
+
+	teller item.DeviceID // the last to tell it as open
+	words  []word
+	heir   *entry // a later one that casts all its doubt
 
 	changedAt, airedAt time.Duration
 	toldOf             time.Duration // the last renewal that counted as a change
@@ -52,9 +54,10 @@ type entry struct {
 
 // word is a teller's that it lacks less. That holds here for the owners in which the teller then had nothing more.
 type word struct {
-	teller  item.DeviceID
-	at      time.Duration
-	lacking Owners
+	teller   item.DeviceID
+	at       time.Duration
+	lacking  Owners
+	followed bool
 }
 
 func (e *entry) stands(now time.Duration) bool { return now < e.until && e.IsOpen() }
@@ -132,7 +135,7 @@ func (t *Table) Hear(now time.Duration, from Teller, told Claim) {
 	case told.Ended && told.Renewed+sameRenewal > e.Renewed && (told.Lacking.Covers(e.Lacking) || told.Lacking.IsEmpty()):
 		t.end(now, e)
 	case !told.Lacking.Covers(e.Lacking):
-		e.note(word{from.ID, from.At, told.Lacking})
+		e.note(word{teller: from.ID, at: from.At, lacking: told.Lacking})
 		t.narrow(now, e)
 	}
 	t.settle(now, e, from, &told)
@@ -143,9 +146,14 @@ func (e *entry) note(w word) {
 	known := slices.ContainsFunc(e.words, func(old word) bool {
 		return old.teller == w.teller && w.lacking.Covers(old.lacking)
 	})
-	if !known {
-		e.words = append(e.words[max(len(e.words)+1-maxWords, 0):], w)
+	if known {
+		return
 	}
+	if len(e.words) == maxWords {
+		at := max(slices.IndexFunc(e.words, func(old word) bool { return !old.followed }), 0)
+		e.words = slices.Delete(e.words, at, at+1)
+	}
+	e.words = append(e.words, w)
 }
 
 // renew takes a sign that the subject is still there.
@@ -155,6 +163,7 @@ func (t *Table) renew(now time.Duration, e *entry, at time.Duration, ripe bool, 
 		return
 	}
 	revived := e.Ended || now >= e.until
+	e.untilPressed = 0
 	e.Renewed, e.Ripe, e.Ended, e.until, e.ends = max(e.Renewed, at), e.Ripe || ripe, false, until, ends
 	if e.leads(now) && (e.Ripe || revived || e.Renewed >= e.toldOf+2*sameRenewal) {
 		t.changed(now, e, e.Ripe)
@@ -190,7 +199,7 @@ func (t *Table) end(now time.Duration, e *entry) {
 func (t *Table) Review(now time.Duration) {
 	t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool { return now > max(e.until, e.Renewed+maxRenewalAge+RenewEvery) })
 	for _, e := range slices.Backward(t.entries) { // heirs come later
-		if t.narrow(now, e); now >= e.until && e.ends && e.IsOpen() {
+		if t.narrow(now, e); e.IsOpen() && (now >= e.until && e.ends || e.leads(now) && e.untilPressed != 0 && now >= e.untilPressed) {
 			t.end(now, e)
 		}
 	}
@@ -221,7 +230,7 @@ func (t *Table) End(now time.Duration, subject item.DeviceID) {
 func (t *Table) Resume(now time.Duration) {
 	for _, e := range t.entries {
 		if now < e.Renewed+maxAge {
-			e.until, e.ends = now+Lasts, false
+			e.until, e.ends, e.untilPressed = now+Lasts, false, 0
 		}
 	}
 }
@@ -236,9 +245,9 @@ func (t *Table) Open(now time.Duration) (open []Claim) {
 	return open
 }
 
-// Names reports whether any claim on a subject stands.
+// Names reports whether any claim stands that is on a subject, or whose news that has got.
 func (t *Table) Names(now time.Duration, subject item.DeviceID) bool {
-	return slices.ContainsFunc(t.entries, func(e *entry) bool { return e.Subject == subject && e.stands(now) })
+	return slices.ContainsFunc(t.entries, func(e *entry) bool { return e.stands(now) && (e.Subject == subject || e.isHeldBy(subject)) })
 }
 
 // Bound is Beyond as far as this device's own claims on a subject have been answered.

@@ -268,3 +268,34 @@ func TestTwoBriefMeetingsWithARadioThatHearsNoCallRipenNoClaim(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2090.
+func TestAClaimOnASubjectThatHasLeftDoesNotRipenWhenThatComesBack(t *testing.T) {
+	r := newRow(3)
+	first, last := r.devices[0], r.devices[2]
+	first.gaps = nil
+	for r.run(MakeAfter); r.now < start+MakeAfter+span; r.run(time.Second) {
+		first.Press(r.now, Gap{Peer: holder, From: start, HeardAt: start}) // it is silent, so nothing is renewed
+	}
+	if len(last.Open(r.now)) == 0 {
+		t.Fatal("no claim has spread")
+	}
+	r.run(start + DoubtAfter - r.now)
+	last.gaps, last.beyond[holder] = []Gap{{Peer: holder, From: r.now}}, Of(ada)
+	r.expect(t, DoubtAfter, none, none, none)
+	r.run(2 * time.Second)
+	r.expect(t, time.Minute, Of(ada), Of(ada), Of(ada))
+}
+
+// Bug 2091.
+func TestThoseWhoHaveAnsweredAClaimAreNotAskedAgainWhereItsNewsIsStuckNext(t *testing.T) {
+	r := newRow(4)
+	r.run(time.Minute)
+	first, stuck, next := r.devices[0], r.devices[2], r.devices[3]
+	first.beyond[holder], first.gaps = none, nil
+	next.beyond[stuck.id], next.gaps = All(), []Gap{{Peer: stuck.id, From: r.now}}
+	stuck.beyond[stuck.id] = All() // nobody can tell whether it includes that state
+	r.devices[1].beyond[stuck.id] = All()
+	r.run(time.Second)
+	r.expect(t, DoubtAfter-2*time.Second, none, none, none, Of(ada))
+}

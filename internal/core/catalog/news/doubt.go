@@ -175,7 +175,7 @@ func (n *News) weighGap(now time.Duration, g *gap, v *verdict) bool {
 		}
 	}
 	l, begun, heard := n.Links.Link(g.peer), n.begun(g), n.heard(now, g)
-	v.wantsTally = v.wantsTally || heard && (now > begun+claims.MakeAfter || g.smothered)
+	v.wantsTally = v.wantsTally || heard && (now > begun+claims.MakeAfter || g.smothered || n.claims.Names(now, g.peer))
 	if now > begun+doubtAfter || heard && (g.richer || n.drowned(l)) {
 		v.add(now, g.from, beyond)
 		v.behindFor = max(v.behindFor, now-begun)
