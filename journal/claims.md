@@ -25,7 +25,7 @@ Each clock also belonged to one device, so a radio that passed from hearer to he
 | It is told after | 5 s | 20 s. Below that, a gap's clock and its witnesses work as before |
 | A hearer first lacks | what the teller lacks or has beyond it | what the teller lacks. The model's rule would put each merging crew in doubt of all owners, whenever any claim stood anywhere |
 | It shrinks | by the subject's and the tellers' catalogs | the same. A word waits until its teller's state is included |
-| A teller has got the news | the hearer's own claims cover that | the teller becomes the subject of a claim as old |
+| A teller has got the news | the hearer's own claims cover that | the teller became the subject of a claim as old. Now a gap to it renews the same claim |
 | It casts doubt | at 40 s, if one was seen within 30 s | once it is *renewed* at 40 s, so a neighbour that leaves with its news stops nobody |
 | It ends | by lapsing | by lapsing after 24 s, or when calls show that the subject has left |
 | Late news | makes a claim at each hop | makes one only where a witness has been lacking for 3 s |
@@ -71,7 +71,7 @@ The claim named two owners and not one, and on some devices their two lots. Six 
 ## What is left
 
 **Claims on late news made about 70% of the wide doubt in that `region`.** They are ripe at once, and of all owners until a tally comes. Their subject is mostly a straggler in mid-backlog, whose state nobody can include.
-[claims-hold.patch](claims-hold.patch) keeps the first claim standing while its news moves on, in place of a new one that the other side must answer again. With the last row above it passed the lossy rows and about 50 slow stories, but its gain was not measured, so it is not in.
+The first claim now stays standing while its news moves on, in place of a new one that the other side must answer again ([bug 2091](bugs/2091-claims-on-tellers-breed.md)).
 A state could also name the owners of its late news.
 
 A gap over a poor link whose tallies and heads do not cross still casts doubt on all owners, and so does a link that has yet to compare catalogs.

@@ -1,6 +1,6 @@
 # 1463. A link that is slower than the news stops reads of all owners
 
-**Open** again: [claims](../claims.md) fixed most of it, but brief refusals remain. **Found** by a model reading the manual (R3.6), and shown in the simulator.
+**Fixed**, by [claims](../claims.md) and a second fix. **Found** by a model reading the manual (R3.6), and shown in the simulator.
 
 **Showed** when one device saved six long names a second beside a link of 9,600 bit/s. The other site then refused a current note of another owner as `catching-up`.
 
@@ -18,7 +18,10 @@ A notice that arrives 40 s late also casts doubt, on all owners unless an alarm 
 
 **No fix** while the link has yet to compare catalogs, as at an empty base or a joining site. Neither end then knows whose news is lacking: it has heard the same whether or not the note has an edit.
 
-**Still shows** over a direct link on seed 3, and on no other of seeds 1 to 6. Read every 2 s, the note was served from 40 to 76 s, and then refused at 78, 88 and 100 s: 3 reads of the last 12.
-The link had compared catalogs, and was 53 s behind at the end. The cause is not traced. It may be the claims on late news, which are of all owners until a tally comes.
+**It still showed** over a direct link on seed 3, as spells of up to 4 s in every 9, once the link was 40 s behind.
 
-**Test.** `TestALinkThatOneWriterOverrunsSparesTheItemsOfOthersUntilTheyAreEdited` marks that refusal. It reads only once, so a seed that passes may have such spells too.
+**Second cause.** A claim on late news reaches as far as the subject's last state. For a far end that was taken to be the present moment, but only its last standing names the owners that it owes. So each such claim was ripe and of all owners until the next standing came.
+
+**Second fix.** It reaches as far as that standing, unless the far end has sent none for 8 s. The news that it is about was named in a standing, so it is still covered.
+
+**Test.** `TestALinkThatOneWriterOverrunsSparesTheItemsOfOthersUntilTheyAreEdited` has lost its mark, and now reads in each of its 100 seconds, where it read once.
