@@ -8,6 +8,6 @@
 
 **Cost.** A claim that is made long after its maker last heard the subject has only 8 s, not 24, to reach the present hearer. The stories of bug 1322 pass on 20 seeds of 20.
 
-**Wrong guess.** [claims-hold.patch](../claims-hold.patch) changed nothing in that run.
+**Wrong guess.** Letting a claim follow its news, [as it now does](2091-claims-on-tellers-breed.md), changed nothing in that run.
 
 **Test.** `TestTwoBriefMeetingsWithARadioThatHearsNoCallRipenNoClaim`, which fails without the fix.
