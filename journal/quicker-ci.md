@@ -30,6 +30,7 @@ The long stories had grown to 911 s, and the store's long tests to 640 s. No tes
 | --- | --- |
 | Finished stories are freed ([bug 2021](bugs/2021-stories-are-never-freed.md)) | 1.3 GB a process, one story at a time, where CI saw 14. The other seeds run beside the long suites again, and 8 stories at once in place of 4 |
 | The tests in virtual time collect garbage less often | The store's crash tests have a heap of a few MB. Two of them took 6.7 s on three busy cores, 2.6 s with `GOGC=400` and 1.6 s with 3000. CI uses 1000. Twenty seeds of the search gain nothing on two cores |
-| The four largest stories may use every core, in place of 2 or 4, and one plays its two districts side by side | Not measured. The longest needs about 500 core-seconds, and was the last to end on its two |
+| Four large stories may use every core, in place of 2 or 4, and one plays its two districts side by side | Not measured. By its size the longest needs about 500 core-seconds, or over four minutes on its two |
 
 **Left alone.** The slow stories take 1,120 core-seconds a seed: the holders' review 19%, inspecting disks 9, signatures 6, and resetting zstd for deltas 4. Halving any of those would spare CI under 20 s. The 19 stories that wait for each other take 14 s in all.
+The dearest long story is `TestThreeIslandsRejoinOverOneThinBridge`, with 602 devices for over 12 minutes. On three cores, beside eight others that passed, it had not ended after 13 minutes and 17 GB. Stories get no huge pages, which might spare it a fifth.
