@@ -27,6 +27,12 @@ func (h *Holder) hearOfBases(m *Heard) {
 // AtBases reports whether a body is at rest.
 func (s *Shelf) AtBases(b store.Body) bool { return b.Partner == theBases && s.current(b) }
 
+// resting returns the pin of an item that is at rest, or was until it was outranked. A base has millions, and so keeps no records of them.
+func (s *Shelf) resting(i store.Index) (pin store.Body, rests bool) {
+	pin, _ = s.Store.Held(i)
+	return pin, pin.Role == store.Pinned && pin.Partner == theBases
+}
+
 // Rest pins an item's current version for the bases. It returns its commit, or nil if it is not here whole, or the disk is busy.
 func (h *Holder) Rest(i store.Index) *item.Commit {
 	s := h.Shelf
@@ -48,7 +54,9 @@ func (h *Holder) Rest(i store.Index) *item.Commit {
 		s.fellows.set(b, nil)
 		s.setPartner(rested)
 	}
-	s.record(store.Body{Index: i, Version: sealed.Version}).commit = nil // a base has millions
+	if len(s.Records[i]) == 1 && s.Records[i][0].version == sealed.Version && !h.Owns(i) {
+		delete(s.Records, i)
+	}
 	return &sealed.Commit
 }
 

@@ -104,7 +104,7 @@ func (s *Shelf) Bodies() []store.Body {
 	}
 	s.fresh, s.kept, s.replaced = true, make([]store.Body, 0, len(s.kept)+1), nil
 	for b := range s.Store.Bodies() {
-		if b.Role == store.Copy {
+		if b.Role == store.Copy || s.AtBases(b) && !s.Owns(b.Index) {
 			continue
 		}
 		b = s.weighed(b)
@@ -140,10 +140,16 @@ func (s *Shelf) Of(i store.Index) (saved []store.Body) {
 	if len(s.Records[i]) == 0 {
 		delete(s.Records, i)
 	}
+	if pin, rests := s.resting(i); rests && !slices.Contains(saved, pin) {
+		saved = append(saved, pin)
+	}
 	return saved
 }
 
-func (s *Shelf) keepsAny(i store.Index) bool { return len(s.Records[i]) > 0 }
+func (s *Shelf) keepsAny(i store.Index) bool {
+	_, rests := s.resting(i)
+	return rests || len(s.Records[i]) > 0
+}
 
 func (s *Shelf) isDisplaced(b store.Body) bool { return b.Role == store.Displaced }
 

@@ -1,0 +1,173 @@
+package stories
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/model/identity"
+	"example.com/cairn/internal/model/item"
+)
+
+var weeksNames = flag.Int("names", 1_000_000, "how many names the rest of the incident makes in BenchmarkTwoWeeksWithOrders")
+
+// BenchmarkTwoWeeksWithOrders plays 28 shifts of a few minutes each. Two pairs of handhelds take turns beside a van. The rest of the
+// incident's writes, of which 13 in 100 are deletions, are imported at a base. Each day ends with an order for all before that day.
+func BenchmarkTwoWeeksWithOrders(b *testing.B) {
+	const days, notesAShift, farOwners = 14, 40, 5000
+	pairs := [2][]int{{0, 1}, {2, 3}}
+	for b.Loop() {
+		sc := crewAndBases(simtest.Together, notes(2*days*notesAShift, 500)...)
+		sc.Seconds, sc.CopyBudgetBytes = 100_000, 2_000_000
+		for n := range sc.Items {
+			sc.Items[n].Exists, sc.Items[n].Owner = false, pairs[n/notesAShift%2][n%2]
+		}
+		sc.Links[0].BitsPerS, sc.Links[1].BitsPerS, sc.Links[1].RoundTrip = 20_000_000, 200_000_000, 20*time.Millisecond
+		s := story{simtest.Begin(b, sc)}
+		rest := s.newRest(farOwners)
+		s.Play(pairs[1][0], scenario.Kill)
+		s.Play(pairs[1][1], scenario.Kill)
+		var first [2]footprint
+		for day := range days {
+			dawn := s.Now()
+			for turn, pair := range pairs {
+				for _, device := range pair {
+					s.Play(device, scenario.Start)
+				}
+				s.Within(10*time.Minute, "the pair is level", func() bool { return !s.Status(pair[0]).Behind && !s.Status(pair[1]).Behind })
+				for n := range notesAShift {
+					rest.write(*weeksNames / (2 * days * notesAShift))
+					number := (2*day+turn)*notesAShift + n
+					s.Expect(s.Write(0, s.Items[number].Owner, number, 500), record.Saved)
+					s.RunFor(time.Second)
+				}
+				if s.RunFor(20 * time.Second); turn == 1 {
+					s.retireBefore(dawn, pair)
+				}
+				kept := s.Status(pair[0]).Retirement
+				for _, device := range pair {
+					s.Play(device, scenario.Kill)
+				}
+				f := s.footprintOf(pair[0])
+				if first[turn].heap == 0 || day == 1 && turn == 0 { // which is the first day on which it has a day behind it
+					first[turn] = f
+				}
+				fmt.Printf("day %2d, shift %d, at %v: %v; %+v; %d doubts so far\n", day+1, turn+1, s.Now(), f, kept, s.Counters()["doubts"])
+				if 2*f.heap > 3*first[turn].heap || 2*f.log > 3*first[turn].log {
+					b.Errorf("on day %d a handheld has %v, after %v", day+1, f, first[turn])
+				}
+			}
+		}
+		rest.expectAtBothBases()
+		s.End()
+	}
+}
+
+func (s story) retireBefore(dawn time.Duration, pair []int) {
+	planning, err := s.PlanRetirement(firstBase, core.Retiring{OlderThan: s.Now() - dawn, Final: true})
+	if err != nil {
+		s.T.Fatal(err)
+	}
+	s.Within(10*time.Minute, "the draft is ready", func() bool { return planning.Done })
+	d := planning.Draft
+	if fmt.Printf("order %d has %d bytes, retires %d and spares %d; %v\n", d.Serial, len(d.Text), d.Versions, d.Unconfirmed, planning.Err); d.Text == nil {
+		return
+	}
+	if err := s.GiveOrder(firstBase, s.Office.SignOrder(d.Text)); err != nil {
+		s.T.Fatal(err)
+	}
+	began := s.Now()
+	s.Within(time.Minute, "the order has come", func() bool { return s.Status(pair[0]).Retirement.Order == d.Serial })
+	fmt.Printf("it came in %v\n", s.Now()-began)
+	s.RunFor(40 * time.Second)
+}
+
+// footprint is what a start from a device's disk takes.
+type footprint struct {
+	heap, log int
+	start     time.Duration
+}
+
+func (f footprint) String() string {
+	return fmt.Sprintf("%.1f MB of heap, %.1f MB of log, a start of %v", float64(f.heap)/1e6, float64(f.log)/1e6, f.start.Round(time.Millisecond))
+}
+
+func (s story) footprintOf(device int) (f footprint) {
+	heap := func() int {
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		return int(memory.HeapAlloc)
+	}
+	f.start = time.Hour
+	for range 3 {
+		folder := s.Disk(device).Synced()
+		log, _ := folder.ReadFile("log")
+		f.log = len(log)
+		before, began := heap(), time.Now()
+		node, err := core.Start(core.Config{Identity: s.Identities[device], Disk: folder, Unwatched: true, BudgetBytes: s.CopyBudgetBytes}, s.Clock(device))
+		if err != nil {
+			s.T.Fatal(err)
+		}
+		f.start = min(f.start, time.Since(began))
+		f.heap = heap() - before
+		runtime.KeepAlive(node)
+	}
+	return f
+}
+
+// restOfIncident stands for the devices that are not played.
+type restOfIncident struct {
+	story
+	owners  []*identity.Identity
+	written int
+}
+
+func (s story) newRest(owners int) *restOfIncident {
+	r, random := &restOfIncident{story: s}, rand.NewChaCha8([32]byte{})
+	for n := range owners {
+		id, err := s.Office.Enroll(fmt.Sprint("far-", n), random)
+		if err != nil {
+			s.T.Fatal(err)
+		}
+		r.owners = append(r.owners, id)
+	}
+	return r
+}
+
+func (r *restOfIncident) nth(n int) (owner *identity.Identity, name string, deleted bool) {
+	return r.owners[n%len(r.owners)], fmt.Sprintf("block-%03d/note-%07d", n%199, n), item.Scramble(uint64(n))%100 < 13
+}
+
+func (r *restOfIncident) write(count int) {
+	clock := r.Clock(firstBase)
+	for range count {
+		owner, name, deleted := r.nth(r.written)
+		r.written++
+		c, body := item.Commit{Name: name, Version: item.Version(clock.Wall.Unix())<<item.VersionRandomBits + item.Version(r.written%1000), Deleted: deleted, Mark: 1}, []byte(name)
+		if deleted {
+			body = nil
+		}
+		if _, err := r.Node(firstBase).Import(clock, owner.Seal(c, body).Bytes, 0); err != nil {
+			r.T.Fatal(err)
+		}
+	}
+}
+
+func (r *restOfIncident) expectAtBothBases() {
+	for n := range r.written {
+		owner, name, deleted := r.nth(n)
+		for _, base := range []int{firstBase, secondBase} {
+			if sealed, _, ok := r.Node(base).Export(r.Clock(base), owner.Device, name); !ok || sealed.Deleted != deleted {
+				r.T.Fatalf("base %d lacks %s/%s", base, owner.Device, name)
+			}
+		}
+	}
+}
