@@ -121,7 +121,7 @@ func (n *Node) serveWaiting(s *item.Sealed) {
 // mayAnswer reports whether the catalog can be trusted for this read.
 func (n *Node) mayAnswer(w *waiter, i store.Index, known bool) bool {
 	trusted := w.HasFloor && n.news.Unvouched(n.now) || n.news.LevelIn(n.now, w.key) && !n.awaitsEchoes(w, i, known)
-	return trusted && !n.lacksOrder() && !n.keeper.AwaitsNotices(n.now) && (w.OlderOK || !known || !n.lacksNews(i))
+	return trusted && !n.startedWithoutOrder() && !n.keeper.AwaitsNotices(n.now) && (w.OlderOK || !known || !n.lacksNews(i))
 }
 
 // try answers a read, refuses it, or sets when to try again.

@@ -26,12 +26,13 @@ type (
 var ErrReplayed, ErrBasesNotReady = retire.ErrReplayed, bases.ErrNotReady
 
 // orderDueWithin is how long a device may lack a neighbour's order before it doubts all owners, and has others do so.
-const orderDueWithin = 20 * time.Second
+const orderDueWithin = 35 * time.Second
 
 // retirements is the node's part in the office's orders, and in what the bases take over.
 type retirements struct {
 	*retire.Book
-	bases *bases.Bases
+	bases     *bases.Bases
+	joiningAt time.Duration // when the device last was not level
 }
 
 // startRetirements comes before all that looks at the catalog.
@@ -47,6 +48,9 @@ func (n *Node) assembleBases() {
 
 func (n *Node) stepRetirements() time.Duration {
 	r := &n.retirements
+	if !n.news.Level() {
+		r.joiningAt = n.now
+	}
 	if r.BehindFor(n.now) > orderDueWithin {
 		n.news.HearTooNew(n.now, true)
 	}
@@ -85,13 +89,19 @@ func (n *Node) retirement() Retirement {
 func (n *Node) retirementRisks() []string {
 	risks := n.retirements.bases.Risks()
 	if n.lacksOrder() {
-		risks = append(risks, "A neighbour has a later order of the office. Until that has arrived, this device answers no read and saves nothing.")
+		risks = append(risks, "A neighbour has a later order of the office. Until that has arrived, this device may refuse reads.")
 	}
 	return risks
 }
 
 // lacksOrder reports whether a device in reach has a later order, which may retire the successors of what is held here.
 func (n *Node) lacksOrder() bool { return n.retirements.BehindFor(n.now) > 0 }
+
+// startedWithoutOrder reports whether it has lacked that since a start or a pause. Its catalog may then seem to include the neighbours'.
+func (n *Node) startedWithoutOrder() bool {
+	behind := n.retirements.BehindFor(n.now)
+	return behind > 0 && (!n.news.Level() || n.now-behind <= n.retirements.joiningAt+pausedAfter)
+}
 
 // isHidden reports whether an entry is retired, and this is no base that lists all such. It may then be outdated, so nobody is shown it.
 func (n *Node) isHidden(i store.Index) bool {

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -131,6 +132,31 @@ func (o *office) wasSpoilt(device int) bool {
 	})
 }
 
+// checkOnBothBases makes sure that what one base has pinned of a retired version the other has too, after any lost disk.
+func (o *office) checkOnBothBases() {
+	for at, base := range o.plan.bases {
+		mate := o.plan.bases[1-at]
+		card := o.cardOf(mate)
+		for _, key := range slices.Sorted(maps.Keys(o.pins[base])) {
+			if version := o.pins[base][key]; version == o.highest[key] && o.isOnNoHandheld(key, version) && !card.covers(key, version) {
+				n, _ := o.ItemOf(key)
+				o.flag(check.Survives, "on-one-base", mate, n, "has not pinned version %d, which the handhelds have left to the bases", version)
+			}
+		}
+	}
+}
+
+// isOnNoHandheld leaves out the owner, whose pin of such a version nobody counts on.
+func (o *office) isOnNoHandheld(key item.Key, version item.Version) bool {
+	n, _ := o.ItemOf(key)
+	for device, pins := range o.pins {
+		if pins[key] == version && device != o.Items[n].Owner && !slices.Contains(o.plan.bases, device) {
+			return false
+		}
+	}
+	return o.covers(key, version)
+}
+
 // checkRetired follows the calm. All devices must have one order, and no pin may still wait for the bases.
 // Each item is then read at both bases, before any handheld's read has it recalled. The checker judges those answers.
 func (o *office) checkRetired() {
@@ -143,6 +169,7 @@ func (o *office) checkRetired() {
 			o.flag(check.Converged, "order-not-obeyed", device, -1, "has order %d of %d, and %d retired pins", r.Order, latest, r.Unconfirmed)
 		}
 	}
+	o.checkOnBothBases()
 	for n := range o.audited {
 		for _, base := range o.plan.bases {
 			o.audit(base, n)

@@ -44,7 +44,7 @@ func (c cairn) Plan() {
 	if c.Now >= l.due || c.Catalog.Len() > l.entries+l.entries/measuredPart {
 		l.bytes, l.entries, l.due = 0, c.Catalog.Len(), c.Now+measureEvery
 		for i := range store.Index(l.entries) {
-			if e := c.Catalog.Entry(i); !e.Deleted && e.ChunkBytes() == 0 && !c.Catalog.IsChunk(i) {
+			if e := c.Catalog.Entry(i); !e.Deleted && e.ChunkBytes() == 0 && c.Catalog.IsNews(i) {
 				l.bytes += float64(c.Bytes(i))
 			}
 		}

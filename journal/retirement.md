@@ -1,0 +1,66 @@
+# Retiring names, and bases that take over
+
+**M** marks what was measured, in virtual time unless it says otherwise. **E** marks arithmetic.
+
+## The problem
+
+An incident only grew. At the target's rates the catalog was full at hour 21, two crews that had filled it apart spent 24% of the air on news for ever (M), and backups filled the budgets.
+
+Three things make an order hard. A handheld cannot be sent a million names. A version that the bases never saw must survive, even if its number is below the order's. And digests must be equal on devices that have dropped different things.
+
+## What an order can say
+
+| Option | Trouble |
+| --- | --- |
+| A list, or a Bloom filter | 280 KB a day at 4 bytes a name (E), to be kept for old disks. A false positive loses data |
+| "All up to number n", as the scale study proposed | Numbers have no gaps to check. It cannot tell an unseen version from a retired one |
+| The same with a sum for each owner | Exact where the sum matches. An old disk has a subset, and outdated versions, and matches nothing |
+| Keep the retired versions in the digest, by a constant in the order | Earlier releases would stay level. But an edit of a retired name takes out a version that the handheld no longer knows |
+| **A limit for each owner decides what is *news*. Only the bases' answers decide what is *dropped*** | Chosen |
+
+So there are two questions, and each has one rule.
+
+**What is compared** is a pure function of the order and the version. A covered entry leaves the digest on every device, bases too, whether or not it is still listed there. Orders only add, and an exception spares an item from a version on. So a lower version of a covered item is always covered, and no old disk can bring one back.
+
+**What is dropped** needs proof for that very version. A pin goes only on a signed answer to a fresh token, which one base gives after both have synced their pins. A name goes on such an answer, or when its owner's covered entries add up to the order's sum. A first plan dropped names unasked. But a device that had served an unseen version could then be sent a lower one by a base.
+The sum releases no pin, since a base may have lost its disk since the order was made.
+
+The same question serves a handheld that is short of room. It is asked only then, since four holders in the field serve reads when the link is down, and two bases do not.
+
+## The rest follows from that
+
+| Question | Answer | Why not otherwise |
+| --- | --- | --- |
+| A read of a retired item | The base *recalls* it: its notice says that it is spared under this order. It is then an item like any other | Fetching outside the catalog would have needed a second path through wants, relays and doubt |
+| A version that the bases never saw | They answer "unseen", and its holder recalls it. So does a base when a pin is no ancestor of what it has | |
+| A base with an old or empty disk | It recalls nothing until it is *whole*: it has noted the order's plan, or its mate has found all names there | It would recall a version whose successor the handhelds have dropped |
+| Who repairs a base | Its mate asks it about all that is at rest, after every restart of either, and it fetches and pins what it lacks | As partners in `holding`, they would read a million bodies every 5 minutes, and push them to the vans after 30 minutes apart |
+| Who is a base | One enrolled as `NAME@all`, which its certificate proves | A budget proves nothing, and a finder could have all backups released |
+| The owner | It keeps its own retired items, hidden. New writes are numbered above its limit | Every new name looks like a retired one, and must be saved with no base in reach. Without the commits, each edit would displace its parent, and a late repeat could pass a deletion |
+| Victims and hazards | Never covered, by their names | Any crew can open one again, unknown to the bases. An open one must not be hidden until a link works |
+| Memory | A dropped entry leaves the log at once, and memory at the next start | About 30 tables go by an entry's index. Restarting the core in place would have put every site through a mass start each day |
+| An earlier release | The order's word must be understood, so that release doubts all owners | It would serve a copy whose successor it can never learn of |
+
+## What the search found
+
+`cairn lab search --retire` adds two bases and up to four orders to each plan, with lost disks, old disks and splits around them. One base keeps its disk. Its own rules hold each dropped pin against the synced cards, and read each item at both bases.
+
+| Seed | What broke | Now |
+| --- | --- | --- |
+| 4122 `--order` | A recall crossed a link ahead of its order. The van knew that version, then hid it, and a link tells nothing twice | [Bug 2130](bugs/2130-recall-ahead-of-its-order.md) |
+| 6031 `--sites` | A recall used up the base's promise of a successor, so a site served an outdated copy | [Bug 2131](bugs/2131-recall-uses-up-a-promise.md) |
+| 1088 | An owner with an old disk kept an outdated item at rest | It asks again in each run |
+| 1177 | A displaced version turned up after its item was retired, and no reader was told | Its holder has the item recalled. Notices of displaced versions are taken without their names, or a newcomer would never agree on them |
+| 1206, 1396 | A guessed age of a retired version was never corrected | It moves with the others of its guess, and mates show each other a few |
+
+**The checker** has a new state, `put-away`. Only such a span is treated otherwise: it may be answered as `archived`, it is not "ready to serve" below an earlier one, its deletion erases nothing by itself, and a device that has dropped it no longer has its measured age. The search does not ask a starting device for covered versions, and lets a handover count on the bases.
+
+MEASURED
+
+## What is left
+
+- A van that never restarts keeps the memory of every name, and stops at 4,000,000. So does a base, which keeps them all.
+- An owner that has lost its disk does not get its retired items back. A repeat, a deletion or a conditional write first has the item recalled. Any other write displaces it, as on a disk that is out of reach of its past.
+- The mark of a recall is unsigned, like all news. A finder can bring an old version back with it, until a base corrects that.
+- Two orders with one number, from two copies of the office's folder, are ranked by their plans. What only the loser covered comes back, and an old copy may be served before its news.
+- A device that has missed an order, or lacks some of what it covers, asks about each name: 48 to a question, in a twentieth of the air.
