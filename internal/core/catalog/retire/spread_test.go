@@ -84,8 +84,8 @@ func TestALargeOrderCrossesLossyAirBesideALiar(t *testing.T) {
 func FuzzHear(f *testing.F) {
 	signed := orderFor(3)
 	id := retirement.ID{Serial: 2}
-	f.Add([]byte(head(opHave, id, 5000)), append(head(opPart, id, len(signed)), append([]byte{0}, signed...)...))
-	f.Add(append(head(opWant, retirement.ID{Serial: 1, Plan: 1}, len(signed)), 1, 2, 3, 4, 1, 255), []byte{opPart})
+	f.Add([]byte(head(opHave, id, 5000)), []byte(append(head(opPart, id, len(signed)), append([]byte{0}, signed...)...)))
+	f.Add([]byte(append(head(opWant, retirement.ID{Serial: 1, Plan: 1}, len(signed)), 1, 2, 3, 4, 1, 255)), []byte{opPart})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		d := newDevice("ada", 1)
 		if err := d.Take(0, signed); err != nil {
