@@ -41,12 +41,17 @@ func BenchmarkTwoWeeksWithOrders(b *testing.B) {
 				for _, device := range pair {
 					s.Play(device, scenario.Start)
 				}
-				s.Within(10*time.Minute, "the pair is level", func() bool { return !s.Status(pair[0]).Behind && !s.Status(pair[1]).Behind })
+				began := s.Now()
+				s.Within(10*time.Minute, "the pair is level", func() bool {
+					items := s.Status(crewVan).Items
+					return s.Status(pair[0]).Items == items && s.Status(pair[1]).Items == items
+				})
+				fmt.Printf("level in %v; %d doubts so far\n", s.Now()-began, s.Counters()["doubts"])
 				for n := range notesAShift {
 					rest.write(*weeksNames / (2 * days * notesAShift))
 					number := (2*day+turn)*notesAShift + n
 					s.Expect(s.Write(0, s.Items[number].Owner, number, 500), record.Saved)
-					s.RunFor(time.Second)
+					s.RunFor(2 * time.Second)
 				}
 				if s.RunFor(20 * time.Second); turn == 1 {
 					s.retireBefore(dawn, pair)
@@ -71,10 +76,11 @@ func BenchmarkTwoWeeksWithOrders(b *testing.B) {
 }
 
 func (s story) retireBefore(dawn time.Duration, pair []int) {
-	planning, err := s.PlanRetirement(firstBase, core.Retiring{OlderThan: s.Now() - dawn, Final: true})
-	if err != nil {
-		s.T.Fatal(err)
-	}
+	var planning *core.RetirePlanning
+	s.Within(2*time.Minute, "the bases are ready", func() bool {
+		planning, _ = s.PlanRetirement(firstBase, core.Retiring{OlderThan: s.Now() - dawn, Final: true})
+		return planning != nil
+	})
 	s.Within(10*time.Minute, "the draft is ready", func() bool { return planning.Done })
 	d := planning.Draft
 	if fmt.Printf("order %d has %d bytes, retires %d and spares %d; %v\n", d.Serial, len(d.Text), d.Versions, d.Unconfirmed, planning.Err); d.Text == nil {

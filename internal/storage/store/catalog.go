@@ -351,7 +351,8 @@ func (c *catalog) raise(i Index, version item.Version, hallmark item.Hallmark, s
 	}
 	if e.isForgotten() {
 		c.recall(i)
-	} else if !c.IsChunk(i) && !e.is(retired) {
+	}
+	if !c.IsChunk(i) && !e.is(retired) {
 		c.sums[e.OwnerID] ^= PageChange(e.Key, e.Version, version)
 	}
 	e.Version, e.Size, e.SavedAt, e.Deleted = version, int32(size), savedAt, false

@@ -21,6 +21,7 @@ const (
 	recordHallmarked // an entry, and its version's hallmark
 	recordPacked     // the same, and the size of its packed body
 	recordEdit       // what an edit or a better age changes in an entry
+	recordForgotten  // see retired.go
 )
 
 func (f *frameWriter) header(h header) { f.record(recordHeader).Bytes(h.encode()) }
@@ -34,6 +35,7 @@ func (f *frameWriter) checkpoint(c checkpoint) {
 func (f *frameWriter) entry(c *catalog, i Index) {
 	e, kind := c.Entry(i), byte(recordHallmarked)
 	if e.isForgotten() {
+		f.record(recordForgotten).Fixed(uint64(e.Key), 8)
 		return
 	} else if e.Packed > 0 {
 		kind = recordPacked
@@ -169,6 +171,8 @@ func (s *Store) replayRecord(r *wire.Reader, found *replay) {
 		}
 	case recordEdit:
 		s.replayEdit(r)
+	case recordForgotten:
+		s.replayForgotten(r)
 	case recordAge:
 		s.replayAge(r)
 	case recordBody:

@@ -4,10 +4,11 @@ import (
 	"errors"
 
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
 )
 
 // A retired entry is no part of the catalog that devices compare. A base keeps those for good. Any other device keeps
-// one until the bases have confirmed it, and then forgets it. The log has no word of this, since it follows from the rule.
+// one until the bases have confirmed it, and then forgets it. The log has no word of which are retired, since that follows from the rule.
 
 // Rule reports whether a version is retired.
 type Rule func(owner item.DeviceID, name string, key item.Key, version item.Version) bool
@@ -41,7 +42,12 @@ func (c *catalog) Rejudge(i Index) (changed bool) {
 	if c.rule == nil || e.Version == 0 || c.rule(e.OwnerID, c.Name(i), e.Key, e.Version) == e.is(retired) {
 		return false
 	}
-	e = c.edit(i)
+	c.toggleRetired(i)
+	return true
+}
+
+func (c *catalog) toggleRetired(i Index) {
+	e := c.edit(i)
 	e.set(retired, !e.is(retired))
 	by := -1
 	if e.is(retired) {
@@ -54,7 +60,6 @@ func (c *catalog) Rejudge(i Index) (changed bool) {
 		c.deleted -= by
 	}
 	c.sums[e.OwnerID] ^= PageChange(e.Key, 0, e.Version)
-	return true
 }
 
 func (c *catalog) covers(r *row) bool {
@@ -67,6 +72,11 @@ func (s *Store) Forget(i Index) {
 		return
 	}
 	s.forgetMissing(i, 0, item.MaxVersion)
+	s.forget(i)
+	s.markUnlogged(i)
+}
+
+func (s *Store) forget(i Index) {
 	e := s.edit(i)
 	if e.isProved() {
 		s.proofs.drop(i)
@@ -77,9 +87,19 @@ func (s *Store) Forget(i Index) {
 	s.forgotten, s.forgottenNameBytes, s.stillLogged = s.forgotten+1, s.forgottenNameBytes+int(e.nameBytes), s.stillLogged+1
 }
 
-// recall is for a forgotten entry that gets a version again.
+// replayForgotten keeps a start from asking the bases again about what the log has yet to be rid of.
+func (s *Store) replayForgotten(r *wire.Reader) {
+	if i, known := s.Find(item.Key(r.Fixed(8))); known && r.OK() && s.IsNews(i) {
+		s.toggleRetired(i)
+		s.forget(i)
+	}
+}
+
+// recall is for a forgotten entry that gets a version again. It is news unless the rule then says otherwise.
 func (c *catalog) recall(i Index) {
-	c.forgotten, c.forgottenNameBytes = c.forgotten-1, c.forgottenNameBytes-int(c.Entry(i).nameBytes)
+	e := c.edit(i)
+	e.set(retired, false)
+	c.retired, c.forgotten, c.forgottenNameBytes = c.retired-1, c.forgotten-1, c.forgottenNameBytes-int(e.nameBytes)
 	c.markRewritten(i) // the log may have left it out
 }
 

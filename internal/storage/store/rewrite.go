@@ -56,7 +56,7 @@ func (s *Store) encodeUpTo(end Index) frameWriter {
 		f.checkpoint(s.clock)
 	}
 	for i := s.draft.next; i < end; i++ {
-		if !s.isSpentChunk(i) {
+		if !s.isSpentChunk(i) && !s.Entry(i).isForgotten() {
 			f.entry(&s.catalog, i)
 		}
 	}

@@ -56,6 +56,7 @@ type arrival struct {
 	lacking          big.Int
 	source           Source
 	offeredAt, askAt time.Duration
+	movedAt          time.Duration // when a part last came
 }
 
 func newSpreading() spreading { return spreading{sendAt: wire.Never, tellAt: wire.Never} }
@@ -123,7 +124,7 @@ func (b *Book) pause(now time.Duration, s Source) time.Duration {
 	return now + wire.Between(b.Rand, quietFor/2, quietFor*3/2)
 }
 
-// expect notes that a device has a later order, and reports whether that is the one being fetched. One that makes no headway gives
+// expect notes that a device has a later order, and reports whether that is the one being fetched. Only one that makes no headway gives
 // way to any other, so that false word of a high number cannot keep a true order out.
 func (b *Book) expect(now time.Duration, from Source, id retirement.ID, size int) bool {
 	if b.BehindFor(now) == 0 {
@@ -131,10 +132,10 @@ func (b *Book) expect(now time.Duration, from Source, id retirement.ID, size int
 	}
 	a := b.coming
 	if a == nil || a.id != id || len(a.bytes) != size {
-		if a != nil && !id.After(a.id) && now < a.offeredAt+farQuietFor && now < b.behindSince+farQuietFor {
+		if a != nil && now < a.movedAt+farQuietFor {
 			return false
 		}
-		a = &arrival{id: id, bytes: make([]byte, size), askAt: now}
+		a = &arrival{id: id, bytes: make([]byte, size), askAt: now, movedAt: wire.LongAgo}
 		if b.coming = a; !from.Far {
 			a.askAt += wire.Between(b.Rand, 0, quietFor/2)
 		}
@@ -155,14 +156,14 @@ func (b *Book) hearPart(now time.Duration, from Source, r *wire.Reader) (forged 
 	if bytes := r.Rest(); r.OK() && a.lacking.Bit(number) == 1 && len(bytes) == len(part(a.bytes, number)) {
 		copy(part(a.bytes, number), bytes)
 		a.lacking.SetBit(&a.lacking, number, 0)
-		a.askAt = b.pause(now, from)
+		a.askAt, a.movedAt = b.pause(now, from), now
 	}
 	if a.lacking.Sign() != 0 {
 		return false
 	}
 	if forged = b.Take(now, a.bytes) != nil; b.coming == a {
 		a.wantAll()
-		a.askAt = now + farQuietFor
+		a.askAt, a.movedAt = now+farQuietFor, wire.LongAgo
 	}
 	return forged
 }

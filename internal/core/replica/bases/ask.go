@@ -42,7 +42,7 @@ func (b *Bases) stepAsking() time.Duration {
 	if b.now < a.sendAt {
 		return a.sendAt
 	}
-	if a.token = 0; len(a.left) == 0 && b.now >= a.passAt && (b.inReach() || b.Store.Retired() > 0) && !b.Host.Behind() {
+	if a.token = 0; len(a.left) == 0 && b.now >= a.passAt && (b.inReach() || b.Store.Retired() > 0) {
 		b.beginPass()
 	}
 	if !b.inReach() {
@@ -68,6 +68,9 @@ func (b *Bases) stepAsking() time.Duration {
 func (b *Bases) beginPass() {
 	a := &b.asking
 	a.pause = min(max(2*a.pause, shortestPause), longestPause)
+	if b.Host.Behind() {
+		a.pause = shortestPause
+	}
 	a.passAt, a.left = b.now+a.pause, b.unconfirmed()
 	if !b.inReach() || b.way.flags&paired == 0 {
 		return
@@ -102,6 +105,7 @@ func (b *Bases) unconfirmed() (pins []store.Index) {
 			all, sums[e.OwnerID] = append(all, i), sums[e.OwnerID]^item.VersionHash(e.Key, e.Version)
 		}
 	}
+	behind := b.Host.Behind()
 	for _, i := range all {
 		owner := b.Store.Entry(i).OwnerID
 		if b.Holder.Shelf.HasDisplaced(i) { // of which the bases had not heard. Its readers must be told
@@ -113,7 +117,7 @@ func (b *Bases) unconfirmed() (pins []store.Index) {
 			pins = append(pins, i)
 		case sums[owner] == b.Book.Order().Sums[owner] && !b.Holder.IsBusy(i):
 			b.forget(i)
-		default:
+		case !behind: // or news may yet make the sum match
 			names = append(names, i)
 		}
 	}
