@@ -106,6 +106,7 @@ func (n *News) Retract(now time.Duration, covers store.Rule) (retired []store.In
 			delete(n.flood.waiting, i)
 			delete(n.lateness.arrivals, i)
 			delete(n.pages.atStart, i)
+			delete(n.pedigree.unsourced, i)
 			retired = append(retired, i)
 		}
 	}

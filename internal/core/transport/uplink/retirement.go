@@ -85,7 +85,9 @@ func (u *Uplinks) TellRetired(to item.DeviceID, i store.Index) {
 // WantRetired has a base fetch such a version.
 func (u *Uplinks) WantRetired(i store.Index, from item.DeviceID) {
 	u.asking.cameBy(i, from)
-	u.asking.base.learned(i, 0)
+	if b := &u.asking.base; len(b.lacking) < maxLacking { // whatever its policy would fetch unasked
+		b.lacking = append(b.lacking, i)
+	}
 	u.Stir()
 }
 
