@@ -37,7 +37,7 @@ The same question serves a handheld that is short of room. It is asked only then
 | Who repairs a base | Its mate asks it about all that is at rest, after every restart of either, and it fetches and pins what it lacks | As partners in `holding`, they would read a million bodies every 5 minutes, and push them to the vans after 30 minutes apart |
 | Who is a base | One enrolled as `NAME@all`, which its certificate proves | A budget proves nothing, and a finder could have all backups released |
 | The owner | It keeps its own retired items, hidden. New writes are numbered above its limit | Every new name looks like a retired one, and must be saved with no base in reach. Without the commits, each edit would displace its parent, and a late repeat could pass a deletion |
-| Victims and hazards | Never covered, by their names | Any crew can open one again, unknown to the bases. An open one must not be hidden until a link works |
+| Records and follow-ups | Never covered, by their names. A draft spares urgent items too | Any crew can open a record again, unknown to the bases, and an open one must not be hidden until a link works. See [bug 2170](bugs/2170-follow-up-retired-alone.md) |
 | Memory | A dropped entry leaves the log at once, and memory at the next start | About 30 tables go by an entry's index. Restarting the core in place would have put every site through a mass start each day |
 | An earlier release | The order's word must be understood, so that release doubts all owners | It would serve a copy whose successor it can never learn of |
 
@@ -51,6 +51,7 @@ The same question serves a handheld that is short of room. It is asked only then
 | 6031 `--sites` | A recall used up the base's promise of a successor, so a site served an outdated copy | [Bug 2131](bugs/2131-recall-uses-up-a-promise.md) |
 | 1088 | An owner with an old disk kept an outdated item at rest | It asks again in each run |
 | 1177 | A displaced version turned up after its item was retired, and no reader was told | Its holder has the item recalled. Notices of displaced versions are taken without their names, or a newcomer would never agree on them |
+| the two weeks | A few dropped names were still in the log, came back at a start, and spoilt their owners' sums for the next order. Day 4 had 23,552 names waiting for answers | The log records each drop |
 | 1206, 1396 | A guessed age of a retired version was never corrected | It moves with the others of its guess, and mates show each other a few |
 
 **The checker** has a new state, `put-away`. Only such a span is treated otherwise: it may be answered as `archived`, it is not "ready to serve" below an earlier one, its deletion erases nothing by itself, and a device that has dropped it no longer has its measured age. The search does not ask a starting device for covered versions, and lets a handover count on the bases.
@@ -59,8 +60,9 @@ MEASURED
 
 ## What is left
 
+- Records, follow-ups and urgent items only grow, closed and deleted records too.
 - A van that never restarts keeps the memory of every name, and stops at 4,000,000. So does a base, which keeps them all.
-- An owner that has lost its disk does not get its retired items back. A repeat, a deletion or a conditional write first has the item recalled. Any other write displaces it, as on a disk that is out of reach of its past.
+- An owner that has lost its disk does not get its retired items back. Each of its writes first has the item recalled ([bug 2171](bugs/2171-empty-disk-creates-a-retired-item.md)). With no base in reach it displaces that, as any disk does that is cut off from its past.
 - The mark of a recall is unsigned, like all news. A finder can bring an old version back with it, until a base corrects that.
 - Two orders with one number, from two copies of the office's folder, are ranked by their plans. What only the loser covered comes back, and an old copy may be served before its news.
 - A device that has missed an order, or lacks some of what it covers, asks about each name: 48 to a question, in a twentieth of the air.

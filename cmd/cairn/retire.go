@@ -30,9 +30,10 @@ func init() {
 order and gives it to that base, which tells all devices.
 
 It needs two bases that are enrolled as NAME@all and linked to each other, and
-counts only for versions that both have pinned. It spares victims, hazards,
-queued writes and later edits. Handhelds then drop those names and bodies. A
-read there has a base bring the item back, and is "archived" if none is in reach.
+counts only for versions that both have pinned. It spares the board's records,
+urgent items, follow-ups, queued writes and later edits. Handhelds then drop
+the other names and bodies. A read there has a base bring the item back, and
+is "archived" if none is in reach.
 
 --out also writes the order to a file. At a site with no link, give that to any
 device with --order.`,
@@ -119,7 +120,7 @@ func describeDraft(d client.Draft, o retireOptions, signed bool) string {
 			fmt.Fprintf(&text, "Spared, %s: %d\n", why, count)
 		}
 	}
-	spared(d.Spared.Records, "as victims, hazards or their follow-ups")
+	spared(d.Spared.Records, "as victims, hazards, worksites, urgent items or follow-ups")
 	spared(d.Spared.Unconfirmed, "as not yet confirmed by both bases")
 	if spared(d.Spared.Displaced, "until their displaced versions are discarded"); o.StandDown {
 		fmt.Fprintf(&text, "Gone home: %s\n", strings.Join(o.Owners, ", "))

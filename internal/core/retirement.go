@@ -148,7 +148,7 @@ func (n custodyHost) RetiredUpTo(name string) item.Version {
 
 func (n custodyHost) Recalls(name string) bool {
 	key := n.ownKey(name)
-	if i, known := n.store.Find(key); known && n.isShown(i) || n.RetiredUpTo(name) == 0 {
+	if i, known := n.store.Find(key); known && n.isShown(i) || n.RetiredUpTo(name) == 0 || n.retirements.KnowsOwnPast() {
 		return false
 	}
 	finding := n.retirements.bases.Seek(n.now, key)

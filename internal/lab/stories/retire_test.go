@@ -96,16 +96,17 @@ func TestHandheldsDropWhatIsRetiredAndABaseStillServesIt(t *testing.T) {
 	for name, spacingM := range map[string]float64{"in one place": simtest.Together, "in a row": simtest.Hop} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			const plain, deleted, victim, edited, unread = 0, 1, 2, 3, 4
+			const plain, deleted, victim, edited, unread, followUp, urgent = 0, 1, 2, 3, 4, 5, 6
 			sc := crewAndBases(spacingM, notes(60, 500)...)
-			sc.Items[victim].Name = "record/victim/7"
+			sc.Items[victim].Name, sc.Items[followUp].Name, sc.Items[urgent].Urgent = "record/victim/7", "stairs/@bo/collapsed", true
 			s := beginWithBases(t, sc)
 			s.Expect(s.Delete(owner, owner, deleted), record.Saved)
+			s.Save(owner, urgent)
 			s.RunFor(30 * time.Second)
 			edit := s.Save(owner, edited)
 			s.RunFor(5 * time.Second)
-			s.retire(core.Retiring{OlderThan: 20 * time.Second}, 58)
-			s.awaitDropped(2, upTo(0, crewVan+1)...)
+			s.retire(core.Retiring{OlderThan: 20 * time.Second}, 56)
+			s.awaitDropped(4, upTo(0, crewVan+1)...)
 			if got := s.Holders(unread, s.Get(secondBase, unread).Version); !slices.Equal(got, []int{owner, firstBase, secondBase}) {
 				t.Errorf("a retired version is on devices %v", got)
 			}
@@ -209,6 +210,34 @@ func TestABaseThatLosesItsDiskGetsAllBackFromTheOther(t *testing.T) {
 			s.End()
 		})
 	}
+}
+
+// Bug 2171.
+func TestAnOwnerWithAnEmptyDiskWritesOverWhatIsRetiredKnowingly(t *testing.T) {
+	t.Parallel()
+	const created, edited, fresh = 0, 1, 2
+	sc := crewAndBases(simtest.Together, notes(3, 500)...)
+	sc.Items[fresh].Exists = false
+	s := beginWithBases(t, sc)
+	s.Save(owner, edited)
+	s.RunFor(10 * time.Second)
+	s.retire(core.Retiring{}, 2)
+	s.awaitDropped(0, upTo(0, crewVan+1)...)
+	if write := s.Save(owner, fresh); write.End-write.Sent > 500 {
+		t.Errorf("with its disk, a new name took %d ms", write.End-write.Sent)
+	}
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(20 * time.Second)
+	create := s.Edit(owner, created)
+	create.WriteRequest.IfAbsent, create.WriteRequest.SentOver = true, 0
+	s.Expect(create, record.NotSaved)
+	edit := s.Edit(owner, edited)
+	edit.WriteRequest.SentOver, edit.WriteRequest.Keyless = 0, true
+	s.Expect(edit, record.Saved)
+	if s.RunFor(20 * time.Second); s.Get(firstBase, edited).ReadResult.Displaced != 0 {
+		t.Error("an edit has displaced its retired parent")
+	}
+	s.EndTogether()
 }
 
 func TestABaseWithAnOldDiskRecallsNothing(t *testing.T) {

@@ -62,16 +62,20 @@ type Order struct {
 	Spared map[item.Key]item.Version
 	// Sums has for each owner the XOR of the item.VersionHash of all that this order retires beyond the one before.
 	Sums map[item.DeviceID]uint64
+	// Totals has the same of all that it covers, in short. By that an owner knows whether its disk has all of its past.
+	Totals map[item.DeviceID]uint32
 	// StoodDown are the devices whose crews have gone home, in order.
 	StoodDown []item.DeviceID
 }
 
-// boardName matches the board's victims and hazards, and their follow-ups.
-var boardName = regexp.MustCompile(`(?i)^records?/(victim|hazard)s?/`)
+// boardName matches the board's victims, hazards and worksites.
+var boardName = regexp.MustCompile(`(?i)^records?/[a-z]+/`)
 
-// NeverRetired reports whether a name is a victim's or a hazard's. Any crew may have opened one again, unknown to the bases.
+// NeverRetired reports whether a name is a record's or a follow-up's. Any crew may have opened a record again, unknown
+// to the bases. And an item without one of its follow-ups would show an earlier state as the present one.
 func NeverRetired(name string) bool {
-	return name != "" && name[0]|0x20 == 'r' && boardName.MatchString(name) || strings.HasPrefix(name, item.ChunkMark)
+	_, _, follows := item.Followed(name)
+	return follows || name != "" && name[0]|0x20 == 'r' && boardName.MatchString(name) || strings.HasPrefix(name, item.ChunkMark)
 }
 
 // UpTo returns the highest version of an item that a limit takes in, or 0.
@@ -100,7 +104,7 @@ func (o *Order) Covers(owner item.DeviceID, name string, key item.Key, version i
 func (o *Order) Next(plan uint64) *Order {
 	next := &Order{
 		ID: ID{o.Serial + 1, plan}, Limits: map[item.DeviceID][]Limit{}, Spared: map[item.Key]item.Version{}, Sums: map[item.DeviceID]uint64{},
-		StoodDown: slices.Clone(o.StoodDown),
+		Totals: map[item.DeviceID]uint32{}, StoodDown: slices.Clone(o.StoodDown),
 	}
 	for owner, limits := range o.Limits {
 		next.Limits[owner] = slices.Clone(limits)
@@ -142,6 +146,7 @@ func (o *Order) Encode() ([]byte, error) {
 	for _, owner := range slices.Sorted(maps.Keys(o.Limits)) {
 		w.Fixed(uint64(owner), 4)
 		w.Fixed(o.Sums[owner], 8)
+		w.Fixed(uint64(o.Totals[owner]), 4)
 		w.Uint(uint64(len(o.Limits[owner])))
 		for _, l := range o.Limits[owner] {
 			w.String(l.Prefix)
@@ -174,6 +179,9 @@ func Decode(text []byte) (*Order, error) {
 		owner := item.DeviceID(r.Fixed(4))
 		if sum := r.Fixed(8); sum != 0 {
 			o.Sums[owner] = sum
+		}
+		if total := uint32(r.Fixed(4)); total != 0 {
+			o.Totals[owner] = total
 		}
 		for limits := count(); limits > 0 && r.OK(); limits-- {
 			o.Limits[owner] = append(o.Limits[owner], Limit{r.String(item.MaxNameBytes), version()})

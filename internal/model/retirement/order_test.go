@@ -18,7 +18,7 @@ func drawNext(r *rand.Rand, last *Order) *Order {
 	for range r.IntN(4) {
 		name, owner := names[r.IntN(len(names))], item.DeviceID(1+r.IntN(2))
 		o.Extend(owner, Limit{name[:r.IntN(len(name)+1)], item.Version(1 + r.IntN(20))})
-		o.Sums[owner] = r.Uint64() | 1
+		o.Sums[owner], o.Totals[owner] = r.Uint64()|1, r.Uint32()|1
 	}
 	if r.IntN(3) == 0 {
 		o.StandDown(item.DeviceID(r.IntN(5)))
@@ -60,7 +60,7 @@ func TestAnOrderForFiveThousandOwnersIsSmallAndALargerOneIsRefused(t *testing.T)
 	for owner := range item.DeviceID(5000) {
 		o.Extend(owner, Limit{"", 1_800_000_000 << item.VersionRandomBits})
 	}
-	if text, err := o.Encode(); err != nil || len(text) > 111_000 {
+	if text, err := o.Encode(); err != nil || len(text) > 131_000 {
 		t.Fatalf("it has %d bytes: %v", len(text), err)
 	}
 	for key := range item.Key(20_000) {

@@ -23,7 +23,9 @@ const (
 	orderNote, recallNotes = "retire/order", "retire/recalled/"
 	// plansNote has the latest plans that a base has confirmed, and wholeNote the order of which it lists all that is retired.
 	plansNote, wholeNote = "retire/plans", "retire/whole"
-	keptPlans            = 8
+	// pastNote says that this disk had all of its owner's items that the order covers, when that came.
+	pastNote  = "retire/past"
+	keptPlans = 8
 )
 
 // ErrReplayed means that the device has this order already, or a later one.
@@ -113,6 +115,10 @@ func (b *Book) Take(now time.Duration, signed []byte) error {
 			b.Store.SetNote(recallNote(key), nil)
 		}
 	}
+	b.Store.SetNote(pastNote, nil)
+	if self := b.Identity.DeviceID; Totals(o, b.Store)[self] == o.Totals[self] {
+		b.Store.SetNote(pastNote, []byte{1})
+	}
 	planned := b.isBase && slices.Contains(b.plans(), o.Plan)
 	if planned {
 		b.NoteWhole()
@@ -123,6 +129,20 @@ func (b *Book) Take(now time.Duration, signed []byte) error {
 	b.Host.Adopted(planned)
 	return nil
 }
+
+// Totals works out an order's Totals from a catalog.
+func Totals(o *retirement.Order, catalog *store.Store) map[item.DeviceID]uint32 {
+	totals := map[item.DeviceID]uint32{}
+	for i := range store.Index(catalog.Len()) {
+		if e := catalog.Entry(i); o.Covers(e.OwnerID, catalog.Name(i), e.Key, e.Version) {
+			totals[e.OwnerID] ^= uint32(item.VersionHash(e.Key, e.Version))
+		}
+	}
+	return totals
+}
+
+// KnowsOwnPast reports whether this disk has every own item that is retired, in the version that the bases have.
+func (b *Book) KnowsOwnPast() bool { return b.Store.Note(pastNote) != nil }
 
 func recallNote(key item.Key) string { return recallNotes + strconv.FormatUint(uint64(key), 16) }
 

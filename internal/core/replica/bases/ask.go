@@ -86,10 +86,10 @@ func (b *Bases) beginPass() {
 	}
 }
 
-// mayHandOver keeps victims and hazards on their holders in the field, where a link may fail.
+// mayHandOver keeps records, follow-ups and urgent items on their holders in the field, where a link may fail.
 func (b *Bases) mayHandOver(pin store.Body) bool {
 	return pin.Role == store.Pinned && pin.Version == b.Store.Entry(pin.Index).Version && b.Store.IsNews(pin.Index) &&
-		(b.now-pin.Since).Abs() > settledAfter && !retirement.NeverRetired(b.Store.Name(pin.Index))
+		(b.now-pin.Since).Abs() > settledAfter && !retirement.NeverRetired(b.Store.Name(pin.Index)) && !item.IsUrgent(b.Store.Type(pin.Index))
 }
 
 // unconfirmed returns the retired entries that need an answer, the pinned ones first. It forgets those that need none:

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/cairn/internal/core/catalog/retire"
 	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/retirement"
@@ -65,14 +66,14 @@ type Planning struct {
 type planning struct {
 	*Planning
 	Selection
-	after     retirement.ID
-	session   uint32
-	round     *round
-	rounds    int
-	nextAt    time.Duration
-	again     []store.Index
-	confirmed map[store.Index]item.Version
-	drafted   bool
+	after           retirement.ID
+	session         uint32
+	round           *round
+	rounds          int
+	beganAt, nextAt time.Duration
+	again           []store.Index
+	confirmed       map[store.Index]item.Version
+	drafted         bool
 }
 
 // Plan begins a draft in place of any other. The steps that follow bring it to its end.
@@ -87,12 +88,12 @@ func (b *Bases) Plan(now time.Duration, wall time.Time, s Selection) (*Planning,
 		return nil, ErrNotReady
 	}
 	b.endPlan(ErrChanged)
-	p := &planning{Planning: &Planning{Draft: Draft{Mate: mate}}, Selection: s, after: b.Book.Order().ID, session: session, confirmed: map[store.Index]item.Version{}}
+	p := &planning{Planning: &Planning{Draft: Draft{Mate: mate}}, Selection: s, beganAt: now, after: b.Book.Order().ID, session: session, confirmed: map[store.Index]item.Version{}}
 	highest := min(item.Version(max(wall.Add(mostAhead).Unix(), 0))<<item.VersionRandomBits, item.MaxUnsignedVersion/2)
 	for i := range store.Index(b.Store.Len()) {
 		switch e := b.Store.Entry(i); {
 		case !b.Store.IsNews(i) || !b.selects(s, i):
-		case retirement.NeverRetired(b.Store.Name(i)):
+		case retirement.NeverRetired(b.Store.Name(i)), item.IsUrgent(b.Store.Type(i)) && !e.Deleted:
 			p.Draft.Records++
 		case b.Holder.Displaced(e.Key) != 0:
 			p.Draft.Displaced++
@@ -143,7 +144,7 @@ func (b *Bases) stepPlan() {
 
 func (b *Bases) planClaim(p *planning, i store.Index) (claim, bool) {
 	e := b.Store.Entry(i)
-	return claim{key: e.Key, version: e.Version, stake: aName}, b.selects(p.Selection, i) // it may have been edited
+	return claim{key: e.Key, version: e.Version, stake: aName}, b.selects(p.Selection, i) && e.SavedAt <= p.beganAt // it may have been edited
 }
 
 func (p *planning) take(i store.Index, c claim, v verdict) {
@@ -178,6 +179,7 @@ func (b *Bases) draft(p *planning) {
 			next.Spared[e.Key] = e.Version
 		}
 	}
+	next.Totals = retire.Totals(next, b.Store)
 	for _, owner := range p.Owners {
 		if p.StandDown {
 			next.StandDown(item.IDOf(owner))

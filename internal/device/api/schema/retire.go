@@ -16,7 +16,7 @@ type Draft struct {
 
 // Spared counts the selected items that stay.
 type Spared struct {
-	Records     int `json:"records"`     // victims, hazards and their follow-ups
+	Records     int `json:"records"`     // the board's records, urgent items and follow-ups
 	Unconfirmed int `json:"unconfirmed"` // not yet on both bases
 	Displaced   int `json:"displaced"`   // that have a displaced version
 }
