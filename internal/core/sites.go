@@ -149,9 +149,9 @@ func (n *Node) askAbroad(w *waiter, i store.Index, known bool, passing *item.Sea
 	return awaits
 }
 
-// isInSight reports whether an item's body may be here before a question could be answered.
+// isInSight reports whether an item's body may be here before a question could be answered. A holder sends its answer along, but a route's relays do not.
 func (n *Node) isInSight(i store.Index) bool {
-	return n.exchange.InReach(i) || n.exchange.Outlook(n.now, i) >= exchange.Searching
+	return !n.exchange.InReach(i) && !n.exchange.Guided(n.now, i) && n.exchange.Outlook(n.now, i) >= exchange.Searching
 }
 
 func (n *Node) awaitBase(w *waiter, hopeful bool) {
@@ -199,5 +199,29 @@ func (n sitesHost) Selected(s sites.Selection) iter.Seq[store.Index] {
 				return
 			}
 		}
+	}
+}
+
+// Toward leads to the link for another site's item, and to the owner for one that a read beyond the link waits for.
+func (n sitesHost) Toward(i store.Index, passOver item.DeviceID, forOthers bool) (next item.DeviceID, hops float64, found bool) {
+	switch owner := n.store.Entry(i).OwnerID; {
+	case n.sites.Abroad(n.store.Owner(i)):
+		return n.sites.Way(n.now, passOver)
+	case forOthers && n.sites.Fed():
+		place := n.presence.Sighting(owner).Place()
+		if !place.Known { // those who work where an item is about are likely to hold it
+			place = n.store.Place(i)
+		}
+		next, hops = n.links.Toward(n.now, owner, place, passOver)
+		return next, hops, next != 0 || n.exchange.InReach(i)
+	}
+	return 0, 0, false
+}
+
+func (n sitesHost) Answer(i store.Index) []byte { return n.sites.Answer(i) }
+
+func (n sitesHost) Ask(i store.Index) {
+	if n.sites.Unanswered(i) {
+		n.sites.Ask(n.now, n.store.Owner(i), n.store.Entry(i).Key, true)
 	}
 }

@@ -29,6 +29,13 @@ func (o *Outbox) AddWith(kind Kind, payload []byte, fields field.List) {
 	}
 }
 
+// Reserve ends the frame that has been begun, unless messages of so many bytes still fit it.
+func (o *Outbox) Reserve(bytes int) {
+	if len(o.packed)+bytes > MaxMessageBytes {
+		o.Flush()
+	}
+}
+
 // Open reports whether a frame has been begun, so that more can ride along cheaply.
 func (o *Outbox) Open() bool { return len(o.packed) > 0 }
 

@@ -72,6 +72,18 @@ func (s *Sites) Ask(now time.Duration, owner string, key item.Key, awaited bool)
 	}
 }
 
+// Answer returns a message of kind wire.Abroad that answers for an item's version, or nil. It goes with the body, so that no hearer has to ask.
+func (s *Sites) Answer(i store.Index) (w wire.Writer) {
+	for _, f := range s.feeds {
+		if e := s.Store.Entry(i); !item.AtHome(s.Store.Owner(i), f.site) && f.answers[e.Key].version == e.Version {
+			beginTalk(&w, f.id, 0)
+			writeEntry(&w, answerForm, e.Key, e.Version)
+			break
+		}
+	}
+	return w
+}
+
 // Absent reports whether every base that would not tell of an item has lately said that it knows none.
 func (s *Sites) Absent(now time.Duration, owner string, key item.Key) bool {
 	return !slices.ContainsFunc(s.feeds, func(f *feed) bool {
@@ -218,8 +230,7 @@ func (s *Sites) Talk(now time.Duration, to Peer, room int) (w wire.Writer) {
 	waiting := s.replies[to]
 	if len(waiting) > 0 {
 		id := waiting[0].feed
-		w.Fixed(uint64(id), 4)
-		w.Fixed(0, 4)
+		beginTalk(&w, id, 0)
 		s.replies[to] = slices.DeleteFunc(waiting, func(o owed) bool {
 			if o.feed != id || len(w) > room {
 				return false
@@ -233,8 +244,7 @@ func (s *Sites) Talk(now time.Duration, to Peer, room int) (w wire.Writer) {
 		if f.way.isFar() && f.way != to || !f.way.isFar() && to.isFar() || f.dueAt(now) > now {
 			continue
 		}
-		w.Fixed(uint64(f.id), 4)
-		w.Fixed(uint64(f.way.ID), 4)
+		beginTalk(&w, f.id, f.way.ID)
 		for _, q := range f.open {
 			if q.due <= now && now <= q.until && len(w) <= max(room, 8) {
 				s.tellQuestion(now, &w, f, q)
@@ -259,6 +269,12 @@ func (s *Sites) tellQuestion(now time.Duration, w *wire.Writer, f *feed, q *ques
 	}
 	writeEntry(w, listingForm, q.key, sum)
 	q.selection.write(w)
+}
+
+// beginTalk names the feed, and the device that is asked.
+func beginTalk(w *wire.Writer, feed uint32, to item.DeviceID) {
+	w.Fixed(uint64(feed), 4)
+	w.Fixed(uint64(to), 4)
 }
 
 func writeEntry(w *wire.Writer, form uint64, key item.Key, version item.Version) {

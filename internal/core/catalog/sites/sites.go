@@ -58,13 +58,17 @@ type Sites struct {
 	lapsed    []*feed // of which only the last beat is kept
 	books     map[string]*book
 	replies   map[Peer][]owed // all of the radio's under the zero Peer
+	distances map[item.DeviceID]distance
 	wordDue   time.Duration
 	spokeAt   time.Duration // on the radio
 }
 
 // New returns a device's part, which knows of no feed.
 func New(c Config, now time.Duration) *Sites {
-	return &Sites{Config: c, self: item.IDOf(c.Device), startedAt: now, books: map[string]*book{}, replies: map[Peer][]owed{}, wordDue: never, spokeAt: longAgo}
+	return &Sites{
+		Config: c, self: item.IDOf(c.Device), startedAt: now, wordDue: never, spokeAt: longAgo,
+		books: map[string]*book{}, replies: map[Peer][]owed{}, distances: map[item.DeviceID]distance{},
+	}
 }
 
 // Fed reports whether the island gets only a share of some base's news.

@@ -3,6 +3,7 @@ package sites
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -27,6 +28,8 @@ const (
 	passOnWithin = 500 * time.Millisecond
 	// maxFeeds is far more than the sites of an incident times its bases.
 	maxFeeds = 256
+	// wordsAtOnce fit a message, whatever their sites are called.
+	wordsAtOnce = wire.MaxMessageBytes / (item.MaxOwnerBytes + 40)
 
 	// A way to the base is worth its last beat, less so many seconds for each hop. So it never leads round in a ring.
 	goodHop, poorHop = 2, 8
@@ -100,12 +103,13 @@ func (s *Sites) Words(now time.Duration, to Peer) (w wire.Writer) {
 
 // TellWords adds such messages to the frame that is being filled.
 func (s *Sites) TellWords(now time.Duration, out *wire.Outbox) {
-	batch := wire.NewBatch(wire.Feeds)
-	for _, f := range s.feeds {
-		f.word(now).write(&batch.Writer)
-		batch.End(out)
+	for some := range slices.Chunk(s.feeds, wordsAtOnce) {
+		var w wire.Writer
+		for _, f := range some {
+			f.word(now).write(&w)
+		}
+		out.AddWith(wire.Feeds, w, s.distanceField(now))
 	}
-	batch.Flush(out)
 	s.wordDue = never
 }
 
@@ -189,6 +193,7 @@ func (s *Sites) Tick(now time.Duration) {
 		}
 	}
 	s.lapsed = slices.DeleteFunc(s.lapsed, func(f *feed) bool { return now > f.roseAt+lapsedFor })
+	maps.DeleteFunc(s.distances, func(_ item.DeviceID, d distance) bool { return now > d.at+distanceLasts })
 	for peer := range s.replies {
 		if peer.isFar() && !s.Host.Reaches(peer.ID) {
 			delete(s.replies, peer)

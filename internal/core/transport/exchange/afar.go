@@ -55,6 +55,7 @@ func (x *Exchange) Seek(now time.Duration, i store.Index, deadline time.Duration
 	e := x.pursue(now, i)
 	if now < deadline {
 		x.await(now, e, waitReads/2, deadline)
+		x.guide(now, e, true)
 	} else if x.Host.Urgent(i) {
 		x.Pursue(now, i)
 	}

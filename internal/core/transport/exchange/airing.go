@@ -159,7 +159,7 @@ func (x *Exchange) served(now time.Duration, e *entry, a transfer.Airing, pieces
 			w.missing = uint8(max(w.needs(transfer.Pieces(x.wholeBytes(e.index)))-pieces*3/4, 1))
 		}
 	}
-	if x.offer(e) || a.From == x.Self {
+	if x.handOnSoon(now, e); x.offer(e) || a.From == x.Self {
 		return
 	}
 	if _, begun := x.Transfers.Progress(a.Ref); begun || e.told.stands(now) {

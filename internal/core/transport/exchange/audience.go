@@ -3,6 +3,7 @@ package exchange
 import (
 	"cmp"
 	"iter"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -107,6 +108,8 @@ func (x *Exchange) survey(now time.Duration) {
 		a.arrivals, a.changedAt = arrivals, now
 	}
 }
+
+func (a *audience) frontierByte() byte { return byte(a.frontier * math.MaxUint8) }
 
 func (a *audience) heardFrontier(now time.Duration, frontier float32) {
 	if frontier >= a.bestFrontier || now > a.bestFrontierAt+spreadFor {

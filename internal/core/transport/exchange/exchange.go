@@ -4,7 +4,8 @@
 // neighbours the most promising of those wants (list.go, prompt.go). Whoever holds a wanted item works out what sending
 // it would gain per byte, summed over all who would hear (plan.go). The best plan gets the device's turns on the air
 // (send.go), with riders for the listeners who have that item already (riders.go). Members put together the pieces that
-// each has overheard (pool.go). Writes and backups are asked of one device by name (pull.go, errand.go).
+// each has overheard (pool.go). Writes and backups are asked of one device by name (pull.go, errand.go), and so is each
+// hop on the way to another site's item (guided.go).
 package exchange
 
 import (
@@ -72,6 +73,8 @@ type Exchange struct {
 	Afar func(store.Index) bool
 	// Stocked reports whether a base on the LAN is counted on for an item, in place of the radio. It may be nil.
 	Stocked func(store.Index) bool
+	// Guide may be nil too.
+	Guide Guide
 
 	table        table
 	audience     audience

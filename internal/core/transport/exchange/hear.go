@@ -10,6 +10,7 @@ import (
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -24,15 +25,20 @@ const (
 
 // HearWants takes a neighbour's list. Its times count from toldAt, when it would have come had it not waited in a radio.
 // Those waits would otherwise add up, and keep a want that is passed on alive for minutes.
-func (x *Exchange) HearWants(now, toldAt time.Duration, from item.DeviceID, r *wire.Reader) {
+func (x *Exchange) HearWants(now, toldAt time.Duration, from item.DeviceID, r *wire.Reader, fields field.List) {
 	if x.audience.byID.Get(from) == nil && now > x.audience.surveyedAt+time.Duration(len(x.audience.listeners))*time.Millisecond {
 		x.survey(now)
 	}
 	if frontier := float32(r.Byte()) / math.MaxUint8; x.audience.member(from) {
 		x.audience.heardFrontier(now, frontier)
 	}
+	via, guided := readVia(fields)
 	for r.More() {
 		i, w, known := x.readWant(toldAt, r)
+		if w.from = from; known && guided {
+			x.hearGuided(now, i, w, via)
+			continue
+		}
 		if !known || x.table.find(i) == nil && !x.admits(now, i, &w) {
 			continue
 		}
@@ -43,7 +49,7 @@ func (x *Exchange) HearWants(now, toldAt time.Duration, from item.DeviceID, r *w
 		if x.heedPatient(now, &w); w.met() {
 			x.groupHas(now, e, from, w.empty())
 		}
-		if w.from = from; w.empty() {
+		if w.empty() {
 			e.endPlea(now, from)
 			e.withdraw(now, from)
 		} else {
@@ -109,7 +115,7 @@ func (x *Exchange) Learned(now time.Duration, i store.Index) {
 	e := x.table.find(i)
 	if e != nil {
 		x.dropJob(e)
-		e.pool, e.plea = nil, nil
+		e.pool, e.plea, e.guidance = nil, nil, nil
 		e.wants, e.told, e.inVain, e.inGroupAt = e.wants[:0], want{}, 0, wire.LongAgo
 	}
 	if x.Plain || !x.Inventory.Near(i) || x.Store.Entry(i).Deleted {
@@ -150,6 +156,7 @@ func (x *Exchange) Arrived(now time.Duration, i store.Index) {
 		e.pursued, e.deadline, e.hunger = false, wire.LongAgo, hunger{}
 	}
 	x.answerPlea(now, e)
+	x.handOnSoon(now, e)
 	if x.offer(e); x.owesWord(now, e) || now < x.fresh[i] {
 		x.prompt(e, now+x.turnToSpeak())
 	} else if e.told.stands(now) {

@@ -144,7 +144,7 @@ func (x *Exchange) consider(now time.Duration, e *entry, least int) {
 	if w.empty() && !x.leftToPull(now, e, from) && !x.leftToBase(now, e) {
 		e.pursued = false // it is among the wishes again once there is room
 	}
-	if w.inRush || !x.due(now, e, &w) {
+	if w.inRush || x.isGuided(now, e) || !x.due(now, e, &w) {
 		return
 	}
 	// Taking a want back saves as much air as it would have been given.
@@ -218,7 +218,7 @@ func (x *Exchange) tell(now time.Duration, e *entry, w want) {
 	}
 	before := len(*list)
 	if before == 0 {
-		if list.Byte(byte(x.audience.frontier * math.MaxUint8)); !x.Out.Open() {
+		if list.Byte(x.audience.frontierByte()); !x.Out.Open() {
 			before = -air.FrameCost
 		}
 	}

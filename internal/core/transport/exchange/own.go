@@ -80,7 +80,7 @@ func (x *Exchange) ownWant(now time.Duration, e *entry, from source) want {
 	if x.followPlea(now, e, &w); w.empty() {
 		w = want{until: now + wantLife}
 	}
-	if from.usable() && (!e.found || e.inVain < 2) || x.wayFound(now, e, &w) || x.justLost(now, e) || w.waits(now) && x.comesFromAfar(e.index) {
+	if x.isGuided(now, e) || from.usable() && (!e.found || e.inVain < 2) || x.wayFound(now, e, &w) || x.justLost(now, e) || w.waits(now) && x.comesFromAfar(e.index) {
 		if from.inGroup {
 			w.flags |= sourced
 		} else if !w.empty() {

@@ -83,6 +83,7 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 	if now < e.deadline && x.Transfers.Passing(x.ref(e.index)) {
 		x.Transfers.Retry(now, x.ref(e.index))
 	}
+	x.handOn(now, e)
 	from := x.source(now, e.index)
 	w := x.ownWant(now, e, from)
 	spare := x.Air.Spare(now) || w.patient(now)
@@ -99,6 +100,9 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 	}
 	if w.inRush {
 		return x.tellPlea(now, e, w, from)
+	}
+	if x.isGuided(now, e) {
+		return x.tellGuided(now, e, w, from)
 	}
 	grade, pause := x.grade(now, e, &w, from), x.Air.Period()/2
 	if !w.waits(now) && !starving && !x.Host.Urgent(e.index) && !x.lost(e) && x.Air.WritesFollow(now) {

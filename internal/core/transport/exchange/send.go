@@ -201,6 +201,7 @@ func (x *Exchange) begin(now time.Duration, e *entry) {
 func (x *Exchange) sendPiece(now time.Duration, grade, next air.Grade) {
 	j := x.sending.job
 	riders := x.riders(now, j)
+	x.addAnswer(j.entry.index, j.stream, j.sent == 0)
 	j.last = x.Transfers.Send(j.stream, grade, next, j.to, riders)
 	x.Air.Sent(now, j.last.Label)
 	x.noteChunk(now, j.last)

@@ -42,6 +42,7 @@ type entry struct {
 	deadline  time.Duration // until then
 	hunger    hunger
 	plea      *plea
+	guidance  *guidance
 }
 
 // table holds the entries of the items that anybody nearby wants.

@@ -56,6 +56,7 @@ func (x *Exchange) Await(now time.Duration, i store.Index, deadline time.Duratio
 		reads += e.waiting
 	}
 	x.await(now, e, min(reads, mostReads), deadline)
+	x.guide(now, e, false)
 }
 
 // GiveUp says that no read waits for an item any longer.
@@ -71,6 +72,9 @@ func (x *Exchange) Hurry(now time.Duration, i store.Index, deadline time.Duratio
 }
 
 func (x *Exchange) await(now time.Duration, e *entry, reads float32, deadline time.Duration) {
+	if g := e.guidance; g != nil && (now >= e.deadline || g.tries >= mostTries && deadline > e.deadline+heardPause) {
+		e.guidance = nil // a later read tries a broken way anew
+	}
 	if now >= e.deadline {
 		e.inVain = min(e.inVain, 1)
 	} else {
@@ -109,6 +113,8 @@ func (x *Exchange) Outlook(now time.Duration, i store.Index) Outlook {
 	switch {
 	case x.Plain && !found:
 		return Searching // it has no inventories to go by
+	case !found && e.guidance != nil:
+		return Searching // and the guided want may still bring it
 	case !found && x.Air.Spare(now) && e.inVain < fairTries && x.mayBeNear(i):
 		return Searching // the want may still be waiting for its allowance
 	case !found && closed && !few:

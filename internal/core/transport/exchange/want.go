@@ -45,6 +45,7 @@ type want struct {
 	missing         uint8     // the pieces that it still needs, or 0 for all
 	way             uint8     // the air that the item would still need after this device, in quarters of a good hop
 	inRush          bool      // it is a plea among many, see crowd.go
+	guided          bool      // it has named this device as its next hop, see guided.go
 	spent           bool      // the item has since been sent within its reach
 }
 

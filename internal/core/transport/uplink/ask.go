@@ -19,7 +19,7 @@ type Class uint8
 
 // The classes.
 const (
-	Filling Class = iota // it is a chunk, and a base lacks it
+	Filling Class = iota // a base lacks it, and it is a chunk or the far end has it at hand
 	AtRisk               // a base lacks it
 	Wanted               // it is kept, outdated or likely to be read
 	Awaited              // a read waits for it
@@ -186,6 +186,9 @@ func (u *Uplinks) stepAsking() time.Duration {
 	}
 	for len(a.queued) > 0 && u.place(a.queued[0]) { // a fast link has met all its asks long before the next such look
 		a.queued = a.queued[1:]
+	}
+	for l := range u.working {
+		u.askAtHand(l)
 	}
 	u.fillBase()
 	u.stock()

@@ -61,6 +61,10 @@ func (u *Uplinks) lacks(i store.Index) bool {
 	return held.Version < e.Version && !e.Deleted
 }
 
+func (u *Uplinks) hasRoomFor(i store.Index) bool {
+	return u.bytesOf(i) <= min(u.BudgetBytes-u.Store.UsedBytes(), u.Store.RoomSoon())
+}
+
 func (u *Uplinks) fillBase() {
 	b := &u.asking.base
 	if len(b.lacking) == 0 && u.now >= b.passedAt+b.pause && u.Provident {
@@ -71,7 +75,7 @@ func (u *Uplinks) fillBase() {
 		if u.now < u.Store.Entry(w.Index).SavedAt+youngFor {
 			w.Reads = youngReads
 		}
-		if u.lacks(w.Index) && u.bytesOf(w.Index) <= min(u.BudgetBytes-u.Store.UsedBytes(), u.Store.RoomSoon()) && !u.place(w) {
+		if u.lacks(w.Index) && u.hasRoomFor(w.Index) && !u.place(w) {
 			return
 		}
 	}

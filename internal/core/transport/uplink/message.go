@@ -41,7 +41,7 @@ const (
 const kindAbroad, kindFeeds = kind(wire.Abroad), kind(wire.Feeds)
 
 func (k kind) known() bool {
-	return k < kinds || k == kindAbroad || k == kindFeeds || k.isOfRetirement()
+	return k < kinds || k == kindAbroad || k == kindFeeds || k == kindAtHand || k.isOfRetirement()
 }
 
 const (
@@ -114,6 +114,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 	u.serve(l, d, Awaited)
 	u.tellNews(l, d, ages)
 	u.tellWords(l, d)
+	u.tellAtHand(l, d)
 	u.tellWants(l, d, Filling)
 	u.serve(l, d, Filling)
 	u.settleLead(l, d, len(d.Writer)-before)
@@ -223,6 +224,8 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader, fi
 	case kindWant:
 		u.answerWant(l, *r)
 		u.hearWant(l, sentAt, r)
+	case kindAtHand:
+		u.hearAtHand(l, r)
 	case kindCancel:
 		l.requests.remove(readRef(r))
 	case kindPiece:

@@ -37,6 +37,7 @@ type request struct {
 	absent  bool // it could not be sent, and nobody waits, so it is passed over until the next look
 	isChunk bool
 	pushed  bool // it was made before the far end asked
+	whole   int  // bytes, by the catalog
 	bytes   int  // of a version that is Written
 
 	// A request that has begun goes on to its end, since the read that waited for it is likely to be tried again.
@@ -123,7 +124,7 @@ func (u *Uplinks) admit(l *link, q *request) {
 		rs.remove(old.Ref)
 	}
 	if i, known := u.Store.Find(q.Key); known {
-		q.perByte = u.perByte(i, q.reads)
+		q.perByte, q.whole = u.perByte(i, q.reads), int(u.bytesOf(i))
 	}
 	if q.class == Written {
 		q.bytes = u.bytesHere(q.Ref)
@@ -165,6 +166,7 @@ func (u *Uplinks) hasTurn(l *link, q *request) bool {
 
 // Arrived follows a version by any way. It may be evicted before its turn on a link, and must then be sought again.
 func (u *Uplinks) Arrived(key item.Key) {
+	u.noteAtHand(key)
 	for _, l := range u.open {
 		if q := l.requests.of[key]; q != nil {
 			q.arrived = true
@@ -228,7 +230,7 @@ func (u *Uplinks) serve(l *link, d *draft, least Class) {
 	}
 }
 
-// before finishes what has begun, unless a higher class comes, or a note that is being saved.
+// before finishes what has begun, unless a higher class comes, a note that is being saved, or a shorter read.
 func (t *turns) before(now time.Duration, q, other *request) bool {
 	switch {
 	case t.order(now, q) != t.order(now, other):
@@ -241,11 +243,15 @@ func (t *turns) before(now time.Duration, q, other *request) bool {
 		return q.isNote()
 	case q.isNote() && q.isWrite(now) != other.isWrite(now):
 		return q.isWrite(now)
+	case q.rank(now) == Awaited && !q.isChunk && q.left() != other.left(): // so that most reads meet their deadlines
+		return q.left() < other.left()
 	case (q.data == nil) != (other.data == nil):
 		return q.data != nil
 	}
 	return q.class > AtRisk && q.perByte > other.perByte
 }
+
+func (q *request) left() int { return cmp.Or(len(q.data), q.whole) - q.offset }
 
 func (q *request) isNote() bool {
 	return q.bytes > 0 && q.bytes <= item.MaxUrgentBytes+item.MaxHeadBytes

@@ -147,6 +147,7 @@ type link struct {
 	mail     mail
 	asks     asks
 	requests requests
+	atHand   atHand
 }
 
 // errand is a message that waits for the link.
