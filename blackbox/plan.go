@@ -93,11 +93,14 @@ func makePlan(c Config, folder string) (*plan, error) {
 }
 
 func (p *plan) layOutHarbor(c Config, folder string) error {
-	out, err := exec.Command(c.Binary, "lab", "scenario", "harbor", "--out", folder,
+	command := exec.Command(c.Binary, "lab", "scenario", "harbor", "--out", folder,
 		"--crews", fmt.Sprint(c.Crews), "--seed", fmt.Sprint(c.Seed), "--seconds", fmt.Sprint((skipped+p.AuditAt)/second),
 		"--range", fmt.Sprint(radioRangeM), "--budget", fmt.Sprint(c.BudgetBytes),
-		"--write-rate", fmt.Sprint(writesPerDevice*float64(p.paced))).CombinedOutput()
-	if err != nil {
+		"--write-rate", fmt.Sprint(writesPerDevice*float64(p.paced)))
+	if c.Mesh != "" {
+		command.Args = append(command.Args, "--mesh", c.Mesh)
+	}
+	if out, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("lab scenario: %w: %s", err, out)
 	}
 	return cmp.Or(p.readTracks(filepath.Join(folder, movementFile)), p.readItems(folder), p.readOps(folder))

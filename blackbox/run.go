@@ -30,8 +30,9 @@ type Config struct {
 	Seed        uint64
 	Load        time.Duration // of requests and faults, before the calm
 	BudgetBytes int64
-	District    bool // the whole district has the writes and faults of 64 devices, instead of every 64 having them
-	Written     bool // harbor's items are written through the product first, instead of being laid on two disks by the lab
+	District    bool   // the whole district has the writes and faults of 64 devices, instead of every 64 having them
+	Written     bool   // harbor's items are written through the product first, instead of being laid on two disks by the lab
+	Mesh        string // if not empty, the radios route by themselves with this rate of unicast, and the nodes run with --mesh
 
 	drill, sites bool
 }

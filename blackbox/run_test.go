@@ -27,6 +27,7 @@ var (
 	binary   = flag.String("cairn", "", "run this built `binary` instead of building one")
 	large    = flag.Bool("large", false, "play the plans of 640 devices, which need the machine to themselves")
 	sites    = flag.Bool("sites", false, "play the plan of two linked sites")
+	mesh     = flag.Bool("mesh", false, "play the usual plan over a mesh")
 	replay   = flag.String("replay", "", "check this `record` again instead of making one")
 )
 
@@ -49,14 +50,26 @@ func TestPromises(t *testing.T) {
 		t.Skip("takes 5 minutes; set CAIRN_LONG=1")
 	}
 	t.Parallel()
+	playHarbor(t, "1,2,3", "")
+}
+
+// TestOverAMesh has the plan and the rules of TestPromises. Good links still make the islands, since packets are routed over them.
+func TestOverAMesh(t *testing.T) {
+	if !*mesh {
+		t.Skip("takes 5 minutes; add -args -mesh")
+	}
+	playHarbor(t, "1", "50M")
+}
+
+func playHarbor(t *testing.T, usualSeeds, meshRate string) {
 	required := slices.DeleteFunc(slices.Sorted(maps.Keys(doctorings)), func(rule string) bool { return slices.Contains(slices.Concat(rare, drilled, sited), rule) })
 	if *replay != "" {
 		judge(t, replayed(t), required)
 		return
 	}
-	list := strings.Split(cmp.Or(*seeds, "1,2,3"), ",")
+	list := strings.Split(cmp.Or(*seeds, usualSeeds), ",")
 	for _, text := range list {
-		c := Config{Binary: *binary, Folder: *out, Crews: *crews, Seed: parseSeed(t, text), Load: *load, BudgetBytes: *budget, District: *district, Written: *written}
+		c := Config{Binary: *binary, Folder: *out, Crews: *crews, Seed: parseSeed(t, text), Load: *load, BudgetBytes: *budget, District: *district, Written: *written, Mesh: meshRate}
 		if len(list) > 1 {
 			c.Folder = below(*out, text)
 		}

@@ -22,6 +22,7 @@ import (
 	"example.com/cairn/internal/device/node"
 	"example.com/cairn/internal/device/radio"
 	"example.com/cairn/internal/device/radio/gpsd"
+	"example.com/cairn/internal/device/radio/mesh"
 	"example.com/cairn/internal/device/radio/stream"
 	"example.com/cairn/internal/model/identity"
 	"example.com/cairn/internal/storage/store"
@@ -159,6 +160,10 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 		if air = link; o.gpsd != "" {
 			workers.Go(func() error { gpsd.Follow(ctx, o.gpsd, link.Fix); return nil })
 		}
+	} else if o.mesh.iface != "" {
+		if air, err = mesh.OpenInLab(o.meshConfig(device), air, o.config.Skew); err != nil {
+			return badInput(err)
+		}
 	}
 	scheme := "http"
 	if o.access.Certificate != nil {
@@ -198,11 +203,11 @@ const (
 
 func (o *nodeOptions) check() error {
 	switch iface := cmp.Or(o.iface, o.mesh.iface); {
-	case o.mesh.iface != "" && (o.iface != "" || o.labRadio != "" || o.config.NoRadio):
+	case o.mesh.iface != "" && (o.iface != "" || o.config.NoRadio):
 		return errors.New("a device has one radio: give only one of --interface, --mesh and --no-radio")
 	case o.config.NoRadio && (o.iface != "" || !o.links.any() && o.links.lan.Interface == ""):
 		return errors.New("--no-radio needs --link or --link-listen or --lan, and no --interface")
-	case (iface == "") == (o.labRadio == "") && !o.config.NoRadio:
+	case o.mesh.iface == "" && (o.iface == "") == (o.labRadio == "") && !o.config.NoRadio:
 		return errors.New("give the radio's network interface with --interface or --mesh, or say --no-radio")
 	case iface != "" && (o.config.BitsPerSecond < core.MinBitsPerSecond || o.config.BitsPerSecond > maxBitRate), o.config.BitsPerSecond <= 0:
 		return fmt.Errorf("--bit-rate is in bits a second, from %d to %d; a slower channel cannot spread news within a minute", core.MinBitsPerSecond, maxBitRate)

@@ -63,7 +63,11 @@ func (o *nodeOptions) openRadio(device *node.Device) (fieldRadio, error) {
 	if o.mesh.iface == "" {
 		return udp.Open(o.iface, o.config.BitsPerSecond)
 	}
-	return mesh.Open(mesh.Config{
+	return mesh.Open(o.meshConfig(device))
+}
+
+func (o *nodeOptions) meshConfig(device *node.Device) mesh.Config {
+	return mesh.Config{
 		Interface: o.mesh.iface, Seeds: o.mesh.seeds, BitsPerSecond: o.config.BitsPerSecond, Identity: o.config.Identity, Standing: device.Standing,
-	})
+	}
 }

@@ -1,6 +1,8 @@
 package emu
 
 import (
+	"net/netip"
+
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -10,6 +12,7 @@ import (
 // air drives the radio model, and sorts what it delivers by part.
 type air struct {
 	*medium.Medium
+	mesh     *medium.Mesh // nil unless the radios are one
 	movement *mobility.Cursor
 	pids     []int // by device; 0 while it is stopped
 	heard    []medium.Delivery
@@ -17,25 +20,46 @@ type air struct {
 }
 
 func newAir(s *scenario.Scenario) *air {
-	return &air{
+	a := &air{
 		Medium:   medium.New(s.Radio, s.Devices(), s.Seed),
 		movement: s.Movement.Cursor(),
 		pids:     make([]int, s.Devices()),
 		numbers:  map[*byte]int32{},
 	}
+	if s.Radio.UnicastBitsPerS > 0 {
+		a.mesh = medium.NewMesh(a.Medium)
+	}
+	return a
+}
+
+// send reports whether a frame was taken. On a mesh, its purpose is the address that it is for.
+func (a *air) send(e event) bool {
+	if a.mesh == nil {
+		return a.Send(e.Device, e.Frame, e.Purpose)
+	}
+	to, _ := netip.ParseAddr(e.Purpose)
+	if !to.Is4() || medium.DeviceAt(to) >= len(a.pids) {
+		return false
+	}
+	a.mesh.Send(a.Now(), e.Device, medium.DeviceAt(to), e.Frame, "mesh")
+	return true
 }
 
 // step plays one tick.
 func (a *air) step() {
 	a.Move(a.movement.Positions(a.Now()))
-	a.Step()
+	if a.Step(); a.mesh != nil {
+		a.mesh.Step()
+	}
 }
 
 func (a *air) apply(f record.Fault, pid int) {
 	switch device := int(f.Device); f.Kind {
 	case record.Start, record.Kill:
 		a.Reset(device)
-		a.pids[device] = pid
+		if a.pids[device] = pid; a.mesh != nil {
+			a.mesh.Power(device, pid != 0)
+		}
 	case record.Mute, record.Unmute:
 		a.Mute(device, f.Kind == record.Mute)
 	case record.Deafen, record.Undeafen:
@@ -56,7 +80,9 @@ func (a *air) fill(t *tick, first, end int) {
 		if d.HasFix {
 			d.Fix = a.Fix(device)
 		}
-		a.heard = a.Heard(device, a.heard[:0])
+		if a.heard = a.Heard(device, a.heard[:0]); a.mesh != nil {
+			a.heard = a.mesh.Heard(device, a.heard)
+		}
 		for _, frame := range a.heard {
 			numbers = append(numbers, a.number(t, frame.Bytes))
 		}

@@ -75,8 +75,8 @@ func (c *Config) Check() error {
 	switch {
 	case c.Scenario.SyncMs > 0:
 		return errors.New("sync_ms needs a fake disk: play this scenario with `cairn lab sim`")
-	case c.Scenario.Radio.UnicastBitsPerS > 0:
-		return errors.New("only the simulator has a mesh: play this scenario with `cairn lab sim`")
+	case c.Scenario.Radio.UnicastBitsPerS > 0 && !c.Idle:
+		return errors.New("a run over a mesh cannot be scored in real time: play this scenario with `cairn lab sim` or `cairn lab up`")
 	case c.Parts < 1 || c.Part < 0 || c.Part >= c.Parts:
 		return fmt.Errorf("there is no part %d of %d: parts are numbered from 0", c.Part, c.Parts)
 	case c.Parts > c.Scenario.Devices():

@@ -23,7 +23,7 @@ func (h *hub) take(m message) {
 	for _, e := range n.Events {
 		if len(e.Frame) == 0 {
 			h.fault(e.Fault, e.Pid)
-		} else if h.air.Send(e.Device, e.Frame, e.Purpose) {
+		} else if h.air.send(e) {
 			h.sent(e)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/cairn/internal/device/radio/stream"
+	"example.com/cairn/internal/lab/medium"
 )
 
 const (
@@ -71,6 +72,9 @@ func (l *launcher) command(d *device) *exec.Cmd {
 		"--battery=", "--policy", c.Policy, "--plain="+strconv.FormatBool(c.Plain),
 		"--copy-budget", fmt.Sprint(c.Scenario.Device(d.number).CopyBudgetBytes), "--bit-rate", fmt.Sprint(c.Scenario.Radio.BitsPerS))
 	command.Args = append(command.Args, d.linkFlags()...)
+	if c.Scenario.Radio.UnicastBitsPerS > 0 && !c.Scenario.Device(d.number).NoRadio {
+		command.Args = append(command.Args, "--mesh", medium.AddressOf(d.number).String())
+	}
 	// With a worker for every core, a thousand runtimes would run the machine out of threads.
 	command.Env = append(os.Environ(), "GOMAXPROCS=1")
 	// The kernel kills the node, even a paused one, if the lab dies. Ctrl-C reaches the lab alone.

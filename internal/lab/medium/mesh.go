@@ -2,12 +2,27 @@ package medium
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 )
 
 // Everyone is the address of a packet that a mesh floods.
 const Everyone = -1
+
+// AddressOf returns a device's address on a mesh.
+func AddressOf(device int) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, 0, byte(device >> 8), byte(device)})
+}
+
+// DeviceAt is the reverse, for an IPv4 address. It returns Everyone for a group's.
+func DeviceAt(address netip.Addr) int {
+	if address.IsMulticast() {
+		return Everyone
+	}
+	bytes := address.As4()
+	return int(bytes[2])<<8 | int(bytes[3])
+}
 
 const (
 	// A sender's pace rests on round trips, which whole ticks would lengthen by more than its threshold for a queue.

@@ -63,7 +63,7 @@ func (o *Overrides) all() []override {
 		{"position-error", "error of a position fix in `METRES`; negative for no fix", into(&o.PositionErrorM, parseFinite)},
 		{"budget", "each device's copy budget in `BYTES`, such as 20MB", into(&o.CopyBudgetBytes, parseScaled[int64]("b"))},
 		{"packs", "bodies shrink about `N` times when they are packed (default 1: random bytes)", into(&o.Packs, parseFinite)},
-		{"mesh", "make the radios a routed mesh with `BITS` a second of unicast, such as 50M; for the simulator only", into(&o.UnicastBitsPerS, parseScaled[int]("bps"))},
+		{"mesh", "make the radios a routed mesh with `BITS` a second of unicast, such as 50M; for lab sim and lab up", into(&o.UnicastBitsPerS, parseScaled[int]("bps"))},
 		{"sync-ms", "time that a disk takes over a sync, in `MILLISECONDS`; for the simulator only", into(&o.SyncMs, parseScaled[int]("ms"))},
 		{"notice", "in a built-in scenario, tell each crew its next block this `DURATION` ahead, such as 5m", into(&o.Notice, time.ParseDuration)},
 		{"urgent-every", "add a new urgent item every `DURATION` on average, such as 30s", into(&o.UrgentEvery, time.ParseDuration)},

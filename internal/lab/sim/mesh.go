@@ -36,21 +36,13 @@ type meshPacket struct {
 // overlayPurpose is that of the packets by which devices find and measure each other.
 const overlayPurpose = "beacon"
 
-func meshAddress(device int) netip.Addr {
-	return netip.AddrFrom4([4]byte{10, 0, byte(device >> 8), byte(device)})
-}
-
 func (d *device) startMesh(now time.Duration) {
 	v := &virtualRadio{purpose: overlayPurpose}
 	v.Overlay = overlay.New(overlay.Config{
 		Device: d.identity.DeviceID, FirstKey: d.identity.RadioKey, Ceiling: d.sim.Radio.BitsPerS, Rand: rand.New(rand.NewPCG(d.sim.Draw("mesh", d.index, d.starts), 0)),
 		Send: func(_ overlay.Lane, address netip.Addr, packet []byte) {
-			to := medium.Everyone
-			if a := address.As4(); !address.IsMulticast() {
-				to = int(a[2])<<8 | int(a[3])
-			}
 			if !v.revoked {
-				v.packets = append(v.packets, meshPacket{v.at, to, core.Frame{Bytes: packet, Purpose: v.purpose}})
+				v.packets = append(v.packets, meshPacket{v.at, medium.DeviceAt(address), core.Frame{Bytes: packet, Purpose: v.purpose}})
 				d.sim.reported[d.index] = true
 			}
 		},
@@ -71,7 +63,7 @@ func (d *device) tendMesh(now time.Duration, atOnce bool) {
 	}
 	s := d.node.Standing(d.clock(now))
 	v.revoked = s.Revoked
-	v.Step(now, overlay.Standing{Address: discovery.Address{V4: meshAddress(d.index)}, Key: s.RadioKey, Crew: s.Crew, Place: s.Place})
+	v.Step(now, overlay.Standing{Address: discovery.Address{V4: medium.AddressOf(d.index)}, Key: s.RadioKey, Crew: s.Crew, Place: s.Place})
 	if state := v.State(); v.IsNews(state, v.told) {
 		v.told = state
 		d.node.AssignGroup(state.Cell)

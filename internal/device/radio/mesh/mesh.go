@@ -44,13 +44,21 @@ type Radio struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	mu       sync.Mutex
-	overlay  *overlay.Overlay
-	iface    *net.Interface // that the sockets are on
-	listener *discovery.Socket
-	outlets  map[overlay.Lane]*discovery.Socket
-	seeds    map[string][]netip.Addr
-	seen     observations
+	mu      sync.Mutex
+	overlay *overlay.Overlay
+	network network // nil once it is closed
+	seeds   map[string][]netip.Addr
+	seen    observations
+}
+
+// network carries a Radio's packets. All its methods but look are called under the radio's lock.
+type network interface {
+	// look notes the state of the interface in the radio's observations.
+	look()
+	send(lane overlay.Lane, to netip.Addr, packet []byte) error
+	// keep lets go of what it holds for other lanes.
+	keep(used func(overlay.Lane) bool)
+	close()
 }
 
 // Open starts to look for other devices on an interface, which may be down or have no address for now.
@@ -59,61 +67,38 @@ func Open(config Config) (*Radio, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %q (%w); \"ip link\" lists them", radio.ErrUnfit, config.Interface, err)
 	}
-	r := &Radio{config: config, queue: make(chan []byte, radio.QueueFrames-1), outlets: map[overlay.Lane]*discovery.Socket{}, seeds: map[string][]netip.Addr{}}
+	r, ctx := newRadio(config)
+	s := &sockets{radio: r, outlets: map[overlay.Lane]*discovery.Socket{}}
+	if err := s.attach(iface); err != nil {
+		r.stop()
+		return nil, err
+	}
+	r.start(ctx, s)
+	return r, nil
+}
+
+// newRadio also returns a context that ends when the radio is stopped.
+func newRadio(config Config) (*Radio, context.Context) {
+	r := &Radio{config: config, queue: make(chan []byte, radio.QueueFrames-1), seeds: map[string][]netip.Addr{}}
 	r.overlay = overlay.New(overlay.Config{
 		Device: config.Identity.DeviceID, FirstKey: config.Identity.RadioKey, Ceiling: config.BitsPerSecond,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Send: r.send,
 	}, radio.Uptime())
 	ctx, stop := context.WithCancel(context.Background())
 	r.Inbox, r.stop, r.seen = radio.NewInbox(ctx.Done()), stop, observations{name: config.Interface, ceiling: config.BitsPerSecond, unresolved: map[string]error{}}
-	if err := r.attach(iface); err != nil {
-		stop()
-		return nil, err
-	}
-	r.look()
+	return r, ctx
+}
+
+func (r *Radio) start(ctx context.Context, n network) {
+	r.mu.Lock()
+	r.network = n
+	r.mu.Unlock()
+	n.look()
 	r.workers.Go(func() { r.run(ctx) })
 	r.workers.Go(func() { r.transmit(ctx) })
-	for _, host := range config.Seeds {
+	for _, host := range r.config.Seeds {
 		r.workers.Go(func() { r.resolve(ctx, host) })
 	}
-	return r, nil
-}
-
-// attach moves the sockets to an interface.
-func (r *Radio) attach(iface *net.Interface) error {
-	listener, err := discovery.Listen(iface)
-	if err != nil {
-		return err
-	}
-	r.detach()
-	r.iface, r.listener = iface, listener
-	r.workers.Go(func() { listener.Hear(r.hear) })
-	return nil
-}
-
-func (r *Radio) detach() {
-	if r.listener != nil {
-		r.listener.Close()
-	}
-	for _, outlet := range r.outlets {
-		outlet.Close()
-	}
-	clear(r.outlets)
-}
-
-// look follows the interface. An adapter that was unplugged comes back as a new one of the same name.
-func (r *Radio) look() {
-	var address discovery.Address
-	iface, err := net.InterfaceByName(r.config.Interface)
-	if err == nil {
-		address = discovery.AddressOf(iface)
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if err == nil && iface.Index != r.iface.Index {
-		err = r.attach(iface)
-	}
-	r.seen.iface, r.seen.unusable, r.seen.address = iface, err, address
 }
 
 func (r *Radio) resolve(ctx context.Context, host string) {
@@ -137,7 +122,7 @@ func (r *Radio) run(ctx context.Context) {
 	for lookedAt := time.Now(); ctx.Err() == nil; nap.For(ctx, overlay.StepEvery) {
 		if time.Since(lookedAt) >= lookEvery {
 			lookedAt = time.Now()
-			r.look()
+			r.network.look()
 		}
 		state := r.step(r.config.Standing())
 		if r.overlay.IsNews(state, told) {
@@ -147,8 +132,8 @@ func (r *Radio) run(ctx context.Context) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.detach()
-	r.iface = nil
+	r.network.close()
+	r.network = nil
 }
 
 func (r *Radio) step(s core.Standing) overlay.State {
@@ -157,29 +142,16 @@ func (r *Radio) step(s core.Standing) overlay.State {
 	seeds := slices.Concat(slices.Collect(maps.Values(r.seeds))...)
 	r.seen.revoked = s.Revoked
 	r.overlay.Step(radio.Uptime(), overlay.Standing{Address: r.seen.address, Seeds: seeds, Key: s.RadioKey, Crew: s.Crew, Place: s.Place})
-	for lane, outlet := range r.outlets {
-		if !r.overlay.Uses(lane) {
-			outlet.Close()
-			delete(r.outlets, lane)
-		}
-	}
+	r.network.keep(r.overlay.Uses)
 	r.seen.note(radio.Uptime(), r.overlay.State())
 	return r.seen.State
 }
 
 // send is called under the lock. A revoked device keeps silent, or it would for ever be a guest in the place of one that needs the new key.
 func (r *Radio) send(lane overlay.Lane, to netip.Addr, packet []byte) {
-	if r.iface == nil || r.seen.revoked {
-		return
+	if r.network != nil && !r.seen.revoked {
+		r.seen.noteSend(radio.Uptime(), r.network.send(lane, to, packet))
 	}
-	outlet, err := r.outlets[lane], error(nil)
-	if outlet == nil {
-		outlet, err = discovery.Outlet(r.iface)
-	}
-	if err == nil {
-		r.outlets[lane], err = outlet, outlet.Send(to, packet)
-	}
-	r.seen.noteSend(radio.Uptime(), err)
 }
 
 func (r *Radio) hear(packet []byte, waited time.Duration) {
