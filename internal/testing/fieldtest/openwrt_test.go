@@ -39,3 +39,24 @@ func TestOpenWrtsServiceAndFirewallRuleLetADeviceWork(t *testing.T) {
 	ada.saves("hazard", "gas")
 	bob.reads("ada/hazard", "gas")
 }
+
+func TestOpenWrtsFirewallRulesLetADeviceFindItsBase(t *testing.T) {
+	t.Parallel()
+	f := newField(t)
+	rules, err := filepath.Abs("../../../packaging/openwrt/cairn.nft")
+	f.check(err)
+	// OpenWrt itself lets in the rest of a connection, and the search for neighbours.
+	firewall := fmt.Sprintf("table inet fw4 {\nchain input {\ntype filter hook input priority 0; policy drop;\niif lo accept\ninclude %q\n"+
+		"tcp flags & (syn | ack) != syn accept\nmeta l4proto ipv6-icmp accept\n}\n}\n", rules)
+	for family, hosts := range map[string][2]int{"four": {1, 2}, "six": {0, 0}} {
+		camp, pair := f.addLAN(), []*device{f.enroll("base-"+family, "flood"), f.enroll("van-"+family, "flood")}
+		for i, d := range pair {
+			f.feed(firewall, "ip", "netns", "exec", d.namespace, "nft", "-f", "-")
+			d.radio = []string{"--lan", "lan0", "--copy-budget", fmt.Sprint(2-i, "GB")}
+			camp.plug(d, hosts[i])
+			d.startNode()
+		}
+		pair[1].awaitBase(pair[0])
+		pair[1].saves("hazard", "gas")
+	}
+}
