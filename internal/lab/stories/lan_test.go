@@ -249,3 +249,20 @@ func TestADeviceThatIsUnpluggedHearsNoMoreAndIsForgotten(t *testing.T) {
 	s.awaitNews(2*time.Second, campFirst, edit)
 	s.EndTogether()
 }
+
+func TestAsksThatLapseInALongQueueDoNotSetTheRadiosGoing(t *testing.T) {
+	t.Parallel()
+	sc, base := campOf(2, 150_000, notes(200, 10_000)...) // the last of 128 asks waits for over a minute
+	s := begin(t, sc)
+	s.plug(base, campOffice)
+	s.RunFor(4 * time.Minute)
+	s.stockBase(base)
+	s.Play(campFirst+1, scenario.Kill)
+	s.RunFor(20 * time.Second)
+	s.keepAtCamp(75_000, campFirst)
+	s.Play(campFirst+1, scenario.Start)
+	s.keepAtCamp(75_000, campFirst+1)
+	if aired := s.sentBytes(campFirst); aired > 0 {
+		t.Errorf("%d bytes of bodies went by radio", aired)
+	}
+}

@@ -34,8 +34,9 @@ func (u *Uplinks) Stocks(i store.Index) bool {
 
 // passesOver reports whether a far end would have sent a version by now if it had it. One that has anything to send is nearly always
 // in the middle of a body. Silence says nothing, since a crowded network can hold a connection up for seconds.
+// Nor does an ask that lapses, which may only have waited its turn.
 func (u *Uplinks) passesOver(l *link, a *ask) bool {
-	due := l.heardAt > max(a.madeAt, l.asks.fedAt)+foundWithin+foundTrips*l.roundTrip || !a.stands(u.now)
+	due := l.heardAt > max(a.madeAt, l.asks.fedAt)+foundWithin+foundTrips*l.roundTrip
 	return due && first(u.partials, func(p *partial) bool { return p.from == l.ID }) == nil
 }
 
