@@ -25,6 +25,9 @@ const (
 	// Harbor's crews stand together at first. Skipping that lets a short run see them split.
 	skipped = 60 * second
 
+	// The manual says that a mesh whose devices all start at once takes this much longer to answer.
+	meshStart = 13 * second
+
 	movementFile = "mobility.movements"
 
 	gatherTime  = 5 * second
@@ -60,6 +63,9 @@ func newPlan(c Config) *plan {
 	}
 	if c.District {
 		p.paced = min(devices, baseDevices)
+	}
+	if c.Mesh != "" {
+		p.loadAt += meshStart
 	}
 	p.stop = p.loadAt + c.Load.Milliseconds()
 	p.CalmAt = p.stop + gatherTime

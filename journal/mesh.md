@@ -85,10 +85,30 @@ No library fitted. With mDNS every device multicasts, and tells strangers its se
 Addresses travel inside the envelope, and nothing but a hint or a probe counts without an echo of the receiver's clock, so a recording moves nobody. All but hints are under the present radio key, so a revoked device cannot become the chooser. Once it knows that it is revoked it keeps silent: in the first draft, two that stayed on would have held both places for guests. A finder who changes the program can still do that: bug 1721.
 Frames show their sender's ID to a stranger on the path, as they do on the air. Remembered addresses do not outlast a restart.
 
-## Next
+## A bare radio given to `--mesh`
 
-[The simulator](mesh-model.md) and [`--lan`](camp-lan.md) have since been built.
+It still fails, and status still names `--interface`. An oracle sent each frame as one multicast, and left the rest of the overlay as it is:
 
-**The black box.** Give its nodes namespaces on one bridge, with `--mesh`, and make its splits by the bridge's filter, as `fieldtest` does. Its workload and rules need no change.
+| `mesh.py bare`, one run each | Idle air | Saves, s | Writes, reads under load | Voice late | Bars that fail, of 10 |
+| --- | --- | --- | --- | --- | --- |
+| Unicast, as built | 19% | all fail | 31 of 36, 71 of 206 | 21% | 7 |
+| The oracle | 13% | 1.2 to 1.9 | all | 0 | 1, the idle air |
+
+So broadcast would do, with fewer probes. What is missing is a rule for when it is safe, since on a slow network that floods it is ruin.
+
+| Sign | Why it was not built |
+| --- | --- |
+| Linux says that the interface is ad hoc | It says nothing of a radio behind a cable, nor of the bed's. Whoever has such an interface can give `--interface` |
+| A neighbour of a neighbour hears no multicast | One crew by itself shows nothing. A mesh that floods only so many hops shows the same, and there broadcast would also part what IP joins |
+| A train of multicasts delays a probe no more than one of unicasts | The best of them, as it measures the price itself. But a mesh that holds its repeats back would pass, and no real one was at hand. It also needs unicast for each neighbour that a multicast misses |
+
+## The black box
+
+| Option | Verdict |
+| --- | --- |
+| Namespaces on one bridge, split by its filter | Not built. It needs root, has no airtime, and the lab's clocks and positions would need another way in |
+| **The product's virtual radio on the lab's stream, with [the simulator's mesh](mesh-model.md) in the hub** | Plans, faults and rules are the same. Only the sockets are left out, and `fieldtest` has those. Ticks add up to 20 ms of jitter to a round trip |
+
+Its first run broke two rules. One was [bug 2150](bugs/2150-no-holder-beside-a-holder-on-a-mesh.md). The other was a write at 11 s that deserved 412 and got `catching-up`, since an island that starts all at once [waits 13 s](bugs/1760-old-disks-meet-before-the-mesh.md). Over a mesh the load now begins that much later.
 
 No older test was changed, but for the package of one error's name in `udp_test.go`.

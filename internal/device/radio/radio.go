@@ -28,16 +28,17 @@ var ErrUnfit = errors.New("the interface cannot be used")
 
 // Input is what a radio has for its node at one moment.
 type Input struct {
-	Frames [][]byte // heard
-	Late   int      // frames that the radio itself dropped, as they had waited too long
-	Left   int      // frames that left the queue, sent or not
-	Rate   int      // if not 0, the channel's rate as newly measured, in bits a second
-	Group  uint32   // if not 0, the label of the group in which a virtual radio has put the device
-	Forged int      // announcements that were dropped as forged, malformed or of another incident
-	HasFix bool     // Fix is a fresh reading, which may be the unknown place
-	Fix    item.Place
-	Skew   time.Duration // how far the lab sets the node's wall clock from the machine's
-	At     time.Duration // Uptime when this was ready
+	Frames    [][]byte // heard
+	Late      int      // frames that the radio itself dropped, as they had waited too long
+	Left      int      // frames that left the queue, sent or not
+	Rate      int      // if not 0, the channel's rate as newly measured, in bits a second
+	Group     uint32   // if not 0, the label of the group in which a virtual radio has put the device
+	HearsPart bool     // with a Group: that radio reaches devices which it has not made neighbours
+	Forged    int      // announcements that were dropped as forged, malformed or of another incident
+	HasFix    bool     // Fix is a fresh reading, which may be the unknown place
+	Fix       item.Place
+	Skew      time.Duration // how far the lab sets the node's wall clock from the machine's
+	At        time.Duration // Uptime when this was ready
 }
 
 // Output is what a node has for its radio. Only the lab reads more than the frames.

@@ -39,8 +39,8 @@ const (
 //
 // A driver repeats: Send packets, Step the Medium and then this, and collect Heard for each device.
 type Mesh struct {
-	// Intercept, if set, sees each packet as it reaches its device, and may Send. Heard leaves out those that it takes.
-	Intercept func(device int, packet Delivery, at time.Duration) (taken bool)
+	// Intercept, if set, sees each packet as it reaches its device, and may Send. Heard has the bytes that it returns, unless those are nil.
+	Intercept func(device int, packet []byte, at time.Duration) []byte
 
 	air             *Medium
 	now             time.Duration
@@ -225,8 +225,12 @@ func (m *Mesh) arrive(device int, p packet) {
 		return
 	}
 	if r := &m.routers[device]; r.on && device != p.From && (p.to == device || p.to == Everyone) {
-		if m.Intercept == nil || !m.Intercept(device, p.Delivery, p.readyAt) {
-			r.heard = append(r.heard, p.Delivery)
+		heard := p.Delivery
+		if m.Intercept != nil {
+			heard.Bytes = m.Intercept(device, p.Bytes, p.readyAt)
+		}
+		if heard.Bytes != nil {
+			r.heard = append(r.heard, heard)
 		}
 	}
 	if p.to != device {

@@ -56,7 +56,10 @@ func (d *device) tendMesh(now time.Duration, atOnce bool) {
 	v := d.mesh
 	v.at = now
 	if !atOnce {
-		d.heard = slices.DeleteFunc(d.heard, func(packet medium.Delivery) bool { return v.hear(now, packet.Bytes) })
+		for i := range d.heard {
+			d.heard[i].Bytes = v.hear(now, d.heard[i].Bytes)
+		}
+		d.heard = slices.DeleteFunc(d.heard, func(packet medium.Delivery) bool { return packet.Bytes == nil })
 	}
 	if now%overlay.StepEvery != time.Duration(d.index)*medium.Tick%overlay.StepEvery {
 		return
@@ -66,7 +69,7 @@ func (d *device) tendMesh(now time.Duration, atOnce bool) {
 	v.Step(now, overlay.Standing{Address: discovery.Address{V4: medium.AddressOf(d.index)}, Key: s.RadioKey, Crew: s.Crew, Place: s.Place})
 	if state := v.State(); v.IsNews(state, v.told) {
 		v.told = state
-		d.node.AssignGroup(state.Cell)
+		d.node.AssignGroup(state.Cell, state.HearsPart)
 		d.node.SetRate(state.Rate)
 	}
 }
@@ -125,23 +128,22 @@ func (d *device) hearsAtOnce() bool {
 }
 
 // hearAtOnce gives the overlay its packets between ticks, as a real driver does.
-func (s *Sim) hearAtOnce(device int, packet medium.Delivery, at time.Duration) bool {
+func (s *Sim) hearAtOnce(device int, packet []byte, at time.Duration) []byte {
 	d := s.devices[device]
 	if !d.hearsAtOnce() {
-		return false
+		return packet
 	}
 	d.mesh.at = at
-	taken := d.mesh.hear(at, packet.Bytes)
+	frame := d.mesh.hear(at, packet)
 	d.emptyMesh()
-	return taken
+	return frame
 }
 
-// hear reports whether a packet was the overlay's own. It counts any other.
-func (v *virtualRadio) hear(now time.Duration, packet []byte) bool {
+// hear returns the frame that a packet has for the core, or nil.
+func (v *virtualRadio) hear(now time.Duration, packet []byte) []byte {
 	if !discovery.IsEnvelope(packet) {
-		v.Heard(wire.Sender(packet))
-		return false
+		return v.Frame(packet)
 	}
 	v.Hear(now, packet)
-	return true
+	return nil
 }

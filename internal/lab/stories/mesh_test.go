@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
 )
 
@@ -37,5 +38,33 @@ func TestARowOnAMeshConvergesAfterASplitAndALostDisk(t *testing.T) {
 		t.Errorf("the far end reads version %d, not %d", got.Version, saved.Version)
 	}
 	s.Within(time.Minute, "the owner has its item back", func() bool { return slices.Contains(s.Holds(owner, 0), saved.Version) })
+	s.End()
+}
+
+func TestAReadOnAMeshIsNotToldNoHolderBesideOneThatIsNoNeighbour(t *testing.T) {
+	t.Parallel()
+	sc := crew(0)
+	sc.Radio.UnicastBitsPerS = 50_000_000
+	sc.CopyBudgetBytes = 3_000_000 // so that idle air spreads little
+	near, afar := addCrew(sc, 32, camp), addCrew(sc, 2, hill)
+	var maps []int
+	for _, device := range near {
+		maps = append(maps, addItems(sc, device, "maps/", 20, 78_000)...)
+	}
+	lost := addItems(sc, afar[0], "lost/", 10, 1000)
+	s := begin(t, sc)
+	s.RunFor(30 * time.Second)
+	var reads []*sim.Call
+	for n := range 60 {
+		reads = append(reads, s.Read(n, near[n%3], maps[n*67%len(maps)]))
+		s.RunFor(time.Second / 10)
+	}
+	for _, read := range reads {
+		if s.Expect(read, record.OK, record.ChannelBusy, record.NoHolder).Outcome == record.NoHolder && took(read) < read.ReadRequest.Wait/2 {
+			t.Fatalf("a read got no-holder after %v, though all the holders stand beside it", took(read))
+		}
+	}
+	s.RunFor(30 * time.Second)
+	s.Expect(s.Read(0, near[0], lost[0]), record.NoHolder)
 	s.End()
 }

@@ -195,3 +195,17 @@ func TestCrewsThatHadTheSameIPv4AddressesConverge(t *testing.T) {
 		t.Errorf("the crews converged after %v", took)
 	}
 }
+
+func TestAMeshThatSilentlyDropsLongPacketsCarriesPhotos(t *testing.T) {
+	t.Parallel()
+	f := newField(t)
+	f.route([]string{"ada", "bob"})
+	f.feed("table bridge tunnel {\nchain carry {\ntype filter hook forward priority -1\nmeta length > 1280 drop\n}\n}\n", "ip", "netns", "exec", f.air, "nft", "-f", "-")
+	ada, bob := f.addToMesh("ada", "flood", 0), f.addToMesh("bob", "flood", 0)
+	ada.saves("hazard", "gas")
+	body := randomBody(100_000)
+	if status, answer := ada.call("PUT", "/v1/items/me/photo?wait=20s", body); status != http.StatusCreated {
+		t.Fatalf("ada writes a photo: %d %s", status, answer)
+	}
+	bob.reads("ada/photo", body)
+}

@@ -75,6 +75,8 @@ type Exchange struct {
 	Stocked func(store.Index) bool
 	// Guide may be nil too.
 	Guide Guide
+	// HearsPart says that a virtual radio reaches more devices than its neighbours. One that is not heard may stand beside this one.
+	HearsPart bool
 
 	table        table
 	audience     audience

@@ -108,7 +108,7 @@ func (x *Exchange) Outlook(now time.Duration, i store.Index) Outlook {
 	}
 	w := x.ownWant(now, e, from)
 	passedOn := slices.ContainsFunc(e.wants, func(w want) bool { return w.waits(now) && w.is(passed) })
-	closed, few := x.audience.frontier < worstLink && x.Inventory.Covers(i) && !passedOn, x.waits.count < fewWaits
+	closed, few := x.audience.frontier < worstLink && x.Inventory.Covers(i) && !passedOn && !x.HearsPart, x.waits.count < fewWaits
 	found := w.is(sourced) || from.usable()
 	switch {
 	case x.Plain && !found:
@@ -138,8 +138,9 @@ func (x *Exchange) mayBeNear(i store.Index) bool {
 }
 
 // MayBeUntold reports whether busy air may be all that keeps a holder from being known: a neighbour has yet to tell of the item, or owns it.
+// Or only a search would reach the devices that a virtual radio has left out, and there was no air for one.
 func (x *Exchange) MayBeUntold(now time.Duration, i store.Index) bool {
-	return (!x.Air.Spare(now) || x.Air.Busy(now)) && x.mayBeHeldNear(i)
+	return (!x.Air.Spare(now) || x.Air.Busy(now)) && x.mayBeHeldNear(i) || x.HearsPart && x.Outlook(now, i) == Looking
 }
 
 func (x *Exchange) mayBeHeldNear(i store.Index) bool {

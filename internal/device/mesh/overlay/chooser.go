@@ -80,6 +80,7 @@ func (o *Overlay) hearReport(m *message) {
 		o.reply(talk, m, message{kind: welcome}) // which names the one that this device has found
 	} else if f := o.enter(m.from, m.stamp, m.card); f != nil {
 		o.remember(m.from)
+		o.noteIslander(m.from)
 		answer, all := f.seating, o.choosing.seated
 		for range min(maxOthers, len(all)) {
 			answer.others, f.told = append(answer.others, all[f.told%len(all)]), f.told+1

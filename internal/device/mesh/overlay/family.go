@@ -69,9 +69,11 @@ func (o *Overlay) sendFrame(n *neighbour, frame []byte) {
 	if !to.IsValid() || !o.pace.Admit(n.path, len(frame)) {
 		return
 	}
-	o.config.Send(Lane(n.id), to, frame)
-	if !w.answered && w.overdue(o.now) && other != to {
-		o.config.Send(Lane(n.id), other, frame)
+	for _, packet := range n.width.packets(o.now, frame) {
+		o.config.Send(Lane(n.id), to, packet)
+		if !w.answered && w.overdue(o.now) && other != to {
+			o.config.Send(Lane(n.id), other, packet)
+		}
 	}
 }
 

@@ -31,8 +31,11 @@ const (
 
 func (k kind) isHint() bool { return k == announce || k == knock }
 
-// sentToIPv6 is a flag in the byte after a message, which is left out if it has none.
-const sentToIPv6 = 1
+// These are flags in the byte after a message, which is left out if it has none.
+const (
+	sentToIPv6 = 1 << iota
+	countsWide // that count follows
+)
 
 const (
 	maxCrew   = 64 // as in the core
@@ -53,6 +56,8 @@ type message struct {
 
 	check       uint32      // of a hint: which key the sender has
 	heard       uint32      // of an answer: frames from the receiver
+	heardWide   uint32      // those of them that were wide, and came whole
+	joinsHalves bool        // its sender does, and so has that count
 	card        choice.Card // of a report
 	cell        uint32      // of a seating
 	mates, ties []contact
@@ -105,8 +110,15 @@ func (m *message) encode() []byte {
 		appendList(&w, m.ties, contact.append)
 		appendList(&w, m.others, contact.append)
 	}
+	var flags byte
 	if m.ipv6 {
-		w.Byte(sentToIPv6)
+		flags = sentToIPv6
+	}
+	if m.joinsHalves {
+		w.Byte(flags | countsWide)
+		w.Uint(uint64(m.heardWide))
+	} else if flags != 0 {
+		w.Byte(flags)
 	}
 	return w
 }
@@ -127,7 +139,12 @@ func decode(bytes []byte) (m message, ok bool) {
 		m.cell, m.mates, m.ties = uint32(r.Fixed(4)), readList(&r, choice.MaxMates, readContact), readList(&r, choice.MaxTies, readContact)
 		m.others = readList(&r, maxOthers, readContact)
 	}
-	m.ipv6 = r.More() && r.Byte()&sentToIPv6 != 0
+	if r.More() {
+		flags := r.Byte()
+		if m.ipv6, m.joinsHalves = flags&sentToIPv6 != 0, flags&countsWide != 0; m.joinsHalves {
+			m.heardWide = uint32(r.Uint(math.MaxUint32))
+		}
+	}
 	return m, r.OK()
 }
 

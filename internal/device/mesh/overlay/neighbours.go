@@ -6,7 +6,6 @@ import (
 
 	"example.com/cairn/internal/device/mesh/choice"
 	"example.com/cairn/internal/device/mesh/pace"
-	"example.com/cairn/internal/model/item"
 )
 
 const (
@@ -25,6 +24,7 @@ type neighbour struct {
 	answeredAt time.Duration // or when it came
 	silent     bool
 	heard      uint32 // frames
+	width      width
 }
 
 type failure struct {
@@ -62,6 +62,13 @@ func (o *Overlay) sit(cell uint32, mates, ties []contact) {
 	}
 	o.seat = choice.Seat{Cell: cell, Mates: seat(mates), Ties: seat(ties)}
 	o.reviewNeighbours()
+}
+
+// noteIslander takes word of a device in the island. That comes for each by turns, and stops while there is no chooser.
+func (o *Overlay) noteIslander(c contact) {
+	if c.id != o.self.id && o.neighbour(c.id) == nil {
+		o.partialUntil = o.now + FindsWithin
+	}
 }
 
 // entertain takes a guest, or keeps one longer, and reports whether there was room.
@@ -107,7 +114,7 @@ func (o *Overlay) probe(n *neighbour) {
 // hearProbe answers only a neighbour, so an answer also says that both ends agree.
 func (o *Overlay) hearProbe(m *message) {
 	if n := o.neighbour(m.from.id); n != nil {
-		o.reply(Lane(n.id), m, message{kind: answer, heard: n.heard})
+		o.reply(Lane(n.id), m, message{kind: answer, heard: n.heard, heardWide: n.width.heard, joinsHalves: true})
 	}
 }
 
@@ -119,6 +126,9 @@ func (o *Overlay) hearAnswer(m *message, sentAt time.Duration) {
 			n.apartSince = o.now
 		} else if o.now < n.guestUntil {
 			n.guestUntil = o.now + guestFor
+		}
+		if m.joinsHalves {
+			n.width.answered(sentAt, m.heardWide)
 		}
 		o.pace.Answered(o.now, n.path, sentAt, m.heard)
 	}
@@ -136,15 +146,6 @@ func (o *Overlay) Broadcast(now time.Duration, frame []byte) (bitsPerSecond int)
 	return o.pace.Pace(o.now)
 }
 
-// Heard counts a frame from a device, so that it can learn what was lost.
-func (o *Overlay) Heard(from item.DeviceID) {
-	for _, n := range o.neighbours {
-		if n.id.Device() == from {
-			n.heard++
-		}
-	}
-}
-
 // Uses reports whether packets may still be sent in a lane.
 func (o *Overlay) Uses(lane Lane) bool { return lane <= search || o.neighbour(choice.ID(lane)) != nil }
 
@@ -153,21 +154,22 @@ type State struct {
 	Cell               uint32 // the label that the device's group wears
 	Rate               int    // what the network has lately carried, in bits of frames a second
 	Neighbours, Silent int
+	HearsPart          bool // the island has devices that are not its neighbours
 	Rival              bool // another chooser, or its follower, stays in reach
 	Full               bool // this chooser has turned a device away
 	Strangers          bool // envelopes have lately been dropped
 }
 
-// IsNews reports whether the core must be given a state's cell and rate, after those that it was last told.
+// IsNews reports whether the core must be given a state, after the one that it was last told.
 func (o *Overlay) IsNews(s, told State) bool {
 	const sameRate = 1.2 // rates within this factor count as one
 	moved := float64(max(s.Rate, told.Rate)) > sameRate*float64(min(s.Rate, told.Rate))
-	return moved || s.Rate != told.Rate && s.Rate == o.config.Ceiling || s.Cell != told.Cell
+	return moved || s.Rate != told.Rate && s.Rate == o.config.Ceiling || s.Cell != told.Cell || s.HearsPart != told.HearsPart
 }
 
 // State is to be read after each Step.
 func (o *Overlay) State() State {
-	s := State{Cell: o.seat.Cell, Rate: o.pace.Rate(o.now), Full: o.now < o.choosing.fullUntil, Strangers: o.now < o.droppedAt+freshFor}
+	s := State{Cell: o.seat.Cell, Rate: o.pace.Rate(o.now), HearsPart: o.now < o.partialUntil, Full: o.now < o.choosing.fullUntil, Strangers: o.now < o.droppedAt+freshFor}
 	for _, n := range o.neighbours {
 		if s.Neighbours++; n.silent {
 			s.Silent++

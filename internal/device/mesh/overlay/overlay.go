@@ -94,6 +94,7 @@ type Overlay struct {
 	rivals        map[choice.ID]rival
 	remembered    []memory
 	droppedAt     time.Duration
+	partialUntil  time.Duration // a device of the island has been seen to be no neighbour
 	// Dropped counts envelopes that were forged, malformed or of another incident.
 	Dropped uint64
 }
@@ -156,7 +157,7 @@ func (o *Overlay) Step(now time.Duration, s Standing) {
 		o.ask(talk, f.chooser.Address, message{kind: report, echo: f.stamp, card: o.card()})
 	}
 	if now >= o.announceAt {
-		o.announceAt = now + announceEvery
+		o.announceAt = now + announceEvery*time.Duration(o.roundsApart(len(o.choosing.followers)))
 		o.announce()
 	}
 }
@@ -247,6 +248,7 @@ func (o *Overlay) hearFresh(m *message, age time.Duration) {
 		*f = following{m.from, m.stamp, o.now, o.now - age + reportEvery, min(f.roundTrip, age)}
 		for _, other := range m.others {
 			o.remember(other)
+			o.noteIslander(other)
 		}
 		if m.cell != 0 {
 			o.sit(m.cell, m.mates, m.ties)

@@ -351,3 +351,20 @@ func FuzzHear(f *testing.F) {
 		n.mustJoin(t, "the message")
 	})
 }
+
+func TestLargeIslandsAnnounceLessAndStillMeetInTime(t *testing.T) {
+	for seed := range *seeds / 10 {
+		n := newNetwork(seed, 100)
+		n.loss = 0.05
+		for i, d := range n.devices {
+			d.island = i % 2
+		}
+		n.run(15 * time.Second)
+		n.multicasts = 0
+		if n.run(30 * time.Second); n.multicasts > 16 {
+			t.Errorf("with seed %d, two islands multicast %d times in 30 s", seed, n.multicasts)
+		}
+		n.merge()
+		n.mustJoin(t, "a merge")
+	}
+}

@@ -14,6 +14,9 @@ const (
 	followersPart = 3
 	// followerKnocks is about the most that one of them sends in a round.
 	followerKnocks = 4
+	// Every device repeats a flood, so an island announces itself less often for each crowd in it. A device that starts,
+	// or a crew that arrives, finds it by its own announcements. Only two large islands take longer to meet.
+	crowd, mostCrowds = 16, 3
 )
 
 // memory is an address at which a device has been.
@@ -35,11 +38,20 @@ func (o *Overlay) remember(c contact) {
 	}
 }
 
+// roundsApart returns in one of how many rounds an island of so many devices is announced. Rivals and guests last only while they are heard.
+func (o *Overlay) roundsApart(devices int) int {
+	if len(o.standing.Seeds) > 0 || len(o.rivals) > 0 || slices.ContainsFunc(o.neighbours, func(n *neighbour) bool { return o.now < n.guestUntil }) {
+		return 1
+	}
+	return min(max(devices/crowd, 1), mostCrowds)
+}
+
 // announce looks for other islands. A chooser multicasts, on each family by turns. Now and then a follower
 // does, in case its chooser's multicast does not go as far as its own. With seeds, each device also
 // knocks at those, and where devices have been. A follower tries only a few, for those that its chooser has never met.
 func (o *Overlay) announce() {
-	if o.announcements++; o.chooses() || o.config.Rand.IntN(followersPart*(len(o.remembered)+1)) == 0 {
+	known := len(o.remembered) + 1
+	if o.announcements++; o.chooses() || o.config.Rand.IntN(followersPart*known*o.roundsApart(known)) == 0 {
 		from := o.self.Address
 		if from.V6.IsValid() && o.announcements%2 == 0 {
 			from.V4 = netip.Addr{}

@@ -24,6 +24,8 @@ const (
 	// A path is probed so often while large frames flow, while an answer is missing, and otherwise.
 	busyProbes, repeatedProbes, idleProbes = 100 * time.Millisecond, 500 * time.Millisecond, 2500 * time.Millisecond
 	maxUnanswered                          = 64
+	// More paths than these share their probes, since the queue that they watch is mostly the same.
+	busyPaths = 8
 	// largeBytes parts pieces from talk.
 	largeBytes = 700
 
@@ -163,7 +165,7 @@ func (c *Controller) Admit(p *Path, bytes int) bool {
 func (c *Controller) Probe(now time.Duration, p *Path) bool {
 	every := idleProbes
 	if p.busy {
-		every = busyProbes
+		every = busyProbes * time.Duration(max(len(c.paths), busyPaths)) / busyPaths
 	} else if len(p.unanswered) > 0 {
 		every = repeatedProbes
 	}

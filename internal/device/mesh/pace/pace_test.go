@@ -217,3 +217,30 @@ func TestOnePoorOrDeadNeighbourDoesNotHoldUpTheRest(t *testing.T) {
 		t.Errorf("beside a poor one it got %.0f bit/s, and that one's queue is %v", n.rate(s), slow.free-n.now)
 	}
 }
+
+func TestLargeCrewsProbeNoMoreAndLeaveAirForSpeech(t *testing.T) {
+	const neighbours = 17
+	c, probes := New(ceiling), 0
+	for range neighbours {
+		c.Add(0)
+	}
+	for now := time.Duration(0); now < 10*time.Second; now += 10 * time.Millisecond {
+		for _, p := range c.paths {
+			if c.Admit(p, largeBytes); c.Probe(now, p) {
+				probes++
+			}
+		}
+	}
+	if most := busyPaths * int(10*time.Second/busyProbes); probes > most {
+		t.Errorf("it sent %d probes, and a small crew %d", probes, most)
+	}
+	for _, megabits := range []float64{12, 25, 50} {
+		for _, senders := range []int{2, 4} {
+			n := newNetwork(network{bitsPerSecond: megabits * 1e6, longest: 5 * time.Second, jitter: 10 * tick}, senders, neighbours)
+			n.run(10 * time.Second)
+			if n.run(time.Minute); n.used() < 0.6 || n.used() > 0.95 || n.wait(0.95) > 100*tick || n.wait(1) > 300*tick {
+				t.Errorf("%v Mbit/s for %d: %.0f%% of the air; speech waits %v, at worst %v", megabits, senders, 100*n.used(), n.wait(0.95), n.wait(1))
+			}
+		}
+	}
+}

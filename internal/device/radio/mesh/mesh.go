@@ -127,7 +127,7 @@ func (r *Radio) run(ctx context.Context) {
 		state := r.step(r.config.Standing())
 		if r.overlay.IsNews(state, told) {
 			told = state
-			r.Update(func(in *radio.Input) { in.Rate, in.Group = state.Rate, state.Cell })
+			r.Update(func(in *radio.Input) { in.Rate, in.Group, in.HearsPart = state.Rate, state.Cell, state.HearsPart })
 		}
 	}
 	r.mu.Lock()
@@ -158,8 +158,9 @@ func (r *Radio) hear(packet []byte, waited time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !discovery.IsEnvelope(packet) {
-		r.overlay.Heard(wire.Sender(packet))
-		r.Hear(packet, waited)
+		if frame := r.overlay.Frame(packet); frame != nil {
+			r.Hear(frame, waited)
+		}
 		return
 	}
 	before := r.overlay.Dropped
