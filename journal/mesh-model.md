@@ -39,7 +39,7 @@ That one seed overstated the gap: over ten it was 2.3 points. Of the mesh's air,
 | A queue of 100 ms before a cut, alone | 25.3 | |
 | The core is told 2 Mbit/s whatever the pace, alone | 25.1 | |
 | That, with the rarer announcements and probes | 22.4 | |
-| 20 Mbit/s, with only the rarer announcements | | 53.6 |
+| 20 Mbit/s, with both changes | | 53.6 |
 
 Single runs differ by 2 points for no cause, so each gain is rough. On seed 2, a fixed pace that left no air idle still missed 25.2: the seventeen copies set the limit.
 
