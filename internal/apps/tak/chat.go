@@ -39,7 +39,7 @@ type ownLog struct {
 	name, hour string
 	body       []byte
 	lastKey    string          // of its last write
-	has        map[uint64]bool // its messages, each with its addressees
+	has        map[uint64]bool // its messages
 }
 
 // chatLog is where to find the latest body of a log.
@@ -94,7 +94,9 @@ func (s *Server) shareChat(ctx context.Context, c *session, e event) error {
 	c.chat.isNew(e)
 	s.chat.writing.Lock()
 	defer s.chat.writing.Unlock()
-	if s.hasEarlierRelease(ctx) {
+	// Only a word of the picture can replace another, such as the deletion of an earlier message with this uid.
+	<-s.loaded
+	if stands := s.shared.view(keyOf(e.Subject()), anybody).shown; stands != nil && !stands.Says(e) || s.hasEarlierRelease(ctx) {
 		return s.share(ctx, c, e)
 	}
 	err := s.appendChat(ctx, e)
@@ -118,7 +120,7 @@ func (s *Server) hasEarlierRelease(ctx context.Context) bool {
 
 func (s *Server) appendChat(ctx context.Context, e event) error {
 	log, text, hour := &s.chat.own, append(e.Bytes(), '\n'), time.Now().UTC().Format(chatHour)
-	key := maphash.String(chatSeed, string(e.Bare())+strings.Join(e.Addressees(), "\n"))
+	key := maphash.Bytes(chatSeed, text)
 	if log.has[key] {
 		return nil
 	}
@@ -175,12 +177,17 @@ func (c *chat) hear(_ context.Context, listed client.Item) error {
 }
 
 // readChat takes an earlier version while the latest is out of reach, since that has only fewer messages.
-func (s *Server) readChat(ctx context.Context, id itemID, log chatLog) ([]byte, error) {
+// For the same reason the longer body is the later: an old disk's outbox may have one that the saved log has long passed.
+// With an error it may return a part.
+func (s *Server) readChat(ctx context.Context, id itemID, log chatLog) (body []byte, err error) {
 	if log.queued != 0 {
-		if body, err := s.device.QueuedBody(ctx, log.queued); !errors.Is(err, client.ErrNotFound) {
+		if body, err = s.device.QueuedBody(ctx, log.queued); !errors.Is(err, client.ErrNotFound) && (err != nil || log.version == 0) {
 			return body, err
 		}
 	}
 	got, err := s.device.Get(ctx, id.owner, id.name, client.ReadOptions{OlderOK: true, Wait: s.readWait()})
-	return got.Body, err
+	if len(got.Body) > len(body) {
+		body = got.Body
+	}
+	return body, err
 }

@@ -24,22 +24,26 @@ const (
 // recent has the messages that a client has lately sent or been sent.
 type recent struct {
 	mu         sync.Mutex
-	young, old map[uint64]bool
+	young, old map[uint64]uint64 // what was said: by subject the last, and by message
 }
 
-// isNew notes a message, and reports whether the client has yet to have it.
+// isNew notes a message or a deletion, and reports whether the client has yet to have it.
+// The same text at another time is new only if its subject has since said something else.
 func (r *recent) isNew(e event) bool {
-	key := maphash.Bytes(chatSeed, e.Bare())
+	says, subject := maphash.Bytes(chatSeed, e.Bare()), maphash.String(chatSeed, e.Subject())
+	message := maphash.Comparable(chatSeed, [2]uint64{says, uint64(e.Moment("time").UnixMilli())})
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.young[key] || r.old[key] {
+	has := func(key uint64) bool { return cmp.Or(r.young[key], r.old[key]) == says }
+	if has(message) {
 		return false
 	}
-	if r.young == nil || len(r.young) >= recentChat {
-		r.young, r.old = map[uint64]bool{}, r.young
+	isRepeat := has(subject)
+	if r.young == nil || len(r.young) >= 2*recentChat {
+		r.young, r.old = map[uint64]uint64{}, r.young
 	}
-	r.young[key] = true
-	return true
+	r.young[message], r.young[subject] = says, says
+	return !isRepeat
 }
 
 // passed is how far a session has gone through a log.
@@ -66,11 +70,10 @@ func (c *session) followChat(ctx context.Context) {
 			var due []*entry
 			for _, id := range byHour[hour] {
 				body, err := c.server.readChat(ctx, id, logs[id])
-				if err != nil {
+				if due = append(due, messagesFor(names, body, done[id])...); err != nil {
 					retry = time.After(pause)
 					continue
 				}
-				due = append(due, messagesFor(names, body, done[id])...)
 				done[id] = passed{logs[id].change, len(body), names}
 			}
 			if c.sendChat(due, names) != nil {
@@ -111,11 +114,12 @@ func messagesFor(names []string, body []byte, was passed) (due []*entry) {
 	return due
 }
 
-// sendChat leaves out a message that has been deleted, or that the picture has as an item of its own.
+// sendChat leaves out a message that has been deleted, or that the picture has as an item of its own, or a later one of its uid.
 func (c *session) sendChat(due []*entry, names []string) error {
 	slices.SortStableFunc(due, func(a, b *entry) int { return cmp.Compare(a.word.At.UnixNano(), b.word.At.UnixNano()) })
 	for _, e := range due {
-		if stands := c.server.shared.view(keyOf(e.subject), names).shown; stands != nil && (stands.IsDeletion() || stands.Says(e.event)) || !c.chat.isNew(e.event) {
+		stands := c.server.shared.view(keyOf(e.subject), names).shown
+		if stands != nil && (stands.IsDeletion() || stands.Says(e.event) || stands.word.At.After(e.word.At)) || !c.chat.isNew(e.event) {
 			continue
 		}
 		if err := c.send(c.itsClock().served(e, time.Time{})); err != nil {

@@ -169,3 +169,62 @@ func TestChatForOneClientWaitsForItAndWhatIsDeletedStaysAway(t *testing.T) {
 	late.see("GeoChat.crew.003", "hello")
 	late.hasChat(3, 4)
 }
+
+// Bug 2190. A script may send all its messages under one uid.
+func TestChatUnderAUidThatIsUsedAgainEndsWithItsLastText(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	awaitVitals(s)
+	const uid = "GeoChat.siren"
+	script, listener := s[0].connect(), s[1].connect()
+	listener.settle()
+	say := func(text string) {
+		t.Helper()
+		script.say(s, eventText(uid, "b-t-f", time.Now(), "<remarks>"+text+"</remarks>"))
+		listener.see(uid, text)
+		late := s[1].connect()
+		late.see(uid, text)
+		if time.Sleep(2 * firstWord); remarksOf(late.see(uid, "")) != text {
+			t.Errorf("a late client does not end with %q", text)
+		}
+	}
+	for _, text := range []string{"all clear", "evacuate", "all clear", "evacuate"} {
+		say(text)
+	}
+	if echoed := script.about(uid); len(echoed) > 0 {
+		t.Errorf("its sender gets %d back", len(echoed))
+	}
+	script.say(s, deletion(uid, time.Now()))
+	listener.see(uid, "t-x-d-d")
+	say("evacuate")
+	if got := s[1].connect(); got.see(uid, "evacuate").Element != nil && len(got.about(uid)) != 1 {
+		t.Errorf("a late client gets %d messages, of which all but one are deleted", len(got.about(uid)))
+	}
+}
+
+// Bug 2191. The old disk's outbox has an earlier body of the log, which is refused and stays there.
+func TestAnOldDisksOutboxHidesNoLaterChat(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	awaitVitals(s)
+	s[0].connect().say(s, chatText(0, ""))
+	s[0].MoveTo(1)
+	alone, image := s[0].connect(), t.TempDir()
+	alone.send(chatTexts(1, 4, "")...)
+	alone.settle()
+	must(0, os.CopyFS(image, os.DirFS(s[0].DataDir)))
+	alone.send(chatTexts(4, 8, "")...)
+	alone.settle()
+	merge(0, s...)
+
+	s[0].stop()
+	s[0].Stop()
+	must(0, os.RemoveAll(s[0].DataDir))
+	must(0, os.CopyFS(s[0].DataDir, os.DirFS(image)))
+	s[0].MoveTo(1)
+	s[0].Start()
+	s[0].serve(nil)
+	early := s[0].connect()
+	early.hasChat(0, 4)
+	s[0].MoveTo(0)
+	early.hasChat(0, 8)
+	s[0].connect().hasChat(0, 8)
+}

@@ -128,7 +128,9 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 	var out event
 	if e != nil && (lasts || !v.isOutdated()) && !e.isCard && !(e.IsContact() && slices.Contains(names, e.subject)) {
 		out, isSent = was.update(v, names, clock, lasts)
-		isSent = isSent && (key.picture != c.server.shared || !isChat(e.event) || c.chat.isNew(e.event)) // a log may have it too
+		if isSent && key.picture == c.server.shared && (isChat(e.event) || e.IsDeletion()) { // a log may have it too
+			isSent = c.chat.isNew(e.event) || e.IsDeletion()
+		}
 	}
 	var events []byte
 	isOffer := isSent && e.offered() != "" && c.offer != nil
