@@ -40,3 +40,34 @@ func TestTheCatalogKeepsOnlyTheTypesThatItsItemsHave(t *testing.T) { // bug 1622
 		t.Errorf("%d items keep %d types", items, kept)
 	}
 }
+
+func TestAnItemKeepsItsTypeThroughAFullTableARewriteAndARestart(t *testing.T) {
+	const items = 70_000 // more than the table numbers
+	d, random := newDisk(1), rand.New(rand.NewPCG(3, 4))
+	s, want, version := open(t, d), make([]string, items), item.Version(0)
+	retype := func(n int, kind string) {
+		version++
+		must(s.Learn(Listing{Owner: "other", Name: fmt.Sprint(n), Type: kind, Version: version}))
+		want[n] = kind
+	}
+	for n := range items {
+		retype(n, fmt.Sprint("text/plain; about=", n))
+	}
+	for _, rewrites := range []bool{false, true} {
+		if len(s.rareTypes) == 0 {
+			t.Fatal("the table has room for all, so this shows nothing")
+		}
+		for range 3000 {
+			retype(random.IntN(items), []string{"", want[random.IntN(items)], fmt.Sprint("text/csv; about=", version)}[random.IntN(3)])
+		}
+		before := s
+		s.compactDue = s.compactDue || rewrites
+		ok(t, s.Close())
+		s = open(t, d)
+		for i := range Index(items) {
+			if j, _ := s.Find(before.Entry(i).Key); before.Type(i) != want[i] || s.Type(j) != want[i] {
+				t.Fatalf("%q is listed as %q, and after a restart as %q", want[i], before.Type(i), s.Type(j))
+			}
+		}
+	}
+}
