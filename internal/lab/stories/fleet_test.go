@@ -174,3 +174,33 @@ func TestStatusCountsTheDevicesOfAnotherIncidentAndShowsALowNeighbour(t *testing
 		t.Error("strangers that have gone are still counted")
 	}
 }
+
+// Bug 2193. Only its own site can tell that a device has fallen silent, and after a change of shift nobody there knows of it.
+func TestADeviceThatItsSiteHasForgottenDoesNotLookWellBeyondALink(t *testing.T) {
+	t.Parallel()
+	const base, dead = 8, eastReader
+	s := beginFed(t, namedSites(simtest.Together, 100))
+	posts, others := []int{base, westVan}, slices.DeleteFunc(upTo(4, 8), func(device int) bool { return device == dead })
+	for _, post := range posts {
+		s.enroll(post)
+		s.awaitState(6*time.Minute, post, fleet.Well, upTo(0, 9)...)
+	}
+	s.Play(dead, scenario.Kill)
+	for _, action := range []scenario.FaultKind{scenario.Kill, scenario.Start} {
+		for _, device := range others {
+			s.Play(device, action)
+		}
+	}
+	s.RunFor(75 * time.Second)
+	for _, post := range posts {
+		s.awaitState(time.Second, post, fleet.Unheard, dead)
+		s.awaitState(time.Second, post, fleet.Well, others...)
+	}
+	s.Play(base, scenario.Kill, scenario.Start)
+	s.RunFor(75 * time.Second)
+	s.awaitState(time.Second, westVan, fleet.Well, others...)
+	if got := s.inFleet(westVan, dead); got.State == fleet.Well {
+		t.Errorf("after a restart of the base it is %+v", got)
+	}
+	s.End()
+}

@@ -76,7 +76,7 @@ func (t *Table) AppendAfar(now time.Duration, w *wire.Writer, told Told, bytes i
 }
 
 // ReadAfar takes what a far end's AppendAfar wrote. It first shows each word to heard, even a word of this device or an old one.
-func (t *Table) ReadAfar(sentAt time.Duration, from item.DeviceID, r *wire.Reader, told Told, heard func(id item.DeviceID, session uint32, at time.Duration)) {
+func (t *Table) ReadAfar(sentAt time.Duration, from item.DeviceID, fromSession uint32, r *wire.Reader, told Told, heard func(id item.DeviceID, session uint32, at time.Duration)) {
 	for r.More() {
 		id, session, disk := item.DeviceID(r.Fixed(4)), uint32(r.Fixed(4)), readDisk(r)
 		fields, heardAt, lostAgo := r.Further(), sentAt-r.Age(wordUnit), r.Age(wordUnit)
@@ -97,7 +97,7 @@ func (t *Table) ReadAfar(sentAt time.Duration, from item.DeviceID, r *wire.Reade
 		}
 		if told[id] = theirs; heardAt > d.heardAt {
 			d.noteTeller(teller{from, int32(heardAt / wordUnit)})
-			t.takeAfar(d, from, heardAt, lostAt, session, disk)
+			t.takeAfar(d, from, fromSession, heardAt, lostAt, session, disk)
 		}
 		d.takeVitals(vitals)
 		t.hearSilence(d, from, heardAt, theirs.silence)
@@ -109,17 +109,17 @@ func (t *Table) ReadAfar(sentAt time.Duration, from item.DeviceID, r *wire.Reade
 func (t *Table) HeardAfar(sentAt time.Duration, name string, session uint32, disk Disk) {
 	d := t.sender(item.IDOf(name))
 	if d.name = name; sentAt > d.heardAt {
-		t.takeAfar(d, 0, sentAt, sentAt, session, disk)
+		t.takeAfar(d, 0, 0, sentAt, sentAt, session, disk)
 	}
 }
 
-func (t *Table) takeAfar(d *device, via item.DeviceID, heardAt, lostAt time.Duration, session uint32, disk Disk) {
+func (t *Table) takeAfar(d *device, via item.DeviceID, viaSession uint32, heardAt, lostAt time.Duration, session uint32, disk Disk) {
 	// A device that the radio hears of too is near, though a link may be quicker.
 	f := t.farWord(d.id)
 	if d.heardAt != f.heardAt {
 		f.nearAt = d.heardAt
 	}
-	d.heardAt, d.session, f.heardAt, f.via, f.silence = heardAt, session, heardAt, via, Heard
+	d.heardAt, d.session, f.heardAt, f.via, f.viaSession, f.silence = heardAt, session, heardAt, via, viaSession, Heard
 	if d.noteDisk(lostAt, session, disk); !d.lostLately(heardAt) && heardAt > max(f.soughtUntil, f.nearAt+nearFor) {
 		d.airedAt, d.sessionAirings, d.restartAirings = heardAt, airings, 0
 	}
@@ -131,6 +131,7 @@ type farWord struct {
 	heardAt, nearAt time.Duration // by a link, and before that by radio
 	soughtUntil     time.Duration
 	via             item.DeviceID // the far end that told it, unless that is the device itself
+	viaSession      uint32        // and its run, since a later one may not know of the device
 	silence         Silence       // as that one has told, but for Missed
 }
 

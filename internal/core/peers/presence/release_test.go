@@ -27,7 +27,7 @@ func TestWordIsReadPastFurtherFieldsUnlessTheyMustBeUnderstood(t *testing.T) {
 	}{
 		"radio": {beacon(teller, now), func(to *Table, r *wire.Reader) { to.ReadBeacon(now, ben, r, true, true) }},
 		"link": {afar, func(to *Table, r *wire.Reader) {
-			to.ReadAfar(now, ben, r, Told{}, func(item.DeviceID, uint32, time.Duration) {})
+			to.ReadAfar(now, ben, 1, r, Told{}, func(item.DeviceID, uint32, time.Duration) {})
 		}},
 	} {
 		for tag, understood := range map[field.Tag]bool{120: true, field.Must | 120: false} {

@@ -99,7 +99,7 @@ func (t *Table) Silence(now time.Duration, id item.DeviceID) Silence {
 		return d.missed()
 	}
 	if f := t.farWord(id); f.via != 0 && f.heardAt == d.heardAt { // its own site knows sooner, and says so
-		if via := t.byID.Get(f.via); f.silence == Heard && (via == nil || now > via.heardAt+LeastPatience || now > d.heardAt+MostPatience) {
+		if via := t.byID.Get(f.via); f.silence == Heard && (via == nil || via.session != f.viaSession || now > via.heardAt+LeastPatience || now > d.heardAt+MostPatience) {
 			return BeyondLink
 		}
 		return f.silence

@@ -211,7 +211,7 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader, fi
 	case kindSums, kindList, kindLacked, kindTurnEnd, kindAgain:
 		u.hearComparison(l, k, r)
 	case kindWords:
-		u.Presence.ReadAfar(sentAt, l.id, r, l.told, u.noteRun)
+		u.Presence.ReadAfar(sentAt, l.id, l.greeting.session, r, l.told, u.noteRun)
 		u.Presence.HearOwnAfar(sentAt, l.id, fields)
 	case kindOverlaps:
 		u.hearOverlaps(sentAt, r)
