@@ -60,6 +60,23 @@ func (n *News) awaitsAnswers(now time.Duration, l *lookup) bool {
 	})
 }
 
+// awaitsProofs reports whether the neighbours are not to be asked yet, since many will be covered once their disks are proved.
+// Their answers would hardly all come, and would take the air from the proofs.
+func (n *News) awaitsProofs(now time.Duration, l *lookup) bool {
+	if !n.pages.proof.goesFirst(now) {
+		return false
+	}
+	uncovered := 0
+	for _, id := range n.unanswered(l) {
+		known := n.start.neighbours[id]
+		uncovered += b2i(known != nil && known.pedigree.sources != nil)
+	}
+	if uncovered > fewStarts {
+		n.lookups.uncoveredAt = now
+	}
+	return uncovered > fewStarts
+}
+
 // backer is a level device whose version of an item has been told, by itself or by a start.
 type backer struct {
 	source  source

@@ -36,7 +36,7 @@ func (n *News) writeBlock(now time.Duration, s stretch, items []store.Index) (w 
 		n.writeColumns(columnsOf(&written), &last, now, i, described, n.lateness.waited(now, i))
 	}
 	s.write(&w)
-	w.Fixed(n.standing(), massBytes)
+	w.Fixed(n.standing()*uint64(b2i(n.judges())), massBytes)
 	fits = true
 	for _, column := range written {
 		w.Uint(uint64(len(column)))

@@ -150,7 +150,7 @@ func (n *News) stepStart(now time.Duration) {
 func (n *News) becomeLevel(now time.Duration) {
 	s := &n.start
 	s.level, s.helloDue, s.echoers, s.neighbours, n.order.copied = true, wire.Never, nil, nil, false
-	n.pedigree = pedigree{}
+	n.pedigree, n.pages.verdicts.bySum = pedigree{}, nil // those that it has only passed on have rested on others
 	s.covers, s.answers = map[source]word{}, nil
 	for _, c := range n.gaps.list {
 		c.since = now // so that they are asked about in turn, and not all as overdue

@@ -194,7 +194,7 @@ func (n *News) hasFound(l *lookup) bool {
 
 // settle also leaves time for a notice from a neighbour that was not asked, but has a higher version.
 func (n *News) settle(now time.Duration, l *lookup) {
-	if l.readable || !n.hasFound(l) {
+	if l.readable || !n.hasFound(l) || l.foundAt == wire.Never && n.awaitsProofs(now, l) {
 		return
 	}
 	if l.foundAt == wire.Never && n.inCrowd() {

@@ -135,8 +135,10 @@ func (n *News) traceNotice(now time.Duration, from item.DeviceID, v *notice) {
 // ownSources returns those that have all that this device confirms to others.
 func (n *News) ownSources(now time.Duration) sources {
 	p := &n.pedigree
-	if n.start.level || p.lostAt != wire.Never {
+	if n.start.level {
 		return sources{n.ownSource(): now}
+	} else if p.lostAt != wire.Never {
+		return sources{unknownSource: now}
 	}
 	return p.told()
 }

@@ -156,7 +156,7 @@ func (n *News) beginProof(now time.Duration, from item.DeviceID, o offer) {
 		}
 	}
 	slices.SortFunc(p.awaited, func(a, b unshared) int { return inOrder(a.slot, b.slot) })
-	n.pages.atStart = nil
+	n.pages.atStart, n.pages.verdicts.bySum = nil, nil // those have rested on its own catalog
 	old := make([]slot, 0, n.order.items())
 	for _, i := range n.order.between(bottom, aboveAll) {
 		s := n.order.slot(i)
@@ -250,7 +250,10 @@ func (n *News) stepProof(now time.Duration, frames int) time.Duration {
 	if len(p.listing) > 0 || now < p.due {
 		return max(p.due, now+n.hop())
 	}
-	if p.peer, p.due = n.bestFeeder(now, true), now+wire.Between(n.Rand, n.patience()/2, 3*n.patience()/2); p.peer != 0 && len(p.open) <= fewSheets {
+	if p.due = now + wire.Between(n.Rand, n.patience()/2, 3*n.patience()/2); len(p.open) <= sumsPerQuestion {
+		p.due = now + wire.Between(n.Rand, 4*n.hop(), n.patience())
+	}
+	if p.peer = n.judgeOf(now); p.peer != 0 && len(p.open) <= fewSheets {
 		for _, s := range p.open {
 			n.sendSheet(p.peer, s, shortKey)
 		}
@@ -265,6 +268,14 @@ func (n *News) stepProof(now time.Duration, frames int) time.Duration {
 		n.Out.Add(wire.Pages, *w)
 	}
 	return p.due
+}
+
+// judgeOf returns whom to ask for verdicts, or 0. A long list needs the best link. The last sheets need a level device, or a mate that hears one.
+func (n *News) judgeOf(now time.Duration) item.DeviceID {
+	if checker := n.chooseChecker(now, true); checker != 0 && len(n.pages.proof.open) <= sumsPerQuestion && n.Rand.IntN(4) > 0 {
+		return checker
+	}
+	return n.bestFeeder(now, true)
 }
 
 // listAwaited asks about the oldest versions that have waited too long for a block.
@@ -291,8 +302,14 @@ func (n *News) listAwaited(now time.Duration) time.Duration {
 
 // yieldProof follows a frame of another's proof, whose verdicts may do for this device too. Who is heard best goes on first.
 func (n *News) yieldProof(now time.Duration, to item.DeviceID) {
-	if p := &n.pages.proof; len(p.open) > fewSheets && now >= p.listedAt+n.patience() {
-		p.due = max(p.due, now+time.Duration((1+3*(1-n.Links.Quality(to))+n.Rand.Float64())*float64(n.patience())))
+	p := &n.pages.proof
+	if len(p.open) <= fewSheets || now < p.listedAt+n.patience() {
+		return
+	}
+	if len(p.open) <= sumsPerQuestion { // its own question is short, and so is the list that may follow
+		p.due = now + wire.Between(n.Rand, 4*n.hop(), n.patience())
+	} else {
+		p.due = max(p.due, now+time.Duration((1+3*(1-n.Links.Quality(to))+n.Rand.Float64())*float64(n.patience()*2/3)))
 	}
 }
 
@@ -321,6 +338,12 @@ func (n *News) hearVerdicts(now time.Duration, from item.DeviceID, r *wire.Reade
 			n.takeVerdict(now, p.later, found, of)
 			p.later, p.laterAt = sheet{}, min(p.laterAt, now+n.patience()*time.Duration(b2i(len(found.lacked) > 0)))
 		}
+		if v := &n.pages.verdicts; r.OK() && v.passedOn[sum] && n.takesWord(from, standing) {
+			delete(v.passedOn, sum)
+			v.keep(sum, found)
+			v.owed, v.due = append(v.owed, sum), min(v.due, now+n.hop())
+			n.pedigree.restOn(of)
+		}
 	}
 	if len(p.open) < open {
 		n.pages.fill.aliveAt = now
@@ -335,7 +358,7 @@ func (n *News) hearVerdicts(now time.Duration, from item.DeviceID, r *wire.Reade
 		}
 		p.openThen, p.sent = len(p.open), 0
 		p.listing, p.due, p.asked, p.listedAt = slices.Clone(p.open[:min(p.asked, len(p.open))]), now, 0, now
-	case len(p.open) < open:
+	case len(p.open) < open && open > sumsPerQuestion:
 		n.yieldProof(now, from)
 	}
 }

@@ -118,3 +118,20 @@ func TestAProofEndsWithTheIslandThatGaveIt(t *testing.T) {
 		}
 	}
 }
+
+// The last of a row went off after the one before it, which so cannot tell that its latest versions are known.
+func TestAMateHasALevelDeviceJudgeWhatItLacksItself(t *testing.T) {
+	old, current := shift()
+	for name, own := range map[string][]store.Listing{"nothing new": nil, "an edit": {listing(3, 7000)}} {
+		a := stuckShift(t, current, false)
+		stuck := a.blocked
+		a.blocked = func(from, to int, kind wire.Kind) bool {
+			return stuck(from, to, kind) || inChain(from, to, kind) || a.asksAgain(from, kind)
+		}
+		a.start(old[:5900])
+		last := a.start(slices.Concat(old, own))
+		if a.runFor(25 * time.Second); last.order.copied != (own == nil) {
+			t.Errorf("with %s, its state says that it is copied: %v", name, last.order.copied)
+		}
+	}
+}

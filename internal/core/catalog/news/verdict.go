@@ -25,6 +25,8 @@ type verdicts struct {
 	due   time.Duration
 	allAt time.Duration // when all may next be told
 	ends  item.DeviceID // the question of this device
+	// passedOn has the sheets that this device has passed on to a level one, whose verdicts it is to tell.
+	passedOn map[uint64]bool
 }
 
 // standing is the mass of the catalog that answers for what this device confirms, or 0 if there is none.
@@ -32,12 +34,15 @@ func (n *News) standing() uint64 {
 	switch p := &n.pages.proof; {
 	case !p.active():
 		return n.order.mass * uint64(b2i(!n.order.copied))
-	case len(p.open) > 0 || p.standing == noStanding:
+	case p.standing == noStanding:
 		return 0
 	default:
 		return p.standing
 	}
 }
+
+// judges reports whether this device can judge a sheet by its own catalog. One that is still at its proof only passes verdicts on.
+func (n *News) judges() bool { return n.standing() != 0 && len(n.pages.proof.open) == 0 }
 
 func (n *News) hearSums(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	v, to := &n.pages.verdicts, item.DeviceID(r.Fixed(4))
@@ -46,25 +51,27 @@ func (n *News) hearSums(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	for r.Len() >= 8 {
 		sums = append(sums, r.Fixed(8))
 	}
-	if p := &n.pages.proof; to == p.peer && len(sums) > 1 && p.isOpen(sums[1]) {
+	if p := &n.pages.proof; to == p.peer && len(sums) > sumsPerQuestion && p.isOpen(sums[1]) {
 		n.yieldProof(now, to)
 	}
 	if to != n.self || !r.OK() || len(v.owed) > maxVerdicts {
 		return
 	}
-	if n.standing() == 0 {
+	if n.standing() == 0 || len(n.pages.proof.open) > sumsPerQuestion {
 		n.passOfferOn(now)
 		return
 	}
 	// One that has missed so many has missed more, and its mates others. All of a catalog's take only about ten frames.
 	if len(sums) > sumsPerQuestion && now >= v.allAt {
-		sums, v.allAt = slices.Sorted(maps.Keys(v.bySum)), now+2*n.patience()
+		sums, v.allAt = slices.Sorted(maps.Keys(v.bySum)), now+n.patience()
 	}
 	v.owed, v.due, v.ends = append(v.owed, sums...), now, from
 }
 
 func (n *News) hearSheet(now time.Duration, from item.DeviceID, r *wire.Reader) {
-	to, sum, keyBytes := item.DeviceID(r.Fixed(4)), r.Fixed(8), int(r.Byte())
+	to := item.DeviceID(r.Fixed(4))
+	whole := *r
+	sum, keyBytes := r.Fixed(8), int(r.Byte())
 	if keyBytes == shortKey {
 		if p := &n.pages.proof; p.isOpen(sum) {
 			if len(p.listing) > 0 && from < n.self {
@@ -75,7 +82,10 @@ func (n *News) hearSheet(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		n.noteBacklog(now, false)
 		n.pages.fill.aliveAt, n.pages.proof.othersUntil = now, now+2*n.patience()
 	}
-	if keyBytes != shortKey && (keyBytes != fullKey || to != n.self) || n.standing() == 0 {
+	if to == n.self && keyBytes == shortKey && n.passSheetOn(now, sum, whole.Rest()) {
+		return
+	}
+	if keyBytes != shortKey && (keyBytes != fullKey || to != n.self) || !n.judges() || to != n.self && n.pages.proof.active() {
 		return
 	}
 	var found sheetVerdict
@@ -95,9 +105,36 @@ func (n *News) hearSheet(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	}
 	if v := &n.pages.verdicts; r.OK() {
 		if v.keep(sum, found); to == n.self && len(v.owed) < maxVerdicts {
-			v.owed, v.due = append(v.owed, sum), min(v.due, now+n.patience()/4*time.Duration(b2i(keyBytes == shortKey)))
+			v.owed, v.due = append(v.owed, sum), min(v.due, now+n.patience()/8*time.Duration(b2i(keyBytes == shortKey)))
 		}
 	}
+}
+
+// passSheetOn has a level device judge a mate's sheet, and reports whether it could. This one would lack all that the mate has heard of after it went off.
+func (n *News) passSheetOn(now time.Duration, sum uint64, sheet []byte) bool {
+	v := &n.pages.verdicts
+	if !n.pages.proof.active() || len(v.owed) >= maxVerdicts {
+		return false
+	}
+	if found, known := v.bySum[sum]; known && len(found.lacked) == 0 {
+		v.owed, v.due = append(v.owed, sum), min(v.due, now+n.hop())
+		return true
+	}
+	checker := n.chooseChecker(now, true)
+	if checker == 0 || !n.start.neighbours[checker].level {
+		return false
+	}
+	if v.passedOn == nil || len(v.passedOn) >= maxVerdicts {
+		v.passedOn = map[uint64]bool{}
+	}
+	if v.passedOn[sum] = true; len(n.pages.proof.open) > fewSheets && n.pages.proof.isOpen(sum) {
+		return true
+	}
+	w := n.beginPages(opSheet)
+	w.Fixed(uint64(checker), 4)
+	w.Raw(sheet)
+	n.Out.Add(wire.Pages, *w)
+	return true
 }
 
 func (n *News) findListed(key uint64, keyBytes int) (store.Index, bool) {
@@ -120,6 +157,9 @@ func (n *News) sendVerdicts(now time.Duration, frames int) time.Duration {
 	for ; frames > 0 && now >= v.due; frames-- {
 		var body wire.Writer
 		fields := sourcesField(now, n.ownSources(now))
+		if len(n.pages.proof.open) > 0 && n.pedigree.lostAt == wire.Never {
+			fields = sourcesField(now, n.pedigree.sources) // none rests on its own disk
+		}
 		for ; len(v.owed) > 0 && len(fields)+len(body) < sheetBytes-300; v.owed = v.owed[1:] {
 			found, known := v.bySum[v.owed[0]]
 			if !known {
