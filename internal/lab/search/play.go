@@ -249,6 +249,7 @@ type Search struct {
 	Holders bool   // as in Plan
 	Chain   bool   // each plan gets a chain of linked sites
 	Shift   bool   // some devices of each plan have been off for hours
+	Stream  bool   // the same, and they lack thousands of versions
 	Sites   bool   // each plan gets sites whose news stays there
 	Retire  bool   // each plan gets two bases, and orders of the office
 	Mesh    bool   // the radios are a routed mesh
@@ -277,6 +278,9 @@ func (s Search) Replay(seed uint64) string {
 	}
 	if s.Shift {
 		command += " --shift"
+	}
+	if s.Stream {
+		command += " --stream"
 	}
 	if s.Retire {
 		command += " --retire"
@@ -309,8 +313,8 @@ func (s Search) Run(ctx context.Context) Totals {
 			if s.Holders {
 				plan = plan.withHolders()
 			}
-			if s.Shift {
-				plan = plan.withShift()
+			if s.Shift || s.Stream {
+				plan = plan.withShift(s.Stream)
 			}
 			if s.Retire {
 				plan = plan.withRetirements()

@@ -115,6 +115,15 @@ func TestSeedsOfShiftsBreakNoPromise(t *testing.T) {
 	searchWidely(t, search)
 }
 
+func TestSeedsOfShiftsThatGetAStreamBreakNoPromise(t *testing.T) {
+	longtest.Slow(t)
+	search := Search{First: 1, Seeds: 1, Stream: true}
+	if longtest.Wanted() {
+		search.Seeds = 12
+	}
+	searchWidely(t, search)
+}
+
 func TestSeedsOverAMeshBreakNoPromise(t *testing.T) {
 	longtest.Slow(t)
 	search := Search{First: 1, Seeds: 10, Mesh: true}

@@ -18,10 +18,13 @@ const (
 	longestOff  = 24 * time.Hour
 	// leastAtWork gives what is saved meanwhile two holders.
 	leastAtWork = 2
+	// streamedItems fill more than one block of a stream.
+	streamedItems = 4200
 )
 
 // withShift returns the plan with some devices that have been off, and lack the news since. They start within moments of each other.
-func (plan *Plan) withShift() *Plan {
+// With streamed, that news is enough for a stream.
+func (plan *Plan) withShift(streamed bool) *Plan {
 	p := &planner{Plan: *plan, Rand: rand.New(rand.NewPCG(plan.Seed, shiftStream)), spare: -1}
 	p.devices, p.CopyBudgetBytes = p.Devices(), roomyBudget
 	radios := slices.DeleteFunc(p.Perm(p.devices), func(device int) bool {
@@ -45,7 +48,11 @@ func (plan *Plan) withShift() *Plan {
 			it.Made = it.Edited + secondsBelow(4*shift)
 		}
 	}
-	for n := range 150 + p.IntN(150) {
+	meanwhile := 150 + p.IntN(150)
+	if streamed {
+		meanwhile += streamedItems
+	}
+	for n := range meanwhile {
 		made := secondsBelow(shift)
 		p.Items = append(p.Items, scenario.Item{Owner: pick(p, atWork...), Name: fmt.Sprint("meanwhile/", n), Bytes: 32, Exists: true, Edited: made, Made: made})
 	}
