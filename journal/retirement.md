@@ -25,7 +25,7 @@ So there are two questions, and each has one rule.
 **What is dropped** needs proof for that very version. A pin goes only on a signed answer to a fresh token, which one base gives after both have synced their pins. A name goes on such an answer, or when its owner's covered entries add up to the order's sum. A first plan dropped names unasked. But a device that had served an unseen version could then be sent a lower one by a base.
 The sum releases no pin, since a base may have lost its disk since the order was made.
 
-The same question serves a handheld that is short of room. It is asked only then, since four holders in the field serve reads when the link is down, and two bases do not.
+The same question serves a handheld that is short of room. It is asked only then, since four holders in the field serve reads when the link is down, and two bases do not. It first asked at 45% of its budget. A crew of five refuses writes at about that, so 2 of 51 runs of its story lost a write. It now asks at a quarter.
 
 ## The rest follows from that
 
@@ -37,7 +37,7 @@ The same question serves a handheld that is short of room. It is asked only then
 | Who repairs a base | Its mate asks it about all that is at rest, after every restart of either, and it fetches and pins what it lacks | As partners in `holding`, they would read a million bodies every 5 minutes, and push them to the vans after 30 minutes apart |
 | Who is a base | One enrolled as `NAME@all`, which its certificate proves | A budget proves nothing, and a finder could have all backups released |
 | The owner | It keeps its own retired items, hidden. New writes are numbered above its limit | Every new name looks like a retired one, and must be saved with no base in reach. Without the commits, each edit would displace its parent, and a late repeat could pass a deletion |
-| Records and follow-ups | Never covered, by their names. A draft spares urgent items too | Any crew can open a record again, unknown to the bases, and an open one must not be hidden until a link works. See [bug 2170](bugs/2170-follow-up-retired-alone.md) |
+| Records, follow-ups and TAK's events | Never covered, by their names. A draft also spares urgent items, and [what its base keeps](bugs/2173-basemap-is-retired.md) | Any crew can open a record again, unknown to the bases, and an open one must not be hidden until a link works. See [bug 2170](bugs/2170-follow-up-retired-alone.md) |
 | Memory | A dropped entry leaves the log at once, and memory at the next start | About 30 tables go by an entry's index. Restarting the core in place would have put every site through a mass start each day |
 | An earlier release | The order's word must be understood, so that release doubts all owners | It would serve a copy whose successor it can never learn of |
 
@@ -60,7 +60,7 @@ MEASURED
 
 ## What is left
 
-- Records, follow-ups and urgent items only grow, closed and deleted records too.
+- Records, follow-ups, TAK's events and urgent items only grow, closed and deleted records too.
 - A van that never restarts keeps the memory of every name, and stops at 4,000,000. So does a base, which keeps them all.
 - An owner that has lost its disk does not get its retired items back. Each of its writes first has the item recalled ([bug 2171](bugs/2171-empty-disk-creates-a-retired-item.md)). With no base in reach it displaces that, as any disk does that is cut off from its past.
 - The mark of a recall is unsigned, like all news. A finder can bring an old version back with it, until a base corrects that.

@@ -12,6 +12,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/model/retirement"
+	"example.com/cairn/internal/storage/disk"
 )
 
 type retireOptions struct {
@@ -31,9 +32,10 @@ order and gives it to that base, which tells all devices.
 
 It needs two bases that are enrolled as NAME@all and linked to each other, and
 counts only for versions that both have pinned. It spares the board's records,
-urgent items, follow-ups, queued writes and later edits. Handhelds then drop
-the other names and bodies. A read there has a base bring the item back, and
-is "archived" if none is in reach.
+urgent items, follow-ups, TAK markers, queued writes, later edits, and what
+"cairn keep" has selected on that base, such as maps. Handhelds then drop the
+other names and bodies. A read there has a base bring the item back, and is
+"archived" if none is in reach.
 
 --out also writes the order to a file. At a site with no link, give that to any
 device with --order.`,
@@ -76,19 +78,26 @@ func (s *session) retire(o retireOptions) error {
 		}
 		sign = incident.SignOrder
 	}
+	if _, err := os.Lstat(o.out); o.out != "" && err == nil {
+		return badInput(fmt.Errorf("%s exists, and --out never overwrites a file", o.out))
+	}
 	stop := s.waiting("the two bases to confirm each version")
 	draft, err := s.DraftOrder(s.ctx, o.Retiring)
 	if stop(); err != nil {
 		return err
 	}
-	text, outcome := draft.Text, "Nothing has changed. To retire them, add --yes --incident DIR."
+	text, outcome := draft.Text, "Nothing has changed. To retire them, add --yes --incident DIR. To spare some, such as maps, first give this base a keep of them."
 	if text != nil {
 		signed := sign(text)
 		if _, err := s.Retire(s.ctx, signed); err != nil {
 			return err
 		}
 		if outcome = fmt.Sprintf("Order %d is signed, and %s tells all devices.", draft.Order, draft.Bases[0]); o.out != "" {
-			if err = os.WriteFile(o.out, signed, 0o644); err != nil {
+			write := func(file io.Writer) error {
+				_, err := file.Write(signed)
+				return err
+			}
+			if err = disk.Create(o.out, write); err != nil {
 				err = fmt.Errorf("the order counts, but --out has failed: %w", err)
 			}
 		}
@@ -120,7 +129,8 @@ func describeDraft(d client.Draft, o retireOptions, signed bool) string {
 			fmt.Fprintf(&text, "Spared, %s: %d\n", why, count)
 		}
 	}
-	spared(d.Spared.Records, "as victims, hazards, worksites, urgent items or follow-ups")
+	spared(d.Spared.Records, "as victims, hazards, worksites, urgent items, follow-ups or TAK markers")
+	spared(d.Spared.Kept, "as this base keeps them")
 	spared(d.Spared.Unconfirmed, "as not yet confirmed by both bases")
 	if spared(d.Spared.Displaced, "until their displaced versions are discarded"); o.StandDown {
 		fmt.Fprintf(&text, "Gone home: %s\n", strings.Join(o.Owners, ", "))

@@ -116,6 +116,9 @@ func (s *session) qualify(r client.Readiness, ofCrew bool) {
 	if r.Behind {
 		fmt.Fprintln(s.log, behindWarning)
 	}
+	if r.Retired {
+		fmt.Fprintln(s.log, `Items that the office has retired are not counted. A base lists them, and "cairn get" brings one back.`)
+	}
 }
 
 // nameMissing returns the error for a selection that is not all held.

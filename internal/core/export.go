@@ -97,7 +97,7 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration, flags ...Im
 		return false, n.whyNotStored(s)
 	}
 	n.keeper.Imported(i)
-	return true, nil
+	return !n.isHidden(i), nil
 }
 
 // whyNotStored blames the disk or the budget for a version that was not taken.
@@ -119,10 +119,10 @@ func (n *Node) readsCurrent(i store.Index) bool {
 	return err == nil
 }
 
-// Has reports whether a version is held here, or superseded.
+// Has reports whether a version is held here, superseded, or left to the bases.
 func (n *Node) Has(key item.Key, version item.Version) bool {
 	i, known := n.store.Find(key)
-	return known && (n.store.Entry(i).Version > version || n.store.Entry(i).Deleted || n.holdsWhole(i))
+	return known && (n.store.Entry(i).Version > version || n.store.Entry(i).Deleted || n.holdsWhole(i) || n.store.IsForgotten(i))
 }
 
 // Misses reports whether a version should be here, and is lost or cannot be read.

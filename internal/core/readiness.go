@@ -32,6 +32,7 @@ type Readiness struct {
 	InCrew    Tally // on this device, or on a member that has just answered CallRoll
 	Unplaced  int   // items that an area leaves out only because they have no place
 	Behind    bool  // the catalog may lack some of it
+	Retired   bool  // the office may have retired more of it, which is not counted
 	Crew      []Member
 	Missing   []Listed // the first few that the crew lacks, the nearest first
 }
@@ -48,6 +49,7 @@ func (n *Node) Readiness(clock Clock, s Selection) Readiness {
 func (n *Node) readiness(s Selection, withCrew bool) Readiness {
 	items := n.selected(s)
 	r := Readiness{Behind: n.behind(), Unplaced: n.unplaced(n.withPrefix(s.Prefix, nil), s, n.exists, nil)}
+	r.Retired = n.mayBeRetired(s)
 	entries := n.entries(items)
 	r.Behind = r.Behind || n.lacksAbroad(s) || slices.ContainsFunc(items, n.doubts)
 	members, inCrew := n.plans.book.Count(n.now, s, entries)

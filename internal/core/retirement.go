@@ -111,6 +111,15 @@ func (n *Node) isHidden(i store.Index) bool {
 // isShown reports whether an entry has a version that this device's clients may know of.
 func (n *Node) isShown(i store.Index) bool { return n.store.Entry(i).Version > 0 && !n.isHidden(i) }
 
+// mayBeRetired reports whether a selection may have items that are not shown for that reason.
+func (n *Node) mayBeRetired(s Selection) bool {
+	var owner item.DeviceID
+	if s.Owner != "" {
+		owner = item.IDOf(s.Owner)
+	}
+	return !n.retirements.IsWhole() && n.retirements.Order().Touches(owner, s.Prefix)
+}
+
 // awaitsRecall holds a read of an item that is not shown, and may be retired, until a base has answered. It refuses it if none can.
 func (n *Node) awaitsRecall(w *waiter) bool {
 	if upTo := n.retirements.Order().UpTo(item.IDOf(w.Owner), w.Name); upTo == 0 || w.Min > upTo || n.retirements.IsWhole() || w.archive == bases.Absent {
@@ -253,6 +262,8 @@ func (n retireHost) Answered(key item.Key) { n.stir(key) }
 func (n retireHost) Durable(b store.Body) bool { return !n.config.InMemory && n.isOnTwoDisks(b) }
 
 func (n retireHost) Behind() bool { return n.behind() || n.lacksOrder() }
+
+func (n retireHost) Keeps(i store.Index) bool { return n.coveredByKeep(i) }
 
 func (n retireHost) Neighbours() int { return len(n.links.Neighbours()) }
 

@@ -683,7 +683,7 @@ paths:
                   bytes: {type: integer, minimum: 0}
                   owners: {type: integer, minimum: 0}
                   examples: {type: array, items: {type: string}}
-                  spared: {type: object, required: [records, unconfirmed, displaced], properties: {records: {type: integer, minimum: 0}, unconfirmed: {type: integer, minimum: 0}, displaced: {type: integer, minimum: 0}}}
+                  spared: {type: object, required: [records, kept, unconfirmed, displaced], properties: {records: {type: integer, minimum: 0}, kept: {type: integer, minimum: 0}, unconfirmed: {type: integer, minimum: 0}, displaced: {type: integer, minimum: 0}}}
                   text: {type: string, description: "In base64. It is left out unless final is set, and the order would change something."}
         "409": {description: "This is no base, has no second one, or is not ready.", content: *error}
         4XX: *refused
@@ -948,6 +948,7 @@ components:
       type: object
       required: [items, bytes, held_items, held_bytes, group_items, group_bytes, unplaced, behind, ready, crew, missing]
       properties: &readiness
+        retired: {type: boolean, description: "The office may have retired more of the selection, which is not counted."}
         items: *count
         bytes: *count
         held_items: {type: integer, description: On this device.}

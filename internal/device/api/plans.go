@@ -15,7 +15,7 @@ import (
 func readinessJSON(r core.Readiness) schema.Readiness {
 	return schema.Readiness{
 		Items: r.All.Items, Bytes: r.All.Bytes, HeldItems: r.Held.Items, HeldBytes: r.Held.Bytes,
-		GroupItems: r.InCrew.Items, GroupBytes: r.InCrew.Bytes, Unplaced: r.Unplaced, Behind: r.Behind, Ready: r.Ready(),
+		GroupItems: r.InCrew.Items, GroupBytes: r.InCrew.Bytes, Unplaced: r.Unplaced, Behind: r.Behind, Retired: r.Retired, Ready: r.Ready(),
 		Crew:    each(r.Crew, func(m core.Member) schema.Holder { return schema.Holder{Member: memberJSON(m), HeldItems: m.Held} }),
 		Missing: each(r.Missing, itemJSON),
 	}

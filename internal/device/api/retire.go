@@ -34,7 +34,7 @@ func (s *Server) draftOrder(w http.ResponseWriter, r request) error {
 	return writeJSON(w, http.StatusOK, schema.Draft{
 		Order: d.Serial, Bases: []string{s.device.Identity().Device, d.Mate}, Text: d.Text,
 		Versions: d.Versions, Deletions: d.Deletions, Bytes: d.Bytes, Owners: d.Owners, Examples: append([]string{}, d.Examples...),
-		Spared: schema.Spared{Records: d.Records, Unconfirmed: d.Unconfirmed, Displaced: d.Displaced},
+		Spared: schema.Spared{Records: d.Records, Kept: d.Kept, Unconfirmed: d.Unconfirmed, Displaced: d.Displaced},
 	})
 }
 

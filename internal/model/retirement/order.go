@@ -71,11 +71,15 @@ type Order struct {
 // boardName matches the board's victims, hazards and worksites.
 var boardName = regexp.MustCompile(`(?i)^records?/[a-z]+/`)
 
-// NeverRetired reports whether a name is a record's or a follow-up's. Any crew may have opened a record again, unknown
-// to the bases. And an item without one of its follow-ups would show an earlier state as the present one.
+// takPrefix begins the names of TAK's events. One owner's may replace or delete another's.
+const takPrefix = "tak/"
+
+// NeverRetired reports whether a name is a record's, a follow-up's or a TAK event's. Any crew may have opened a record
+// again, unknown to the bases. And without one of the others, an earlier state would pass for the present one.
 func NeverRetired(name string) bool {
 	_, _, follows := item.Followed(name)
-	return follows || name != "" && name[0]|0x20 == 'r' && boardName.MatchString(name) || strings.HasPrefix(name, item.ChunkMark)
+	return follows || name != "" && name[0]|0x20 == 'r' && boardName.MatchString(name) ||
+		strings.HasPrefix(name, takPrefix) || strings.HasPrefix(name, item.ChunkMark)
 }
 
 // UpTo returns the highest version of an item that a limit takes in, or 0.
@@ -89,6 +93,17 @@ func (o *Order) UpTo(owner item.DeviceID, name string) (highest item.Version) {
 		return 0
 	}
 	return highest
+}
+
+// Touches reports whether any name with a prefix may be retired, of one owner or, if that is 0, of any.
+func (o *Order) Touches(owner item.DeviceID, prefix string) bool {
+	overlaps := func(l Limit) bool { return strings.HasPrefix(prefix, l.Prefix) || strings.HasPrefix(l.Prefix, prefix) }
+	for each, limits := range o.Limits {
+		if (owner == 0 || owner == each) && slices.ContainsFunc(limits, overlaps) {
+			return !NeverRetired(prefix)
+		}
+	}
+	return false
 }
 
 // Covers reports whether a version is retired. Then so are all of its item that are lower.

@@ -11,7 +11,7 @@ import (
 	"example.com/cairn/internal/model/item"
 )
 
-var names = []string{"a", "a/b", "a/bc", "ab", "b", "record/worksite/1", "record/victim/1", "Records/Hazards/1/@bo/status"}
+var names = []string{"a", "a/b", "a/bc", "ab", "b", "record/worksite/1", "tak/m1", "record/victim/1", "Records/Hazards/1/@bo/status"}
 
 func drawNext(r *rand.Rand, last *Order) *Order {
 	o := last.Next(r.Uint64())

@@ -34,6 +34,9 @@ func (c *catalog) IsRetired(i Index) bool {
 // Retired counts such entries.
 func (c *catalog) Retired() int { return c.retired - c.forgotten }
 
+// IsForgotten reports whether an entry has been dropped since the start.
+func (c *catalog) IsForgotten(i Index) bool { return c.Entry(i).isForgotten() }
+
 func (e *Entry) isForgotten() bool { return e.is(retired) && e.Version == 0 }
 
 // Rejudge applies the rule to an entry, and reports whether that has changed it.

@@ -35,6 +35,8 @@ type Host interface {
 	Durable(b store.Body) bool
 	// Behind reports whether news is known to be lacking.
 	Behind() bool
+	// Keeps reports whether a keep covers an item.
+	Keeps(i store.Index) bool
 	Neighbours() int
 	Revokes(device string, key [32]byte) bool
 }

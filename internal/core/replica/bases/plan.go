@@ -52,7 +52,7 @@ type Draft struct {
 	Examples            []string
 
 	// These are selected, and stay.
-	Records, Unconfirmed, Displaced int
+	Records, Kept, Unconfirmed, Displaced int
 }
 
 // Planning is a draft that is under way.
@@ -95,6 +95,8 @@ func (b *Bases) Plan(now time.Duration, wall time.Time, s Selection) (*Planning,
 		case !b.Store.IsNews(i) || !b.selects(s, i):
 		case retirement.NeverRetired(b.Store.Name(i)), item.IsUrgent(b.Store.Type(i)) && !e.Deleted:
 			p.Draft.Records++
+		case b.Host.Keeps(i) && !e.Deleted:
+			p.Draft.Kept++
 		case b.Holder.Displaced(e.Key) != 0:
 			p.Draft.Displaced++
 		case e.Version > highest:

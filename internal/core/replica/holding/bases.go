@@ -95,9 +95,8 @@ func (h *Holder) DropRetired(i store.Index) {
 	h.Shelf.Of(i) // which forgets its records
 }
 
-// IsShortOfRoom reports whether backups and thirds have reached the share beyond which no third is taken.
+// IsShortOfRoom reports whether backups and thirds take a quarter of the budget. A small crew refuses writes from about half, and asking takes time.
 func (h *Holder) IsShortOfRoom() bool {
-	const nearly = 0.9
 	backups, thirds := h.Shelf.pinnedBytes()
-	return float64(backups+thirds) > nearly*copyShare*float64(h.budget)
+	return backups+thirds > h.budget/4
 }

@@ -36,9 +36,10 @@ type Readiness struct {
 	HeldBytes  int64    `json:"held_bytes"`
 	GroupItems int      `json:"group_items"` // on this device or a member of its crew that is here
 	GroupBytes int64    `json:"group_bytes"`
-	Unplaced   int      `json:"unplaced"` // left out of an area only for having no place
-	Behind     bool     `json:"behind"`   // the catalog may lack some
-	Ready      bool     `json:"ready"`    // there are items, the crew has all, and it is not behind
+	Unplaced   int      `json:"unplaced"`          // left out of an area only for having no place
+	Behind     bool     `json:"behind"`            // the catalog may lack some
+	Ready      bool     `json:"ready"`             // there are items, the crew has all, and it is not behind
+	Retired    bool     `json:"retired,omitempty"` // the office may have retired more of it, which is not counted
 	Crew       []Holder `json:"crew"`
 	Missing    []Item   `json:"missing"` // the first few that the crew lacks, the nearest first
 

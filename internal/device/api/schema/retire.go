@@ -16,7 +16,8 @@ type Draft struct {
 
 // Spared counts the selected items that stay.
 type Spared struct {
-	Records     int `json:"records"`     // the board's records, urgent items and follow-ups
+	Records     int `json:"records"`     // the board's records, urgent items, follow-ups and TAK's events
+	Kept        int `json:"kept"`        // that a keep on the base covers
 	Unconfirmed int `json:"unconfirmed"` // not yet on both bases
 	Displaced   int `json:"displaced"`   // that have a displaced version
 }

@@ -1,0 +1,9 @@
+# 2173: the daily order retired the basemap, and a crew was called ready without it
+
+**Found** by an outside check on real processes.
+
+Maps are loaded on the first day and never edited, so `--older-than 24h` took them. Nothing then listed their names, so no read brought them back, and `cairn ready maps/` counted only what was left.
+
+**Fix.** A draft spares what a keep on its base covers, and the preview says so. `ready`, `keep` and `next` say when an order may cover more of their selection. They cannot say how much, and still exit 0. `TestRetire` has both.
+
+**Left.** A keep on a handheld alone spares nothing, since the base does not know of it.
