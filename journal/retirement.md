@@ -25,7 +25,7 @@ So there are two questions, and each has one rule.
 **What is dropped** needs proof for that very version. A pin goes only on a signed answer to a fresh token, which one base gives after both have synced their pins. A name goes on such an answer, or when its owner's covered entries add up to the order's sum. A first plan dropped names unasked. But a device that had served an unseen version could then be sent a lower one by a base.
 The sum releases no pin, since a base may have lost its disk since the order was made.
 
-The same question serves a handheld that is short of room. It is asked only then, since four holders in the field serve reads when the link is down, and two bases do not. It first asked at 45% of its budget. A crew of five refuses writes at about that, so 2 of 51 runs of its story lost a write. It now asks at a quarter.
+The same question serves a handheld that is short of room. It is asked only then, since four holders in the field serve reads when the link is down, and two bases do not. It first asked at 45% of its budget. A crew of five refuses writes at about that, so 2 of 51 runs of its story lost a write. It now asks at a quarter, [its partners' too](bugs/2175-only-writer-is-never-relieved.md).
 
 ## The rest follows from that
 
@@ -56,7 +56,30 @@ The same question serves a handheld that is short of room. It is asked only then
 
 **The checker** has a new state, `put-away`. Only such a span is treated otherwise: it may be answered as `archived`, it is not "ready to serve" below an earlier one, its deletion erases nothing by itself, and a device that has dropped it no longer has its measured age. The search does not ask a starting device for covered versions, and lets a handover count on the bases.
 
-MEASURED
+About 3,500 seeds were played, also with `--sites`, `--wide --holders`, `--order` and `--shift`. Four planted mistakes were each caught within 100 seeds: one base's word alone (in 1 seed), names dropped unasked (64), a recall by a base that is not whole (1), and no repair of a base (9).
+
+## Figures (M)
+
+`go test ./internal/lab/stories -run XXX -bench TwoWeeksWithOrders -benchtime 1x` plays 28 shifts in 66 virtual minutes. A base imports a million names of 5,000 owners, and four handhelds make 1,120 writes. All were saved, nobody was in doubt, and both bases list every name at the end. An order of 110 KB arrived in 3 to 4 s. That was before bugs 2170 to 2176 were fixed.
+
+| A handheld that starts | Heap | Log | Start, real time |
+| --- | --- | --- | --- |
+| Day 1, after the order | 24.9 MB | 8.4 MB | 122 ms |
+| Day 14, after the order | 25.2 MB | 8.7 MB | 124 ms. The worst day took 189 |
+| Day 1, before it, with half a day's names | 13.5 MB | 4.2 MB | 54 ms |
+| Day 2, before it | 34.2 MB | 12.5 MB | 146 ms |
+| Day 14, before it | 35.1 MB | 13.0 MB | 170 ms. The worst day took 251 |
+
+At twice that pace, 900 names a second, doubts arose before any order.
+
+| The scale study's rig | Before | After |
+| --- | --- | --- |
+| `limit`, with 499,900 names: the air spent on news | 24.2% | 0.1% |
+| `fill`, with budgets of 2.5 MB and two linked bases: writes saved | 90.0%, and 72.6% in the last third | All 5,258, when asking at 45% |
+
+`limit` needed no order. News may now list 50,000 names beyond the limit for new ones, so two crews that filled up apart come level. A catalog that is full even so rests 30 s between tries, which alone gave 0.7%.
+
+On real processes, the pinned earlier release came back after an order. It answered `catching-up`, and served nothing outdated. Its neighbours were in doubt while it stayed.
 
 ## What is left
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core/catalog/retire"
+	"example.com/cairn/internal/core/peers/presence"
 	"example.com/cairn/internal/core/replica/bases"
 	"example.com/cairn/internal/core/transport/transfer"
 	"example.com/cairn/internal/model/item"
@@ -28,11 +29,16 @@ var ErrReplayed, ErrBasesNotReady = retire.ErrReplayed, bases.ErrNotReady
 // orderDueWithin is how long a device may lack a neighbour's order before it doubts all owners, and has others do so.
 const orderDueWithin = 35 * time.Second
 
+// packUpFor is how long after an order a device that is stood down may be heard of, and not count as back at work.
+const packUpFor = time.Hour
+
 // retirements is the node's part in the office's orders, and in what the bases take over.
 type retirements struct {
 	*retire.Book
 	bases     *bases.Bases
 	joiningAt time.Duration // when the device last was not level
+	order     retirement.ID
+	orderedAt time.Duration // when that came, or the device started
 }
 
 // startRetirements comes before all that looks at the catalog.
@@ -51,6 +57,9 @@ func (n *Node) stepRetirements() time.Duration {
 	if !n.news.Level() {
 		r.joiningAt = n.now
 	}
+	if id := r.Order().ID; id != r.order {
+		r.order, r.orderedAt = id, n.now
+	}
 	if r.BehindFor(n.now) > orderDueWithin {
 		n.news.HearTooNew(n.now, true)
 	}
@@ -65,6 +74,11 @@ func (n *Node) PlanRetirement(clock Clock, s Retiring) (*RetirePlanning, error) 
 	now := n.at(clock)
 	if behind := n.releases().Behind; len(behind) > 0 {
 		return nil, fmt.Errorf("an earlier release cannot obey an order, and would stop the reads around it; first upgrade %s", strings.Join(behind[:min(len(behind), 10)], ", "))
+	}
+	for _, other := range n.OtherDevices(clock) {
+		if other.Heard && other.Silence == presence.Heard && now > n.retirements.orderedAt+packUpFor {
+			s.AtWork = append(s.AtWork, other.ID)
+		}
 	}
 	return n.retirements.bases.Plan(now, n.wall, s)
 }

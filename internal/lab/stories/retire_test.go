@@ -308,6 +308,43 @@ func TestTwoBasesTakeOverFromACrewThatIsFull(t *testing.T) {
 	s.End()
 }
 
+// Its own room never runs short, since it keeps no backups.
+func TestTwoBasesTakeOverFromTheOnlyWriterOfACrew(t *testing.T) {
+	t.Parallel()
+	sc := crewAndBases(simtest.Together, notes(250, 40_000)...)
+	sc.CopyBudgetBytes = 1_200_000
+	for n := range sc.Items {
+		sc.Items[n].Exists, sc.Items[n].Owner = false, owner
+	}
+	s := story{simtest.Begin(t, sc)}
+	for n, it := range sc.Items {
+		s.Expect(s.Write(owner, owner, n, it.Bytes), record.Saved)
+		s.RunFor(2 * time.Second)
+	}
+	s.End()
+}
+
+func TestACrewThatIsBackAtWorkIsNoLongerStoodDown(t *testing.T) {
+	t.Parallel()
+	const gone, back = 1, 2
+	s := beginWithBases(t, crewAndBases(simtest.Together, 500))
+	isStoodDown := func(device int) bool { return s.inFleet(owner, device).StoodDown }
+	s.retire(core.Retiring{Owners: []string{s.Identities[gone].Device, s.Identities[back].Device}, StandDown: true}, 0)
+	s.Play(gone, scenario.Kill)
+	s.retire(core.Retiring{}, 1)
+	if s.RunFor(time.Hour + time.Minute); !isStoodDown(back) {
+		t.Error("it had no time to pack up")
+	}
+	s.Save(owner, 0)
+	s.awaitBases()
+	s.RunFor(30 * time.Second)
+	s.retire(core.Retiring{}, 1)
+	if s.RunFor(time.Minute); !isStoodDown(gone) || isStoodDown(back) {
+		t.Errorf("stood down: the one that is gone %v, the one that is back %v", isStoodDown(gone), isStoodDown(back))
+	}
+	s.End()
+}
+
 func TestANewcomerAgreesOnTheNoticesOfARetiredItem(t *testing.T) {
 	t.Parallel()
 	const newcomer = 3

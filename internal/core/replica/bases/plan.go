@@ -36,6 +36,8 @@ type Selection struct {
 	Prefix    string
 	OlderThan time.Duration
 	StandDown bool // the owners' crews have gone home
+	// AtWork are the devices that are heard of now. That ends an earlier order's standing down.
+	AtWork []item.DeviceID
 	// Final says that the draft is to be signed. The bases note its plan, by which they will know the order.
 	Final bool
 }
@@ -182,6 +184,7 @@ func (b *Bases) draft(p *planning) {
 		}
 	}
 	next.Totals = retire.Totals(next, b.Store)
+	next.StoodDown = slices.DeleteFunc(next.StoodDown, func(id item.DeviceID) bool { return slices.Contains(p.AtWork, id) })
 	for _, owner := range p.Owners {
 		if p.StandDown {
 			next.StandDown(item.IDOf(owner))
@@ -189,7 +192,7 @@ func (b *Bases) draft(p *planning) {
 	}
 	d.Serial, d.Owners, d.Unconfirmed = next.Serial, len(next.Sums), d.Unconfirmed+len(p.again)
 	text, err := next.Encode()
-	if err != nil || !p.Final || d.Versions == 0 && len(next.StoodDown) == len(last.StoodDown) {
+	if err != nil || !p.Final || d.Versions == 0 && (!p.StandDown || slices.Equal(next.StoodDown, last.StoodDown)) {
 		b.endPlan(err)
 		return
 	}

@@ -96,7 +96,10 @@ func (h *Holder) DropRetired(i store.Index) {
 }
 
 // IsShortOfRoom reports whether backups and thirds take a quarter of the budget. A small crew refuses writes from about half, and asking takes time.
+// An owner may keep no backups at all, so it also goes by the room of its partners.
 func (h *Holder) IsShortOfRoom() bool {
 	backups, thirds := h.Shelf.pinnedBytes()
-	return backups+thirds > h.budget/4
+	return backups+thirds > h.budget/4 || h.Now < h.Placer.heldBackUntil || slices.ContainsFunc(h.Host.Peers(), func(p Peer) bool {
+		return h.Shelf.neighbours.told[p.ID].keeps && 3*h.Shelf.sums().partnered[p.ID] > h.Shelf.neighbours.free(p.ID)
+	})
 }
