@@ -25,7 +25,7 @@ So there are two questions, and each has one rule.
 **What is dropped** needs proof for that very version. A pin goes only on a signed answer to a fresh token, which one base gives after both have synced their pins. A name goes on such an answer, or when its owner's covered entries add up to the order's sum. A first plan dropped names unasked. But a device that had served an unseen version could then be sent a lower one by a base.
 The sum releases no pin, since a base may have lost its disk since the order was made.
 
-The same question serves a handheld that is short of room. It is asked only then, since four holders in the field serve reads when the link is down, and two bases do not. It first asked at 45% of its budget. A crew of five refuses writes at about that, so 2 of 51 runs of its story lost a write. It now asks at a quarter, [its partners' too](bugs/2175-only-writer-is-never-relieved.md).
+The same question serves a handheld that is short of room. It is asked only then, since four holders in the field serve reads when the link is down, and two bases do not. It first asked at 45% of its budget. A crew of five refuses writes at about that, so 2 of 51 runs of its story lost a write. It now asks at a quarter, [its partners' too](bugs/2132-only-writer-is-never-relieved.md).
 
 ## The rest follows from that
 
@@ -60,7 +60,7 @@ About 3,500 seeds were played, also with `--sites`, `--wide --holders`, `--order
 
 ## Figures (M)
 
-`go test ./internal/lab/stories -run XXX -bench TwoWeeksWithOrders -benchtime 1x` plays 28 shifts in 66 virtual minutes. A base imports a million names of 5,000 owners, and four handhelds make 1,120 writes. All were saved, nobody was in doubt, and both bases list every name at the end. An order of 110 KB arrived in 3 to 4 s. That was before bugs 2170 to 2176 were fixed.
+`go test ./internal/lab/stories -run XXX -bench TwoWeeksWithOrders -benchtime 1x` plays 28 shifts in 66 virtual minutes. A base imports a million names of 5,000 owners, and four handhelds make 1,120 writes. All were saved, nobody was in doubt, and both bases list every name at the end. An order of 110 KB arrived in 3 to 4 s. That was before bugs 2132 and 2170 to 2176 were fixed.
 
 | A handheld that starts | Heap | Log | Start, real time |
 | --- | --- | --- | --- |
@@ -88,4 +88,6 @@ On real processes, the pinned earlier release came back after an order. It answe
 - An owner that has lost its disk does not get its retired items back. Each of its writes first has the item recalled ([bug 2171](bugs/2171-empty-disk-creates-a-retired-item.md)). With no base in reach it displaces that, as any disk does that is cut off from its past.
 - The mark of a recall is unsigned, like all news. A finder can bring an old version back with it, until a base corrects that.
 - Two orders with one number, from two copies of the office's folder, are ranked by their plans. What only the loser covered comes back, and an old copy may be served before its news.
+- An answer that settles nothing is followed by a pause of up to a minute. So in seed 22011 of `--retire --sites`, where a base is whole only 12 s before the end, an owner's pin still waits, and the seed fails. With a pause of 8 s it passes.
+- `cairn restore` stops with "condition failed" at an own item that is retired. A third base on an empty disk never becomes whole. An outside check saw both.
 - A device that has missed an order, or lacks some of what it covers, asks about each name: 48 to a question, in a twentieth of the air.

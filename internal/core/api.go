@@ -158,6 +158,7 @@ type Page struct {
 	Items    []Listed
 	More     bool
 	Behind   bool // the catalog is known to lack news, or has not been compared with any other
+	Retired  bool // an order may have retired more, which only a base that has everything lists
 	Cursor   Cursor
 	Unplaced int // with Near: the items that were left out only for having no place
 }

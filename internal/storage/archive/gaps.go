@@ -30,6 +30,7 @@ type Gaps struct {
 	Unread    int             `json:"unread"`            // of the items that it lacks, those that were held, but damaged or edited meanwhile
 	Carried   int             `json:"carried,omitempty"` // versions that it leaves out, since earlier exports have them
 	Damage    []string        `json:"damage,omitempty"`  // of a stopped device's folder
+	Retired   bool            `json:"retired,omitempty"` // it may lack what the office has retired
 	// Unconfirmed counts its own items with a later write that it has signed, and that another device may have saved.
 	Unconfirmed int `json:"unconfirmed,omitempty"`
 }
@@ -64,7 +65,7 @@ func surveyGaps(d Device, order Order) *survey {
 	s := &survey{byOwner: map[string]Gap{}, Gaps: Gaps{
 		Device: d.Identity().Device, Prefix: order.Prefix, Owner: order.Owner, HeardOf: []item.DeviceID{},
 		Behind: d.List(core.Query{Limit: 1}).Behind && !order.Stopped, Queued: order.Queued, Displaced: order.Displaced, Damage: order.Damage,
-		Unread: d.Unnamed(),
+		Unread: d.Unnamed(), Retired: d.List(core.Query{Prefix: order.Prefix, Owner: order.Owner, Limit: 1}).Retired,
 	}}
 	if !s.leavesOut(s.Device) {
 		s.Unconfirmed = d.UnconfirmedItems(order.Prefix)

@@ -1,4 +1,4 @@
-# 2175: the bases did not take over from a crew with one writer
+# 2132: the bases did not take over from a crew with one writer
 
 **Found** by an outside check on real processes. The writer kept no backups, so it never counted as short of room. Its partners let go, it placed those versions again, and its writes were then refused.
 

@@ -1,4 +1,4 @@
-# 2176: standing down had no end
+# 2175: standing down had no end
 
 **Found** by an outside check. A crew that came back and then fell silent was shown as `stood-down`.
 
