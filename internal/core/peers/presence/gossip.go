@@ -93,9 +93,12 @@ func keepLeastAired(kept []*device, d *device, limit int) []*device {
 
 // air writes word of a device.
 func (d *device) air(now time.Duration, w *wire.Writer, withRelease bool) {
-	sighting := d.sighting
+	sighting, vitals := d.sighting, d.vitals
 	if d.unaired() < worthAiring && d.missed() != Missed { // a mere repeat
 		sighting.placed = false
+		if vitals.Alarms() == 0 && d.alarm.airings == 0 {
+			vitals = Vitals{}
+		}
 	}
 	d.sessionAirings, d.restartAirings = min(d.sessionAirings+1, airings), max(d.restartAirings, 1)-1
 	if d.lossAirings++; !d.lossUnaired() || d.lossAirings >= airings {
@@ -106,7 +109,7 @@ func (d *device) air(now time.Duration, w *wire.Writer, withRelease bool) {
 	w.Fixed(uint64(d.id), 4)
 	w.Fixed(uint64(d.session), 4)
 	Disk{d.disk, d.startsNow()}.write(w)
-	fields := d.vitals.Field(d.heardAt) + d.missed().field()
+	fields := vitals.Field(d.heardAt) + d.missed().field()
 	if withRelease {
 		fields += releaseField(d.releaseNow())
 	}
