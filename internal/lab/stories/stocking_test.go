@@ -184,3 +184,37 @@ func TestWhatTheBaseLacksHoldsUpNoStocking(t *testing.T) {
 	s.plug(campFirst)
 	s.Within(20*time.Second, "most of its room is used", func() bool { return s.Status(campFirst).UsedBytes > stockBudget*3/4 })
 }
+
+func TestWhatIsAwayHoldsUpNoGuestsWork(t *testing.T) {
+	t.Parallel()
+	const work, away = 200, 1000
+	sc, base := campOf(1, 100e6)
+	for n := range work + away {
+		it := scenario.Item{Owner: campFirst, Name: fmt.Sprint("work/", n), Bytes: 100, Exists: true, Edited: time.Hour}
+		if n >= work { // newer, so they come first
+			it.Owner, it.Edited = sc.Devices(), 0
+		}
+		sc.Items = append(sc.Items, it)
+	}
+	addSite(sc, 3, 2, 1)
+	s := begin(t, sc)
+	s.plug(base, campFirst)
+	s.Within(time.Minute, "the base has the guest's work", func() bool { return s.Status(base).Base && s.Status(base).BaseLacks <= away })
+}
+
+func TestACrewIsAGroupSoonAfterItsRadiosAreSwitchedOn(t *testing.T) {
+	t.Parallel()
+	sc := crew(0)
+	members := addCrew(sc, 6, camp)
+	for _, device := range members {
+		sc.Faults = append(sc.Faults, scenario.Fault{Kind: scenario.Mute, Device: device})
+	}
+	s := begin(t, sc)
+	s.RunFor(5 * time.Minute)
+	for _, device := range members {
+		s.Play(device, scenario.Unmute)
+	}
+	s.Within(40*time.Second, "they are one group", func() bool {
+		return !slices.ContainsFunc(members, func(device int) bool { return len(s.Status(device).Group) < len(members) })
+	})
+}

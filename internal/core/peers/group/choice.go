@@ -24,7 +24,7 @@ const (
 	joinHold, leaveHold = 20.0, 30.0
 	holdShare           = 12.0
 	// Nothing is decided in the first seconds, before most neighbours have been heard twice.
-	firstLook = 6.0
+	firstLook = 7.0
 )
 
 // candidate sums up some neighbours that wear one label.
@@ -44,7 +44,7 @@ func (c *candidate) size() float64 {
 
 // reconsider changes the label once another has been better for long enough, and reports whether it did.
 func (g *Group) reconsider(now time.Duration) bool {
-	age := (now - g.startedAt).Seconds()
+	age := g.links.Watched()
 	if age < firstLook {
 		return false
 	}

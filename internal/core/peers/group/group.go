@@ -43,10 +43,8 @@ type Group struct {
 	members []item.DeviceID
 	changes int
 
-	assigned   bool // see Assign
-	relabelled bool // by that, since the last tick
-	started    bool
-	startedAt  time.Duration
+	assigned   bool   // see Assign
+	relabelled bool   // by that, since the last tick
 	wish       uint32 // the label that this device would rather wear
 	wishedAt   time.Duration
 	candidates []candidate
@@ -121,9 +119,6 @@ func (g *Group) Assign(label uint32) {
 
 // Tick reconsiders the label and the members. Call it about once a second, after the link table's.
 func (g *Group) Tick(now time.Duration) {
-	if !g.started {
-		g.started, g.startedAt = true, now
-	}
 	relabelled := g.relabelled || !g.assigned && g.reconsider(now)
 	g.relabelled = false
 	if g.review(now) || relabelled {

@@ -24,6 +24,8 @@ const (
 	forgetAfter = 15 * time.Minute
 	// assumedInterval stands in until a neighbour's first beacon is heard.
 	assumedInterval = 8 * time.Second
+	// A device that starts in company hears some of it within firstHeardIn seconds.
+	firstHeardIn = 3.0
 )
 
 // Link is what a device knows of one other device. Tick keeps it current.
@@ -78,7 +80,7 @@ type Table struct {
 	neighbours []*Link
 	lastTick   time.Duration
 	ticking    bool
-	watched    float64 // seconds of Tick so far
+	watched    float64 // see Watched
 	par        float64 // the usual quality of the closest links: what interference leaves of a perfect one
 
 	track     track
@@ -157,7 +159,9 @@ func (t *Table) Tick(now time.Duration) {
 		return
 	}
 	t.lastTick, t.ticking = now, true
-	t.watched += seconds
+	if t.watched += seconds; !slices.ContainsFunc(t.slots, func(l *Link) bool { return l != nil }) {
+		t.watched = min(t.watched, firstHeardIn)
+	}
 
 	t.neighbours = slices.DeleteFunc(t.neighbours, func(l *Link) bool {
 		l.Age = now - l.upSince
@@ -187,6 +191,10 @@ func (t *Table) Tick(now time.Duration) {
 		}
 	}
 }
+
+// Watched returns for how many seconds links have been measured. A device that remembers none is as one that has just started:
+// its radio may have been off, so the time says nothing of those whom it hears next.
+func (t *Table) Watched() float64 { return t.watched }
 
 func (l *Link) downAfter() time.Duration { return max(downAfter, 3*l.interval) }
 

@@ -26,6 +26,7 @@ type base struct {
 	is       bool
 	lacking  []store.Index // still to ask for in this pass, the next last
 	passedAt time.Duration
+	sortedAt time.Duration
 	pause    time.Duration
 	lacked   int   // when it began
 	spare    int64 // at least so much of the budget is left by the catalog
@@ -76,9 +77,29 @@ func (u *Uplinks) fillBase() {
 			w.Reads = youngReads
 		}
 		if u.lacks(w.Index) && u.hasRoomFor(w.Index) && !u.place(w) {
+			u.putOwnersFirst()
 			return
 		}
 	}
+}
+
+// putOwnersFirst reorders a pass that is held up, so that it goes on with the items of the devices at the far ends.
+// An item whose holders are all away keeps a place on every link for askLife, and there may be thousands.
+func (u *Uplinks) putOwnersFirst() {
+	b := &u.asking.base
+	if u.now < b.sortedAt+passEvery {
+		return
+	}
+	var owned []store.Index
+	away := b.lacking[:0]
+	for _, i := range b.lacking {
+		if u.Reaches(u.Store.Entry(i).OwnerID) {
+			owned = append(owned, i)
+		} else {
+			away = append(away, i)
+		}
+	}
+	b.lacking, b.sortedAt = append(away, owned...), u.now
 }
 
 func (u *Uplinks) beginPass() {
