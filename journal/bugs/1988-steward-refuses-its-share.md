@@ -1,13 +1,12 @@
 # 1988. A steward with a full cache refuses a few items of its own share
 
-**Open, and traced in part.** **Found** by `TestACrewWithFullCachesCompletesItsLibraryAndKeepsIt`. Of 280 items, the crew lacks 2 on seed 4 and 7 on seed 2. Seeds 1, 3, 5 and 6 pass. No write is lost, since the owners have the items.
+**Fixed, but for a steward that has no room at all.** **Found** by `TestACrewWithFullCachesCompletesItsLibraryAndKeepsIt`. Of 280 items, the crew lacked 2 on seed 4 and 7 on seed 2. No write is lost, since the owners have the items.
 
-On seed 4 the crew has all but two after the couriers' second visit, and the third brings neither. On both seeds, for the lacking items that were sampled:
+**Cause.** In that story backups take 76 to 91% of the budget, so a share does not fit in what is left. Two rules then used the little room badly.
 
-- The group has its four members, and all know that the library lacks the item.
-- The steward ranks it as part of its share, at about 6e-6, where the others have 4e-9. It has not evicted it lately.
-- Yet `Cache.Welcomes` is false on the steward, so it would not store the item. During a visit nearly every member has it as declined, and then it is worth nothing to fetch.
+- All of a share ranked alike, also what other members had pinned. So an item that the crew lacked could not displace one that it had three times. Now the crew's only copy ranks four times as high, which beats even the margin for a copy that was evicted lately.
+- A new copy had to beat the best of those that fill a sixteenth of the *budget*. With 160 KB left to evict, that was nearly the best of all, or one that a duty protects. Now it is a sixteenth of what backups and kept items leave.
 
-So the least rank of a share does not always win room, as [the design](../library.md) says that it does. `Cache.outranks` asks for 1.2 times the rank of the best copy that would be evicted. Which copy that is, and why it ranks so high, was not traced.
+Seeds 1 to 6 and 9 pass, and the story's mark is gone.
 
-**Test.** The check that the library is complete is marked for a lack of up to seven items, as on seed 2. The check that the crew keeps all that it had is not marked.
+**Left.** On seeds 7 and 8 the crew lacks 9 and 3. One steward's backups and duties leave it room for three items, which are all only copies. No other member takes over, since shares do not follow room.

@@ -24,7 +24,7 @@ const (
 	rankEvery  = 6 * time.Second
 	// rankedPerSecond stretches the time between rankings for a very large catalog.
 	rankedPerSecond = 8000
-	// roomyBytes is the free space in which any item is likely to fit. A small budget needs only roomyPart of itself.
+	// roomyBytes is the free space in which any item is likely to fit. A small cache needs only roomyPart of what its backups and kept items leave.
 	roomyBytes, roomyPart = 200_000, 16
 	declinedFor           = 2 * time.Minute
 	evictedFor            = 4 * time.Minute
@@ -178,7 +178,7 @@ func (c *Cache) evictedLately(i store.Index) bool {
 // Floor returns the rank that a new copy of the usual size must exceed.
 func (c *Cache) Floor() float32 { return clearGain * c.edge() }
 
-func (c *Cache) roomy() int64 { return min(roomyBytes, c.view.BudgetBytes/roomyPart) }
+func (c *Cache) roomy() int64 { return min(roomyBytes, (c.view.BudgetBytes-c.fixedBytes)/roomyPart) }
 
 // edge returns the rank of the best copy that would go to make the cache roomy, or 0 if it is.
 // The very lowest copy would say little: it is often a small one that filled a gap.

@@ -57,14 +57,12 @@ func (c cairn) rate(i store.Index) float32 {
 func (c cairn) Hold(i store.Index) float32 {
 	bytes := c.Bytes(i)
 	rank := c.rate(i) / bytes
-	byAir := max(1-8*bytes/(dearSeconds*float32(c.BitsPerSecond)), 0)
 	steward := Steward(c.Catalog.Entry(i).Key, c.Members)
-	if c.inLibrary(i) && (steward == c.Self || c.standsIn(i, steward)) {
-		if rank = max(rank, c.Demand.CommonRate(int(i))/bytes) * float32(len(c.Members)); steward == c.Self {
-			return max(rank, c.library.rank)
-		}
-		return rank
-	} else if steward != c.Self {
+	if c.inLibrary(i) {
+		return c.holdInLibrary(i, steward, rank)
+	}
+	byAir := c.byAir(bytes, dearSeconds)
+	if steward != c.Self {
 		return rank * (1 - byAir*stewardTrust)
 	}
 	// When the group's interest turns to an item of any size, one copy at hand saves fetching it from others.
@@ -72,9 +70,16 @@ func (c cairn) Hold(i store.Index) float32 {
 	return max(rank*(1+byAir*others), others*c.Demand.CommonRate(int(i))/bytes)
 }
 
+// byAir returns what a read that a member answers is worth beside a local hit, if so many seconds of air make it worth nothing.
+func (c cairn) byAir(bytes, dear float32) float32 {
+	return max(1-8*bytes/(dear*float32(c.BitsPerSecond)), 0)
+}
+
 func (c cairn) Gain(i store.Index, near bool) float32 {
 	rate, horizon := c.rate(i), float32(farHorizon)
-	if near {
+	if near && c.library.stocked && c.inLibrary(i) {
+		horizon = stockedHorizon
+	} else if near {
 		horizon = nearHorizon
 	}
 	// A copy on every member displaces one on each. The library's first copy needs only the room of a share.

@@ -107,3 +107,23 @@ func TestOneHolderStandsInForAStewardThatLacksItsShare(t *testing.T) {
 		t.Error("it stands in for a steward that has the item")
 	}
 }
+
+func TestASpareCopyOfASmallItemIsWorthLittleMoreThanItsAir(t *testing.T) {
+	const unread = 40
+	c := librarian(1e6, nil, unread, slices.Repeat([]int{1000, 40_000}, 30)...)
+	for i := store.Index(unread); i < 60; i++ {
+		share := c.Hold(i) * c.Bytes(i) / c.rate(i)
+		if small := i%2 == 0; c.stewardOf(i) != c.Self && (small && share > 0.2 || !small && share < 0.99) {
+			t.Errorf("a copy of %g bytes counts for %g of its reads", c.Bytes(i), share)
+		}
+	}
+}
+
+func TestOnlyAStockedGroupLooksFurtherAheadForItsSpareCopies(t *testing.T) {
+	gain := func(told bits) float32 {
+		return librarian(1e6, map[item.DeviceID]bits{3: told}, 0, slices.Repeat([]int{10_000}, 60)...).Gain(0, true)
+	}
+	if empty, half, stocked := gain(1), gain(1<<30-1), gain(1<<50-1); half != empty || stocked < 2*empty {
+		t.Errorf("a copy gains %g in an empty group, %g with half of the library, and %g with most", empty, half, stocked)
+	}
+}

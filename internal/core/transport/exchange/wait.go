@@ -21,6 +21,8 @@ const (
 	fairTries = 3
 	// blindMargin is how far above the price a want with no known holder must be to get the air in time.
 	blindMargin = 2 * air.Octave
+	// memberMargin is how far under the price a member is still asked. It hears the first want, and can wait for a lull (journal/a-stocked-shift.md).
+	memberMargin = air.Octave
 )
 
 // waitReads is what a waiting read counts for. It is certain, where the reads to come are only expected.
@@ -152,6 +154,8 @@ func (x *Exchange) affordable(now time.Duration, e *entry, w *want, from source)
 	grade := int(x.grade(now, e, w, from))
 	if !w.is(sourced) && grade < int(air.Urgent) {
 		grade -= blindMargin
+	} else if from.inGroup {
+		grade += memberMargin
 	}
 	return x.Plain || max(grade, 1) >= int(x.Air.Price(now))
 }
