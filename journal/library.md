@@ -14,7 +14,7 @@ All of it holds only while a share fits in half of a budget. Otherwise, and for 
 - **A share ranks at least as the library does as a whole**: all the members' reads, over all its bytes. What a device reads more than that per byte cannot take more room than a share. So a share stays under any skew of demand, and no constant says how high.
 - **A holder stands in** for a steward that lacks its item, at the members' summed rate. Among several, the highest draw does.
 
-A full steward can still refuse a few items of its share ([bug 1988](bugs/1988-steward-refuses-its-share.md)).
+A steward whose backups leave it no room still lacks some of its share ([bug 1988](bugs/1988-steward-refuses-its-share.md)). [A stocked shift](a-stocked-shift.md) has later changes to the ranks.
 
 `cairn ready` counts the whole incident from the inventories of the members that have just answered. A roll call of 20,000 items would be about 55 KB from a crew of 16, at each refresh of the page.
 
