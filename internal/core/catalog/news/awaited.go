@@ -151,16 +151,35 @@ func (n *News) answeredSince(c *claims.Claim, by source) time.Duration {
 	if since, known := s.answers[key]; known {
 		return since
 	}
-	for each, upTo := range s.covers[by].sources {
-		if each.device() == c.Subject && upTo >= c.AsOf {
-			if s.answers == nil || len(s.answers) >= maxCovers*maxCovers {
-				s.answers = map[answered]time.Duration{}
-			}
-			s.answers[key] = s.covers[by].heardAt
-			return s.answers[key]
+	if n.includedBy(by, c.Subject) < c.AsOf {
+		return wire.Never
+	}
+	if s.answers == nil || len(s.answers) >= maxCovers*maxCovers {
+		s.answers = map[answered]time.Duration{}
+	}
+	s.answers[key] = s.covers[by].heardAt
+	return s.answers[key]
+}
+
+// includedBy returns the time of the last state of a device that a level one is known to include, or wire.LongAgo.
+func (n *News) includedBy(by source, id item.DeviceID) time.Duration {
+	last := wire.LongAgo
+	for each, upTo := range n.start.covers[by].sources {
+		if each.device() == id {
+			last = max(last, upTo)
 		}
 	}
-	return wire.Never
+	return last
+}
+
+// reachedIslandAt returns when a neighbour that hears no question last had nothing that the island of this start's checker lacks.
+// A claim on it would be obeyed at every site before any level device had answered it.
+func (n *News) reachedIslandAt(now time.Duration, id item.DeviceID) time.Duration {
+	if n.start.level || n.lookups.backer == 0 {
+		return wire.LongAgo
+	}
+	n.lookups.uncoveredAt = now
+	return n.includedBy(n.lookups.backer, id)
 }
 
 // hearPedigree keeps the first that is recent enough, since level devices are always a little behind the latest. One that names a disk gives way once that is proved.

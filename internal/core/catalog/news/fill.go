@@ -179,7 +179,7 @@ func (n *News) hearPiece(now, heardAt time.Duration, from item.DeviceID, r *wire
 	}
 	content := wire.NewReader(whole.bytes)
 	if b := readBlock(&content, whole.writtenAt); content.OK() {
-		n.takeBlock(now, from, b, n.readSourcesOf(now, from, &content))
+		n.takeBlock(now, from, b, whole.writtenAt, n.readSourcesOf(now, from, &content))
 		n.passBlockOn(whole, b.stretch)
 	} else if f.lacks, f.restUntil = nil, now+stalledAfter; content.TooNew() {
 		r.FailTooNew()
@@ -203,10 +203,15 @@ func (f *fill) arrivingOf(id uint32, size int) *arriving {
 	return a
 }
 
-func (n *News) takeBlock(now time.Duration, from item.DeviceID, b block, of sources) {
+func (n *News) takeBlock(now time.Duration, from item.DeviceID, b block, writtenAt time.Duration, of sources) {
 	f, h := &n.pages.fill, hearing{from: from, full: true} // with no audience, so nothing is passed on
 	f.tookAt = now
-	confirms := n.takesWord(from, b.standing)
+	confirms := n.takesWord(from, b.standing, of)
+	for each, at := range of {
+		if at >= now { // its writer, or one that the writer has just heard
+			n.pages.proof.hearOf(each, writtenAt)
+		}
+	}
 	for _, v := range b.notices {
 		i, mine := n.find(v.key)
 		if v.Version > mine {

@@ -76,6 +76,7 @@ type lookups struct {
 	own         []*lookup
 	sentAt      time.Duration
 	checker     item.DeviceID // that last answered as was needed
+	backer      source        // of the last answer
 	owed        owedLookups
 	uncoveredAt time.Duration // when this device, or one whose questions it passes on, last had to ask others than the checker
 }
@@ -372,6 +373,9 @@ func (n *News) hearFound(now time.Duration, from item.DeviceID, fields field.Lis
 		if backers.Len() >= 8 {
 			a.backer = source(backers.Fixed(8))
 		}
+		if n.Proven(from) {
+			n.pages.proof.hearOf(a.backer, now-2*confirmedFor) // no question waits longer to be passed on
+		}
 		if o := &n.lookups.owed; found&isHeld != 0 {
 			o.list = slices.DeleteFunc(o.list, func(owed owedLookup) bool { return owed == owedLookup{token: token, key: key} })
 		}
@@ -425,6 +429,7 @@ func (n *News) takeFinding(now time.Duration, l *lookup, a finding) {
 		l.answers[a.from] = max(l.answers[a.from], a.version)
 	}
 	if a.backer != 0 {
+		n.lookups.backer = a.backer
 		l.backers = slices.DeleteFunc(l.backers, func(b backer) bool { return b.source == a.backer && b.askedAt <= a.askedAt })
 		l.backers = append(l.backers[max(len(l.backers)+1-maxEchoes, 0):], backer{a.backer, a.version, a.askedAt})
 	}

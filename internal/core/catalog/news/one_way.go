@@ -45,6 +45,10 @@ func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
 			}
 		}
 	}
+	from := n.gaps.included[g.peer].at
+	if s.holds(now) {
+		from = max(from, n.reachedIslandAt(now, g.peer))
+	}
 	pressing := s.holds(now) && now > s.from+claims.MakeAfter
 	if !pressing && !(renews && n.claims.Names(now, g.peer)) {
 		return
@@ -53,7 +57,7 @@ func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
 		a.clear(n.includedOf(a.last))
 	}
 	if pressing {
-		renews = n.claims.Press(now, claims.Gap{Peer: g.peer, From: max(s.from, n.gaps.included[g.peer].at), HeardAt: g.heardAt, Below: g.agreed.highestSince}) && renews
+		renews = n.claims.Press(now, claims.Gap{Peer: g.peer, From: max(s.from, from), HeardAt: g.heardAt, Below: g.agreed.highestSince}) && renews
 	}
 	if renews {
 		n.claims.RenewOneWay(now, g.peer, g.agreed.highestSince)

@@ -216,3 +216,24 @@ func TestAClaimOnANeighbourThatHearsNoStartStopsOneOnlyIfItsCheckerLacksThatNews
 		}
 	}
 }
+
+// Bug 2070. The same, but the start has been reading all along.
+func TestAStartMakesNoClaimOnANeighbourThatHearsItNotIfItsCheckerKeepsUpWithThat(t *testing.T) {
+	for _, stuck := range []bool{false, true} {
+		a, old := slowStream(t, 1, 3)
+		a.blocked = func(from, to int, kind wire.Kind) bool {
+			return from == 3 && to == 1 || stuck && (from == 1 && to == 0 || from == 0 && to == 1) || min(from, to) != 1 && (from == 2 || to == 2) ||
+				from == 1 && kind == wire.Notices || a.asksAgain(from, kind)
+		}
+		if stuck {
+			a.announce(1, listing(3, 30_000))
+		}
+		d := a.start(old)
+		for n := range 55 {
+			a.read(d, keyOf(listing(100+n, 0)), time.Second)
+		}
+		if claimed := len(d.beyondAsking) > 0; claimed != stuck || a.devices[0].Doubts(owner.DeviceID) != stuck {
+			t.Errorf("with stuck news %v, it has such a claim: %v", stuck, claimed)
+		}
+	}
+}

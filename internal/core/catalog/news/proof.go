@@ -45,9 +45,12 @@ type proof struct {
 	// Only the word of a catalog with more than this one's mass of that time counts, so that no two devices rest on each other.
 	// Standing is the least mass on whose word it rests.
 	mass, standing uint64
-	anchor         item.DeviceID // a neighbour of the island whose word that is
-	open           []sheet       // of the old catalog
-	whole          uint64        // the sum of all that were, until this device has given its own verdict on that
+	anchor         item.DeviceID   // a neighbour of the island whose word that is
+	island         map[source]bool // the level devices whose word it is
+	heardOfAt      time.Duration   // when one of those was last known to be within reach
+	adrift         bool            // neither it nor the anchor is
+	open           []sheet         // of the old catalog
+	whole          uint64          // the sum of all that were, until this device has given its own verdict on that
 	// What has come from a neighbour since is that one's to answer for. But this device cannot confirm it to others.
 	unconfirmed map[store.Index]bool
 	awaited     []unshared // oldest first
@@ -111,16 +114,28 @@ func (p *proof) confirm(i store.Index, version, mine item.Version) {
 }
 
 // takesWord reports whether a sender of this standing can confirm anything.
-func (n *News) takesWord(from item.DeviceID, standing uint64) bool {
+func (n *News) takesWord(from item.DeviceID, standing uint64, of sources) bool {
 	p := &n.pages.proof
-	if !p.active() || standing <= p.mass {
+	if !p.active() || standing <= p.mass || p.adrift {
 		return false
+	}
+	for each := range of {
+		if each > unknownSource && len(p.island) < maxSources && (p.anchor == 0 || len(p.open) > 0) {
+			p.island[each] = true
+		}
 	}
 	if p.anchor == 0 || len(p.open) > 0 && n.Links.Quality(from) > n.Links.Quality(p.anchor) {
 		p.anchor = from
 	}
 	p.standing = min(p.standing, standing)
 	return true
+}
+
+// hearOf notes that a level device has been within reach at a time, through however many mates.
+func (p *proof) hearOf(level source, at time.Duration) {
+	if p.island[level] {
+		p.heardOfAt = max(p.heardOfAt, at)
+	}
 }
 
 // keepsAnchor reports whether this device is still in the island that has confirmed its catalog. Another may lack any of it.
@@ -145,7 +160,7 @@ func (n *News) beginProof(now time.Duration, from item.DeviceID, o offer) {
 	if p.active() || !n.order.copied && o.versions*streamedBytes < n.order.items()*listedBytes {
 		return
 	}
-	*p = proof{beganAt: now, mass: n.order.mass, standing: noStanding, unconfirmed: map[store.Index]bool{}, peer: from, listedAt: wire.LongAgo}
+	*p = proof{beganAt: now, mass: n.order.mass, standing: noStanding, unconfirmed: map[store.Index]bool{}, island: map[source]bool{}, heardOfAt: wire.LongAgo, peer: from, listedAt: wire.LongAgo}
 	p.due = now + time.Duration((2*(1-n.Links.Quality(from))+n.Rand.Float64())*float64(n.patience()))
 	// Each of a crew has heard other news since its start, which would set their sheets apart.
 	before := n.pages.atStart
@@ -222,8 +237,13 @@ func (n *News) stepProof(now time.Duration, frames int) time.Duration {
 		return wire.Never
 	}
 	behind := n.fills() || !n.start.level || slices.ContainsFunc(n.gaps.list, func(g *gap) bool { return g.leads(now, o.mass) })
-	if !behind || len(p.awaited) > maxAwaited || !n.keepsAnchor() {
-		*p, o.copied = proof{}, false
+	// A link at the edge of range comes and goes, and no new proof begins in the middle of a stream.
+	p.adrift = !n.keepsAnchor() && now > p.heardOfAt+unconfirmedFor
+	if !behind || len(p.awaited) > maxAwaited || p.adrift && !n.fills() {
+		*p = proof{}
+	}
+	if !p.active() || p.adrift {
+		o.copied = false
 		return wire.Never
 	}
 	if len(p.open) == 0 {
@@ -328,17 +348,17 @@ func (n *News) hearVerdicts(now time.Duration, from item.DeviceID, r *wire.Reade
 			found = sheetVerdict{slices.Clone(r.Bytes(maxListed)), r.Fixed(8)}
 		}
 		is := func(s sheet) bool { return s.sum == sum }
-		if at := slices.IndexFunc(p.open, is); r.OK() && sum == p.whole && found.rest == sum && n.takesWord(from, standing) {
+		if at := slices.IndexFunc(p.open, is); r.OK() && sum == p.whole && found.rest == sum && n.takesWord(from, standing, of) {
 			p.open, p.listing, p.asked = nil, nil, 0
-		} else if r.OK() && at >= 0 && n.takesWord(from, standing) {
+		} else if r.OK() && at >= 0 && n.takesWord(from, standing, of) {
 			n.takeVerdict(now, p.open[at], found, nil)
 			n.pages.verdicts.keep(sum, found)
 			p.open, p.listing, p.asked = slices.Delete(p.open, at, at+1), slices.DeleteFunc(p.listing, is), p.asked-b2i(at < p.asked)
-		} else if r.OK() && is(p.later) && n.takesWord(from, standing) {
+		} else if r.OK() && is(p.later) && n.takesWord(from, standing, of) {
 			n.takeVerdict(now, p.later, found, of)
 			p.later, p.laterAt = sheet{}, min(p.laterAt, now+n.patience()*time.Duration(b2i(len(found.lacked) > 0)))
 		}
-		if v := &n.pages.verdicts; r.OK() && v.passedOn[sum] && n.takesWord(from, standing) {
+		if v := &n.pages.verdicts; r.OK() && v.passedOn[sum] && n.takesWord(from, standing, of) {
 			delete(v.passedOn, sum)
 			v.keep(sum, found)
 			v.owed, v.due = append(v.owed, sum), min(v.due, now+n.hop())

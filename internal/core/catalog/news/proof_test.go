@@ -135,3 +135,24 @@ func TestAMateHasALevelDeviceJudgeWhatItLacksItself(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1810. The device that has given the verdicts leaves, and its mate stays.
+func TestAProofOutlastsItsAnchorWhileItsIslandAnswers(t *testing.T) {
+	old, current := shift()
+	a := stuckShift(t, current, true)
+	gone, stuck := false, a.blocked
+	a.blocked = func(from, to int, kind wire.Kind) bool {
+		return stuck(from, to, kind) || a.asksAgain(from, kind) || gone && min(from, to) == 1 && max(from, to) == 3
+	}
+	mate, d := a.start(old), a.start(old)
+	a.within(10*time.Second, "both have nothing new", func() bool { return mate.order.copied && d.order.copied })
+	if gone = true; d.pages.proof.anchor != a.devices[1].self {
+		t.Fatal("its anchor is the mate")
+	}
+	for n := range 90 {
+		a.read(d, keyOf(listing(n, 0)), time.Second)
+	}
+	if !d.order.copied || d.Links.Link(d.pages.proof.anchor) != nil {
+		t.Errorf("its state says that it is copied: %v, or the link is still up", d.order.copied)
+	}
+}

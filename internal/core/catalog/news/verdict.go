@@ -34,7 +34,7 @@ func (n *News) standing() uint64 {
 	switch p := &n.pages.proof; {
 	case !p.active():
 		return n.order.mass * uint64(b2i(!n.order.copied))
-	case p.standing == noStanding:
+	case p.standing == noStanding || p.adrift:
 		return 0
 	default:
 		return p.standing
