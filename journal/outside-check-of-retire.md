@@ -16,10 +16,10 @@ The scripts were not kept. No saved version was lost in any scene. The wrong ans
 | A write erases only what it names | The owner wrote retired names from its own disk, an empty one and a replacement | `If-None-Match: *` succeeded on an empty disk ([2171](bugs/2171-empty-disk-creates-a-retired-item.md)). The old body was kept as displaced, and outlasted the loss of each base |
 | Victims and hazards stay, and no earlier state passes for the present | `--owner` of a device that had marked another's worksite, followed up a note, and edited and deleted TAK markers | A worksite that had been opened again showed as complete, and "bridge open" replaced "bridge collapsed" ([2170](bugs/2170-follow-up-retired-alone.md)). Urgent items were retired too |
 | `ready` tells the truth | The manual's daily order, over a kept basemap | The map went, and `ready` said "Ready" ([2173](bugs/2173-basemap-is-retired.md)) |
-| A bad order removes nothing | Files that were cut, doubled, flipped, empty, too long, replayed, or given a line end. An export and a folder in place of one | Each got a clear error. `--out` wrote over an export ([2172](bugs/2172-order-overwrites-a-file.md)) |
+| A bad order removes nothing | Files that were cut, doubled, flipped, empty, too long, replayed, or given a line end. Another incident's order, an export and a folder | Each got a clear error. `--out` wrote over an export ([2172](bugs/2172-order-overwrites-a-file.md)) |
 | A base drafts no order beside an earlier release | 7df07213 in the crew | It did draft one ([2174](bugs/2174-guard-misses-the-last-release.md)). The old device stopped serving its outdated copy within 32 s |
 | Unknown never looks well | A stood-down device came back, wrote and died. An empty base was exported | [2175](bugs/2175-standing-down-has-no-end.md) and [2176](bugs/2176-export-is-silent-on-retired-items.md) |
-| Earlier folders open whole | Folders, outboxes and exports of 8756eff2 and 7df07213, with large bodies | Held. The exports' versions were all known already, so they were only checked |
+| Earlier folders open whole | Folders, outboxes and exports of 8756eff2 and 7df07213, with large bodies | Held. An empty device took all of both exports |
 | Large bodies, sites and watches | A retired body was edited or deleted, and one had the same bytes as a live item. Another site's outdated copy was read | Held. A watch gets `reset` |
 
 The scenes of 2170 to 2176 and 2132 were played again on 49051834 or b2b46105. All passed but that of 2175.
@@ -60,4 +60,4 @@ And `checkSafe` counts a base's card for any handover, even if the device never 
 
 ## Not tried
 
-A power cut, a wrong clock, the page in a browser, two orders at once, an order file of another incident, and any size beyond seven devices.
+A power cut, a wrong clock, the page in a browser, two orders at once, and any size beyond seven devices.
