@@ -4,4 +4,6 @@
 
 **Fix.** An order ends it for each device that its base hears of, if the order before is an hour old. `TestACrewThatIsBackAtWorkIsNoLongerStoodDown` has it.
 
-**Left.** Until that next order, such a device's silence still looks harmless.
+And standing down never explains a device that falls silent among others. `TestStandingDownDoesNotExplainASuddenSilence` has that. The cost is a needless flag for one whose power is cut as it packs up.
+
+**Left.** Until that next order, such a device shows as `stood-down`, and not as `away`, when it goes out of reach.

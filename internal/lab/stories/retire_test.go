@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/core/peers/fleet"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -342,6 +343,19 @@ func TestACrewThatIsBackAtWorkIsNoLongerStoodDown(t *testing.T) {
 	if s.RunFor(time.Minute); !isStoodDown(gone) || isStoodDown(back) {
 		t.Errorf("stood down: the one that is gone %v, the one that is back %v", isStoodDown(gone), isStoodDown(back))
 	}
+	s.End()
+}
+
+func TestStandingDownDoesNotExplainASuddenSilence(t *testing.T) {
+	t.Parallel()
+	const dead = 1
+	s := beginWithBases(t, crewAndBases(simtest.Together, 500))
+	s.retire(core.Retiring{Owners: []string{s.Identities[dead].Device}, StandDown: true}, 0)
+	if s.RunFor(2 * time.Minute); !s.inFleet(owner, dead).StoodDown {
+		t.Fatal("the order has not come")
+	}
+	s.Play(dead, scenario.Kill)
+	s.awaitState(3*time.Minute, owner, fleet.Silent, dead)
 	s.End()
 }
 

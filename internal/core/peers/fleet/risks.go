@@ -49,9 +49,9 @@ func (d *Device) tellsItsState() bool {
 	return d.Vitals.Known() && d.VitalsAgo <= d.Ago+vitalsLag && !(d.Heard && d.VitalsNoted)
 }
 
-// hasGoneHome is false for a device that has been stood down, and is still heard of.
+// hasGoneHome says whether standing down explains a device's silence. It may be back at work, so it never explains a sudden one.
 func (d *Device) hasGoneHome() bool {
-	return d.StoodDown && !d.Self && (!d.Heard || d.Silence != 0 || d.Vitals.Signs&presence.Stopping != 0)
+	return d.StoodDown && !d.Self && (d.Vitals.Signs&presence.Stopping != 0 || d.Silence != presence.Missed && (!d.Heard || d.Silence != 0))
 }
 
 // risksOfWord judges whether a device is still heard of.
