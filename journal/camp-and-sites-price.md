@@ -9,4 +9,4 @@
 | 28011 | no camp, to `first-shift`; `--packs 4.4` | 18.63 to **5.85** | 27.8 to 8.6 | 79.4 to 92.0 | 99.7 to 96.1 | 81.7 | |
 | 28012 | the same | 16.28 to **5.69** | 24.3 to 9.4 | 81.7 to 92.0 | 99.7 to 93.5 | 80.3 | |
 
-`harbor` has not gained. The fall of `refreshed` on seed 28012, and of four holders after a camp, were not traced. The CPU differs by little more than the old build's own range, 6,881 to 7,699 s on three seeds.
+`harbor` has not gained. The fall of `refreshed` on seed 28012 is [bug 2050](bugs/2050-district-doubts-at-a-merge.md). That of four holders after a camp was not traced. The CPU differs by little more than the old build's own range, 6,881 to 7,699 s on three seeds.
