@@ -62,7 +62,7 @@ With `wait=1.5` it was 7.29, with `near=40` 7.09, and with `far=475,missh=425` 7
 | A waiting read counts 2, and a member's copy 60 s of reads | 7.43 | 7.89 |
 | A member's copy counts 24 s for the smallest bodies, rising to 120 s at 50 KB | 7.82 | 8.23 |
 
-Without hearsay they were 7.55 and 8.12. Single stretches of 150 s differ by up to 1.2 between such runs, so none of this shows a gain. The last row was [the library's lead](library.md#next).
+Without hearsay they were 7.55 and 8.12. Single stretches of 150 s differ by over a point between such runs, so none of this shows a gain. The last row was [the library's lead](library.md#next).
 
 ## Where the remaining points are
 
