@@ -46,6 +46,7 @@ The owner had an old or an empty disk. The edits' only holder was starting too, 
 | --- | --- | --- | --- | --- | --- |
 | 49051834, 500 kbit/s | 12 | 2,485 | 590 | 0 | 0 of 344 |
 | With a2ab2606's change, 250 kbit/s, long names | 12 | 2,173 | 2,173 | 0 | 0 of 273 |
+| c7b0e1e0, the same; only with a hidden holder or empty starters | 6 | 1,036 | 1,036 | 0 | 0 of 138 |
 
 Nine starters on clean air are far from the dozens in a jam that the rules are for.
 
