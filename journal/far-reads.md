@@ -67,6 +67,7 @@ The parts of one row were not measured apart.
 | Seed 6401, 7df07213 | 29.8 | 26.6 | 88.3 | 1.35 |
 | The same, with this and the fixes of [2090](bugs/2090-subject-that-comes-back-ripens-its-claim.md) and [2091](bugs/2091-claims-on-tellers-breed.md) | 28.7 | 26.7 | **66.0** | **0.10** |
 | Seed 6412, which is new, with both. The earlier build was not played on it | 30.3 | 28.3 | 68.8 | 0.26 |
+| Seed 6413, likewise | 30.3 | 28.4 | 65.5 | 0.25 |
 | Seed 6401 in both builds, from 60 to 150 s, before the first run's doubt | 29.7; 29.5 | 26.5; 27.6 | 88.4; 64.3 | 0.17; 0.10 |
 
 **The target of 45% is missed.** Own items pay about a point, and far reads gain a little more than that. From 60 to 90 s, while every crew has a van in its island, far reads miss 56% in place of 90.

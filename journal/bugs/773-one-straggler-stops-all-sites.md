@@ -189,5 +189,5 @@ One had no tally, and one was of 5 lots. In the others the last tally left 18 to
 `region --crews 100 --seconds 180 --measure-from 60` refused 15.4% of reads as `catching-up` at the release, and 1.35% at 7df07213 on seed 6401. Nearly all of that came from one claim: see [2090](2090-subject-that-comes-back-ripens-its-claim.md) and [2091](2091-claims-on-tellers-breed.md).
 With those fixes it is 0.10% on that seed. [far-reads.md](../far-reads.md) has new seeds. The two fixes were not measured apart, and a run has only a few ripe claims, so these figures are rough.
 
-**Left.** Claims of all owners still ripen: one on seed 6401, and two on seed 6412, of which one stood for 24 s with 30 lots. Their causes were not traced. All doubt together refused 0.01 and 0.14% of reads.
-Another 0.07 and 0.10% were refused by devices in no doubt. On the earlier build those were the crews that had restarted, 15 to 30 s later.
+**Left.** Claims of all owners still ripen: one on seed 6401, and two on seed 6412, of which one stood for 24 s with 30 lots. Seed 6413 had about a dozen of 12 lots or more. Their causes were not traced. All doubt together refused 0.01, 0.14 and 0.13% of reads.
+Another 0.07 to 0.10% were refused by devices in no doubt. On the earlier build those were the crews that had restarted, 15 to 30 s later.
