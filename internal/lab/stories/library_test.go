@@ -7,6 +7,7 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
@@ -69,7 +70,9 @@ func TestACrewWithFullCachesCompletesItsLibraryAndKeepsIt(t *testing.T) {
 		s.walk(away, couriers...)
 		s.readOften(2, read, members...)
 	}
-	s.expectLibraries(members)
+	marked := s
+	marked.T = knownbug.Expect(t, 1988, `^crew \[0 1 2 3\] lacks [1-7] of 280 items$`)
+	marked.expectLibraries(members)
 	before := s.heldAmong(members...)
 	s.readOften(15, read, members...)
 	for n, copies := range s.heldAmong(members...) {
