@@ -50,12 +50,46 @@ The pause was a quarter of a round, which is 1.3 s in that jam, and a far crew w
 
 **Wrong guess:** that the lookups' remaining refusals were for want of longer answers. They were for our own pauses.
 
+## Crews that went off at different times
+
+Their disks differ, so nobody is covered before the proofs are done. On `mid` with `OFFSPREAD=120`:
+
+| Build | The last of the devices that were traced is proved after | Refused at work; at the quiet site |
+| --- | --- | --- |
+| Covers alone | 56 s | 53%; 39% |
+| Mates pass verdicts on before their own proof is done, and have a level device judge what they cannot | 40 s | 0.6%; none |
+| Lookups do not ask the others meanwhile | 34 s | none |
+| Only the last 163 sheets go by way of the checker | 28 and 38 s, on two seeds | up to 0.3%; none |
+| Those sheets do not wait as long for a mate's list | **16 and 14 s** | none |
+
+The list itself took 8 s. The rest was waiting: each sheet that a device overheard put its own question off by 3 to 7 s.
+
 ## Results
 
-`shift4` to 340 s: those who come back refused 2.1% from 15 s on and saved 99.0%. Those at work and the quiet site refused under 0.1%.
+[shift-rig.patch](shift-rig.patch) makes the rig read `SEED`, `START`, `SPREAD`, `OFFSPREAD` and `EDIT` from the environment.
+The shares are of reads refused as `catching-up`, from each device's 15th second on. The build is c78e89b1, or has the same `news`. No run broke a promise.
+
+| Run | Those who come back: refused; saved | At work | The quiet site |
+| --- | --- | --- | --- |
+| `shift4` to 300 s after the start, seed 11, on which [bug 1810](bugs/1810-doubt-at-the-end-of-a-long-fill.md) was traced | 2.1%; all | none | none |
+| The same, seed 13 | 0.9%; all | none | none |
+| `fresh4`, seed 12, before the last two fixes | 1.6%; all | under 0.1% | none |
+| The same, seed 15 | 4.7%; 99.3% | **0.6%** | none |
+| `mid` with `EDIT=1`, seed 14, to 90 s | 4.7%; 98.7% | none | none |
+| `mid` with `OFFSPREAD=120`, to 105 s | **17%**; 84% | none | none |
+| `mid` with `SPREAD=40`, to 105 s | **29%**; 72% | 0.1% | none |
+
+With `EDIT=1`, two devices come back with an edit of their own. The proof hands it over within seconds: all 298 reads that got the item had that version, and nobody at work refused a read. So this run does not show whom a stuck edit puts in doubt.
+A further 19 to 37% of the reads of those who come back miss as `channel-busy`.
+
+`lab search --stream` draws shifts that get a stream; 20 seeds passed. So did 360 seeds of `--shift`, mostly with `--wide`, in a build that has a stream for one version and covers at every start. `TestALevelDeviceHasAllTheNewsOfThoseWhomItCovers` holds each cover against the true catalogs. It does not notice if a restarted neighbour keeps its cover.
 
 ## What is left
 
-Starts that are spread over 40 s refused 14% from their own 15th second on.
+- **Crews that start or went off at different times miss the bar** for their first 45 to 75 s. A pedigree names its sources as of when it is told, and in a jam a level device includes such a state only 10 to 18 s later. A source could tell since when it has had a version.
+- Starts that are spread over 40 s refused 14% and 18% in two earlier builds. The pause of lookups for the proofs may be what has raised that; it was not traced.
+- The 0.6% at work with empty disks was not traced.
+- Each read still needs a question. A level device could broadcast which keys have changed, and so renew all earlier answers at once.
+- Nothing could be deleted, since whoever is not covered must still be asked. `news` has grown by about 690 lines, tests aside.
 
 The model in `internal/lab/newsmodel` had no part in this, and no longer had the product's rules. It was removed; 7df07213 still has it.

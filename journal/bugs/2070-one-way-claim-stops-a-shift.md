@@ -8,4 +8,6 @@
 
 **Fix.** It does not count for an item whose level device is known to include the subject's state of that time ([covers](../covered-neighbours.md)). From 60 to 75 s the starts refused 6.6% instead of 100%.
 
-**Test.** `TestAClaimOnANeighbourThatHearsNoStartStopsOneOnlyIfItsCheckerLacksThatNews`.
+Such claims also reached other sites before their answers did, and the quiet site refused up to 10% for half a minute. So a start that is looking items up makes none on a state that its level device includes. One that reads nothing still does.
+
+**Tests.** `TestAClaimOnANeighbourThatHearsNoStartStopsOneOnlyIfItsCheckerLacksThatNews`, `TestAStartMakesNoClaimOnANeighbourThatHearsItNotIfItsCheckerKeepsUpWithThat`.
