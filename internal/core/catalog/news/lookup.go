@@ -65,8 +65,8 @@ type lookup struct {
 	foundAt   time.Duration   // when this catalog first had what a level device has told, or wire.Never
 	// When the first answer came that rests on a level device's word, and the first by one that would serve the item; or wire.Never.
 	firstBacked, firstSure time.Duration
-	// When the latest such answers were asked for. The second counts only those of a neighbour that may confirm.
-	backedAt, confirmedAt time.Duration
+	// When the latest such answers were asked for. The last counts only those of a neighbour that may confirm.
+	backedAt, sureAt, confirmedAt time.Duration
 
 	writable, readable bool // no doubt stops a write
 }
@@ -119,7 +119,7 @@ func (n *News) Confirmed(now time.Duration, i store.Index) bool {
 func (n *News) lookUp(now time.Duration, key item.Key) *lookup {
 	l := n.lookups.find(key)
 	if l == nil {
-		l = &lookup{key: key, answers: map[item.DeviceID]item.Version{}, due: now, readAt: wire.LongAgo, writtenAt: wire.LongAgo, foundAt: wire.Never, firstBacked: wire.Never, firstSure: wire.Never, backedAt: wire.LongAgo, confirmedAt: wire.LongAgo}
+		l = &lookup{key: key, answers: map[item.DeviceID]item.Version{}, due: now, readAt: wire.LongAgo, writtenAt: wire.LongAgo, foundAt: wire.Never, firstBacked: wire.Never, firstSure: wire.Never, backedAt: wire.LongAgo, sureAt: wire.LongAgo, confirmedAt: wire.LongAgo}
 		if len(n.lookups.own) < keptLookups {
 			n.lookups.own = append(n.lookups.own, l)
 		}
@@ -360,7 +360,9 @@ func (n *News) sendLookup(now time.Duration, w *wire.Writer, fields field.List) 
 }
 
 func (n *News) hearFound(now time.Duration, from item.DeviceID, fields field.List, r *wire.Reader) {
-	mask, _ := fields.Value(tagBacked)
+	backed, _ := fields.Value(tagBacked)
+	servable, _ := fields.Value(tagServable)
+	hasBit := func(mask string, at int) bool { return at/8 < len(mask) && mask[at/8]>>(at%8)&1 != 0 }
 	value, _ := fields.Value(tagBackers)
 	backers, answersOwn := wire.NewReader([]byte(value)), false
 	for at := 0; r.More(); at++ {
@@ -369,7 +371,7 @@ func (n *News) hearFound(now time.Duration, from item.DeviceID, fields field.Lis
 		if !r.OK() {
 			return
 		}
-		a.backed = found&isSure != 0 || at/8 < len(mask) && mask[at/8]>>(at%8)&1 != 0
+		a.backed, a.servable = found&isSure != 0 || hasBit(backed, at), found&isSure != 0 || hasBit(servable, at)
 		if backers.Len() >= 8 {
 			a.backer = source(backers.Fixed(8))
 		}
@@ -401,7 +403,7 @@ type finding struct {
 	askedAt          time.Duration
 	version          item.Version
 	flags, followUps uint64
-	backed           bool
+	backed, servable bool
 	backer           source
 }
 
@@ -436,10 +438,11 @@ func (n *News) takeFinding(now time.Duration, l *lookup, a finding) {
 	if a.backed {
 		l.firstBacked, l.backedAt = min(l.firstBacked, now), max(l.backedAt, a.askedAt)
 	}
-	if a.flags&isSure == 0 {
+	if !a.servable {
 		return
 	}
-	if l.firstSure = min(l.firstSure, now); a.askedAt > l.confirmedAt && n.mayConfirm(now, a.from) {
+	l.firstSure, l.sureAt = min(l.firstSure, now), max(l.sureAt, a.askedAt)
+	if a.flags&isSure != 0 && a.askedAt > l.confirmedAt && n.mayConfirm(now, a.from) {
 		l.confirmedAt, l.tries, n.lookups.checker = a.askedAt, 0, a.from
 		if i, mine := n.find(l.key); mine > 0 {
 			n.Items.Checked(i)

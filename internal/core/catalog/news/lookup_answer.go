@@ -31,10 +31,10 @@ type owedLookup struct {
 	key              item.Key
 	asked, hasWaited bool
 	// Of one that has been passed on: a level device has answered since, and would serve that version.
-	backed, sure bool
-	backer       source
-	version      item.Version // that one's
-	wantsCover   bool
+	backed, servable, sure bool
+	backer                 source
+	version                item.Version // that one's
+	wantsCover             bool
 }
 
 // passedOn is a neighbour's question that waits for the answer to this device's own.
@@ -152,7 +152,8 @@ func (n *News) answerPassedOn(now time.Duration, l *lookup) {
 		}
 		n.tellHigher(l.key, p.has, p.followUps, p.from, now)
 		owed := owedLookup{token: p.token, key: l.key, asked: true, backed: backed, wantsCover: p.wantsCover}
-		owed.sure = backed && mine > 0 && l.confirmedAt >= p.heardAt && !n.mayBeBeyondBackers(l, n.Store.Entry(i))
+		owed.servable = backed && mine > 0 && l.sureAt >= p.heardAt && !n.mayBeBeyondBackers(l, n.Store.Entry(i))
+		owed.sure = owed.servable && l.confirmedAt >= p.heardAt
 		for _, b := range l.backers {
 			if b.askedAt >= p.heardAt && b.version == mine {
 				owed.backer, owed.version = b.source, b.version
@@ -172,7 +173,7 @@ func (n *News) answerLookups(now time.Duration) time.Duration {
 		return o.due
 	}
 	o.repeat(now)
-	var backed [(maxLookups + 7) / 8]byte
+	var backed, servable [(maxLookups + 7) / 8]byte
 	var backers wire.Writer
 	var covers []source
 	w, caughtUp, count := n.writer(), n.start.level && !n.catchingUp(now), min(len(o.list), maxLookups)
@@ -187,6 +188,7 @@ func (n *News) answerLookups(now time.Duration) time.Duration {
 			flags = isSure*b2i(sure) | isDisplaced*b2i(n.Items.Displaced(i)) | isHeld*b2i(n.Items.Holds(i))
 		}
 		backed[at/8] |= byte(b2i(level || owed.backed)) << (at % 8)
+		servable[at/8] |= byte(b2i(owed.servable && !owed.sure)) << (at % 8)
 		if owed.wantsCover && owed.backer != 0 {
 			covers = append(covers, owed.backer)
 		}
@@ -196,7 +198,11 @@ func (n *News) answerLookups(now time.Duration) time.Duration {
 		w.Uint(uint64(mine)<<foundBits | uint64(flags))
 		w.Uint(n.followUpsSum(owed.key))
 	}
-	n.Out.AddWith(wire.Found, *w, n.foundFields(now, backed[:(count+7)/8]).With(tagBackers, string(backers)))
+	fields := n.foundFields(now, backed[:(count+7)/8]).With(tagBackers, string(backers))
+	if servable != [len(servable)]byte{} {
+		fields = fields.With(tagServable, string(servable[:]))
+	}
+	n.Out.AddWith(wire.Found, *w, fields)
 	for _, by := range covers {
 		n.tellCover(now, by)
 	}

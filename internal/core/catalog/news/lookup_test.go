@@ -288,3 +288,23 @@ func TestInACrowdOfStartsANeighboursSilenceIsNoAnswer(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2071. The first start meets the level devices too late to take their word against its doubt. The second hears only the first.
+func TestAWordThatOutweighsNoDoubtIsStillPassedOn(t *testing.T) {
+	a := newAir(t, 1, catalogOf(1300), catalogOf(1300))
+	a.runFor(5 * time.Second)
+	metAt := a.now + 6*time.Second
+	a.blocked = func(from, to int, kind wire.Kind) bool {
+		return inChain(from, to, kind) || kind == wire.Ask || kind == wire.Filter || kind == wire.Pages || a.now < metAt && from+to == 3
+	}
+	a.start(nil)
+	second := a.start(nil)
+	for _, d := range a.devices[2:] {
+		d.FindsWithin = 10 * time.Second // so that the two do not get level with each other
+	}
+	a.runFor(20 * time.Second)
+	a.within(5*time.Second, "the item is level", func() bool { return second.LevelIn(a.now, thirdNote) })
+	if i, _ := second.find(thirdNote); second.Level() || second.Confirmed(a.now, i) {
+		t.Errorf("it is level in all: %v, or may serve the item in doubt", second.Level())
+	}
+}

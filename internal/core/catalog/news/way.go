@@ -27,6 +27,8 @@ const (
 	tagWantsCover    field.Tag = 8  // of the level device that answers
 	tagForSource     field.Tag = 9  // only that one's version is wanted
 	tagSources       field.Tag = 10 // of verdicts
+	// tagServable has a bit for each entry of Found that a level device would serve, but whose way here outweighs no doubt.
+	tagServable field.Tag = 11
 )
 
 const (
