@@ -82,7 +82,7 @@ The shares are of reads refused as `catching-up`, from each device's 15th second
 With `EDIT=1`, two devices come back with an edit of their own. The proof hands it over within seconds: all 298 reads that got the item had that version, and nobody at work refused a read. So this run does not show whom a stuck edit puts in doubt.
 A further 19 to 37% of the reads of those who come back miss as `channel-busy`.
 
-`lab search --stream` draws shifts that get a stream; 20 seeds passed. So did 360 seeds of `--shift`, mostly with `--wide`, in a build that has a stream for one version and covers at every start. `TestALevelDeviceHasAllTheNewsOfThoseWhomItCovers` holds each cover against the true catalogs. It does not notice if a restarted neighbour keeps its cover.
+`lab search --stream` draws shifts that get a stream; 20 seeds passed. So did 300 seeds of `--shift`, mostly with `--wide`, in a build that has a stream for one version and covers at every start. `TestALevelDeviceHasAllTheNewsOfThoseWhomItCovers` holds each cover against the true catalogs. It does not notice if a restarted neighbour keeps its cover.
 
 ## What is left
 

@@ -68,7 +68,7 @@ func expectAdasDuties(t *testing.T, d *Device) {
 }
 
 func expectRaisedFormat(t *testing.T, data string) {
-	if format := string(must(os.ReadFile(filepath.Join(data, "format")))); !strings.HasPrefix(format, "cairn data format 5\n") {
+	if format := string(must(os.ReadFile(filepath.Join(data, "format")))); !strings.HasPrefix(format, "cairn data format 6\n") {
 		t.Errorf("the format file is %q", format)
 	}
 }
