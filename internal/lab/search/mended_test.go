@@ -45,6 +45,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{First: 93009456, Wide: true},                           // bug 1801
 		{First: 19420046, Wide: true, Sites: true, Shift: true}, // bug 1943
 		{First: 19420079, Wide: true, Sites: true, Shift: true}, // bug 1943
+		{First: 64122, Wide: true, Sites: true, Shift: true},    // bug 2220
 	} {
 		s.Seeds = 1
 		expectNoFailure(t, s)

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/storage/store"
 	"example.com/cairn/internal/testing/noise"
 )
@@ -141,5 +143,36 @@ func TestADiskThatIsLostAtAnotherSiteWhileAllAreOffIsRepaired(t *testing.T) {
 		s.Play(device, scenario.Start)
 	}
 	s.Within(time.Minute, "it has a second holder", func() bool { return len(s.pinnedOn(note)) >= 2 })
+	s.End()
+}
+
+// Bug 2220. The same, for a survivor that passes a crew and has no member of its own to top up on.
+func TestALoneSurvivorOfADiskLostAtAnotherSiteTurnsToStrangers(t *testing.T) {
+	t.Parallel()
+	const nearVan, farVan = 2, 5
+	sc := simtest.Row(2, 10, 30_000)
+	sc.Seed = seed
+	addSite(sc, 1, 3, 10)
+	addSite(sc, 2, 3, 10)
+	sc.Links = []scenario.Link{satellite(nearVan, farVan)}
+	s := beginUnder(t, "cairn", sc)
+	for device := range sc.Devices() {
+		s.Play(device, scenario.Kill)
+	}
+	s.walk(siteAt(2), backup)
+	s.Play(backup, scenario.Wipe)
+	at := siteAt(1)
+	s.walk(at, owner)
+	for device := range sc.Devices() {
+		s.Play(device, scenario.Start)
+	}
+	for second := 0; len(s.pinnedOn(note)) < 2; second++ {
+		if second == 60 {
+			t.Fatal("after a minute it has no second holder")
+		}
+		angle := float64(second) / 5
+		s.Place(owner, mobility.Point{X: at.X + 70*math.Cos(angle), Y: at.Y + 70*math.Sin(angle)})
+		s.RunFor(time.Second)
+	}
 	s.End()
 }

@@ -87,6 +87,9 @@ func (s *spread) need(b store.Body) aim.Need {
 		} else if current && s.shelf.isNeededHere(b) {
 			// One of only two that are apart would not hear of the other's loss, so it does not wait for idle air.
 			apart := len(v.Holders) == 2 && (s.isAway(b.Partner) || s.mayBeBeyondLink(b.Partner))
+			if apart && v.Holders[1].Standing == aim.Sound && s.hasOnlyStrangers() && s.mayBeBeyondLink(b.Partner) {
+				v.Holders[1].Standing = aim.Unheard // a mere top-up would wait for a member
+			}
 			v.TopsUp = v.Leads && (apart || e.OwnerID == s.Self || s.isAway(e.OwnerID)) && s.hasTaker(b)
 			v.Backlog = s.isBacklog(b) && !apart && !(s.exposed && s.isExposed(b))
 		}
@@ -108,6 +111,11 @@ func (s *spread) need(b store.Body) aim.Need {
 func (s *spread) hasTaker(b store.Body) bool {
 	lacking := s.shelf.lacking(b)
 	return lacking > 0 && slices.ContainsFunc(s.members, func(peer Peer) bool { return s.placer.mayTopUp(peer, lacking) && !s.shelf.fellows.holds(b, peer.ID) })
+}
+
+// hasOnlyStrangers reports whether all who could take a version are of other groups, and in reach by radio.
+func (s *spread) hasOnlyStrangers() bool {
+	return len(s.members) == 0 && len(s.strangers) > 0 && !s.isFar(s.strangers[0])
 }
 
 // isAway reports whether there has been no word of a device for some minutes of this run.
