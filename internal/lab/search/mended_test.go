@@ -46,6 +46,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{First: 19420046, Wide: true, Sites: true, Shift: true}, // bug 1943
 		{First: 19420079, Wide: true, Sites: true, Shift: true}, // bug 1943
 		{First: 64122, Wide: true, Sites: true, Shift: true},    // bug 2220
+		{First: 187, Sites: true},                               // bug 2221
 	} {
 		s.Seeds = 1
 		expectNoFailure(t, s)

@@ -87,7 +87,7 @@ func (s *spread) need(b store.Body) aim.Need {
 		} else if current && s.shelf.isNeededHere(b) {
 			// One of only two that are apart would not hear of the other's loss, so it does not wait for idle air.
 			apart := len(v.Holders) == 2 && (s.isAway(b.Partner) || s.mayBeBeyondLink(b.Partner))
-			if apart && v.Holders[1].Standing == aim.Sound && s.hasOnlyStrangers() && s.mayBeBeyondLink(b.Partner) {
+			if len(v.Holders) == 2 && s.hasOnlyStrangers() && s.mayBeLostUntold(b.Partner, v.Holders[1].Standing) {
 				v.Holders[1].Standing = aim.Unheard // a mere top-up would wait for a member
 			}
 			v.TopsUp = v.Leads && (apart || e.OwnerID == s.Self || s.isAway(e.OwnerID)) && s.hasTaker(b)
@@ -132,6 +132,11 @@ func (s *spread) isAway(id item.DeviceID) bool {
 func (s *spread) mayBeBeyondLink(id item.DeviceID) bool {
 	_, _, _, heard := s.Host.Word(id)
 	return !heard && s.Host.SiteIsLinked()
+}
+
+// mayBeLostUntold also counts a holder that fell silent at a linked site, since it may have gone to another.
+func (s *spread) mayBeLostUntold(id item.DeviceID, standing aim.Standing) bool {
+	return standing == aim.Sound && s.mayBeBeyondLink(id) || standing == aim.Silent && s.Host.SiteIsLinked()
 }
 
 // goesBefore reports whether this device rather than another holder finds the next: the owner does, or else the lowest ID in reach.
