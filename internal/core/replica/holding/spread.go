@@ -241,18 +241,24 @@ func (s *spread) survey(jobs []job, peers []Peer) {
 // load returns what share of the places for a step is taken. Slower ones take none, nor do those whose peer has stopped asking, up to a limit.
 func (s *spread) load(n aim.Need) float64 {
 	var large, small, open, bytes, link float64
+	perSmall := 1.0
+	if n.AtRisk && n.Pace == aim.Ahead && !n.Free() { // a low battery may have thousands, which wait for handshakes and not for the air, so they get all places
+		perSmall /= calmPart
+	}
 	for _, p := range s.underWay {
 		if p.need.Pace >= n.Pace {
 			link += s.shareOfLink(p)
 		}
-		if open++; p.Size > wire.MaxMessageBytes {
-			open += maxOpenPerSender/maxOpenLarge - 1
+		if p.Size > wire.MaxMessageBytes {
+			open += maxOpenPerSender / maxOpenLarge
+		} else {
+			open += perSmall
 		}
 		if p.need.Pace < n.Pace || p.need.Abroad && !n.Abroad && n.Pace == aim.Fair || n.Free() && !p.need.Free() || s.needsNoAir(p) {
 			continue
 		}
 		if p.Size <= wire.MaxMessageBytes {
-			small++
+			small += perSmall
 		} else {
 			large++
 		}
