@@ -115,6 +115,16 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 			s.checkBy(bob, 90)
 			s.get("", 95, bob, closed, Exchange{Joining: true, Version: 85, Age: 10 * second, Checked: second, Content: sampleBody(20)})
 		}},
+		{"a read that is sent just before a start reaches the new process", "needless-doubt", kept, func(s *sample) {
+			s.checkBy(bob, 90)
+			s.Faults = append(s.Faults, Fault{At: 91 * second, Kind: "kill", Device: bob}, Fault{At: 95*second + 1, Kind: "start", Device: bob})
+			s.get("", 95, bob, closed, Exchange{Joining: true, Version: 85, Age: 10 * second, Checked: second, Content: sampleBody(20)})
+		}},
+		{"one that is sent as its process is killed does not", "needless-doubt", broken, func(s *sample) {
+			s.checkBy(bob, 90)
+			s.Faults = append(s.Faults, Fault{At: 95 * second, Kind: "kill", Device: bob}, Fault{At: 99 * second, Kind: "start", Device: bob})
+			s.get("", 95, bob, closed, Exchange{Joining: true, Version: 85, Age: 10 * second, Checked: second, Content: sampleBody(20)})
+		}},
 		{"a check outlasts the disk that it was made with", "needless-doubt", broken, func(s *sample) {
 			other := s.checkWithDee()
 			s.get("", 45, bob, forked, Exchange{Version: 70, Age: 5 * second, Checked: second, Content: sampleBody(5)})

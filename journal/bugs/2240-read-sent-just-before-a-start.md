@@ -1,0 +1,9 @@
+# 2240. The black box gave a read to a process that had been dead for 25 s
+
+**Fixed, in the black box.** The device was right. **Found** by `TestMixedReleases`, as `needless-doubt`.
+
+**Cause.** A read was sent 88 ms before the recorded time of a start, and the new process answered it as joining. The rule went by the time of sending, and so held that against the process before, which had been level.
+
+**Fix.** If the device surely had no process when a request was sent, the answer counts as the next process's. The record then passes.
+
+**Tests.** Two edges in `TestEdgesOfWhatAnOwnerVouchesFor`. The first fails without the fix, and the second shows that a dying process is still judged.
