@@ -39,7 +39,7 @@ func (c *checker) checkDoubtedItems() {
 		}
 		pauses, _ := slices.BinarySearchFunc(c.lives[x.Device].paused, x.Sent, func(p span, at Millis) int { return cmp.Compare(p.from, at) })
 		from := source{process{x.Device, c.session(x.Device, x.Sent), pauses}, c.Items[x.Item].Owner}
-		if c.dead(x.Device, span{x.Sent, x.Sent}) { // it was sent just before a start, so the new process has answered
+		if c.dead(x.Device, span{x.Sent, x.Sent}) && !c.dead(x.Device, span{x.Sent, x.End}) { // it was sent just before a start, so the new process has answered
 			from.session++
 		}
 		if proof := level[from.process]; x.Kind == kindRead && proof != nil && proof.End < x.Sent {

@@ -4,6 +4,8 @@
 
 **Cause.** A read was sent 88 ms before the recorded time of a start, and the new process answered it as joining. The rule went by the time of sending, and so held that against the process before, which had been level.
 
-**Fix.** If the device surely had no process when a request was sent, the answer counts as the next process's. The record then passes.
+**Fix.** If the device surely had no process when a request was sent, and had one by its end, the answer counts as the next process's. The record then passes.
 
 **Tests.** Two edges in `TestEdgesOfWhatAnOwnerVouchesFor`. The first fails without the fix, and the second shows that a dying process is still judged.
+
+**Left.** A second reader found that a restart within 2 s of a kill can still raise the false alarm.
