@@ -115,6 +115,10 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 			s.checkBy(bob, 90)
 			s.get("", 95, bob, closed, Exchange{Joining: true, Version: 85, Age: 10 * second, Checked: second, Content: sampleBody(20)})
 		}},
+		{"nor does it say so of a write", "needless-doubt", broken, func(s *sample) {
+			s.get("", 135, ada, hazard, Exchange{NoFloor: true, Version: 20, Age: 100 * second, Content: sampleBody(2)})
+			s.put("", 142, hazard, 9, Exchange{Joining: true, Version: 28, First: true})
+		}},
 		{"a read that is sent just before a start reaches the new process", "needless-doubt", kept, func(s *sample) {
 			s.checkBy(bob, 90)
 			s.Faults = append(s.Faults, Fault{At: 91 * second, Kind: "kill", Device: bob}, Fault{At: 95*second + 1, Kind: "start", Device: bob})

@@ -177,7 +177,7 @@ type Watch struct {
 	Events        []Entry
 }
 
-// File is a body in a data folder, as docs/storage.md names it.
+// File is a body in a data folder, as docs/code.md names it.
 type File struct {
 	Device, Item   int
 	Version, Bytes int64

@@ -42,10 +42,10 @@ func (c *checker) checkDoubtedItems() {
 		if c.dead(x.Device, span{x.Sent, x.Sent}) && !c.dead(x.Device, span{x.Sent, x.End}) { // it was sent just before a start, so the new process has answered
 			from.session++
 		}
+		if proof := level[from.process]; x.Joining && proof != nil && proof.End < x.Sent {
+			c.hold("needless-doubt", false, x, "says that it is joining after", proof)
+		}
 		if proof := level[from.process]; x.Kind == kindRead && proof != nil && proof.End < x.Sent {
-			if x.Joining {
-				c.hold("needless-doubt", false, x, "says that it is joining after", proof)
-			}
 			own := x.Device == from.owner
 			if x.Reason == "catching-up" && !x.OlderOK && (own && (c.mayBeSavedUnknown(served[from], x) || c.mayAwaitHolders(served[from], x)) || c.mayBeOfAnyAge(served[from], x)) {
 				continue

@@ -73,6 +73,13 @@ func (c *Client) Entry(ctx context.Context, owner, name string) (Item, error) {
 	return page.Items[0], err
 }
 
+// Tip returns the version that a write of an own item would go over, or 0. Unlike Entry, it also knows one that is retired.
+func (c *Client) Tip(ctx context.Context, name string) (uint64, error) {
+	var page Listing
+	err := c.call(ctx, http.MethodGet, "/v1/items", url.Values{"owner": {Me}, "name": {name}}, &page)
+	return page.Tip, err
+}
+
 // Unconfirmed describes the last write of an own item if the device has signed it, and has yet to confirm it. Otherwise it is nil.
 func (c *Client) Unconfirmed(ctx context.Context, name string) (*UnconfirmedWrite, error) {
 	var page Listing

@@ -9,7 +9,7 @@ import (
 
 // Each release's command line has read the same version.
 func TestTheFloorsOfEachReleaseStillCount(t *testing.T) {
-	for _, release := range []string{"800e303", "41fce4a", "d3c70b5", "b5f928ba"} {
+	for _, release := range []string{"800e303", "41fce4a", "d3c70b5", "b5f928ba", "8756eff2"} {
 		folder := t.TempDir()
 		if err := os.CopyFS(folder, os.DirFS("testdata/floors/"+release)); err != nil {
 			t.Fatal(err)

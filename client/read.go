@@ -20,7 +20,7 @@ type ReadOptions struct {
 	Wait    time.Duration // for the radio; if 0, 5 s, and for as long as a large body keeps coming
 	OlderOK bool          // accepts the device's last version although it knows of a newer one
 	Preview bool          // takes a body of over 262,144 bytes only as its preview, or as no Body if it has none
-	Min     uint64        // a floor for this read, beside the client's own
+	Min     uint64        // a floor for this read, beside the client's own; a listed version also tells apart names that look the same
 	Have    uint64        // a version whose body the caller has: if it is still the one, the answer is Unchanged
 }
 
@@ -59,10 +59,10 @@ func (c *Client) Get(ctx context.Context, owner, name string, options ReadOption
 	if askedMe {
 		id.Owner = device.name
 	}
-	asked := id
+	asked, isExact := id, c.isAt(ctx, id, options.Min)
 	deadline := time.Now().Add(effectiveWait(options.Wait))
 	for tries := 0; tries < maxReadTries; tries++ {
-		floor, err := c.raiseFloors(asked, id, 0)
+		floor, err := c.raiseFloors(asked, id, 0, isExact)
 		if err != nil {
 			return Version{}, err
 		}
@@ -97,7 +97,7 @@ func (c *Client) Get(ctx context.Context, owner, name string, options ReadOption
 		if id.Owner = got.Owner; askedMe {
 			asked.Owner = got.Owner
 		}
-		if floor, err = c.raiseFloors(asked, id, got.Version); err != nil {
+		if floor, err = c.raiseFloors(asked, id, got.Version, isExact); err != nil {
 			return Version{}, err
 		}
 		if got.Version >= max(floor, options.Min, options.Have) {
@@ -124,14 +124,32 @@ func (a answer) storedAs() (owner, name string, other bool) {
 	return schema.ParseItemPath(a.header.Get(schema.HeaderStoredAs))
 }
 
-// raiseFloors keeps a floor under the name as it was asked for too, since that may find another spelling next time.
-func (c *Client) raiseFloors(asked, stored ItemID, version uint64) (uint64, error) {
+// raiseFloors also notes what a name has found in another spelling, so that the same read never goes back.
+// That note is no floor of an item that is spelt just so, which listings and boards must still show.
+func (c *Client) raiseFloors(asked, stored ItemID, version uint64, isExact bool) (uint64, error) {
 	floor, err := c.raiseFloor(stored, version)
-	if err != nil || asked == stored {
+	if err != nil || asked == stored && (isExact || schema.HasOneSpelling(asked.Owner+asked.Name)) {
 		return floor, err
 	}
-	other, err := c.raiseFloor(asked, version)
-	return max(floor, other), err
+	if asked == stored {
+		version = 0
+	}
+	own, err := c.raiseFloor(asked, 0)
+	if err != nil {
+		return 0, err
+	}
+	asked.Name += "\nfound"
+	found, err := c.raiseFloor(asked, version)
+	return max(floor, own, found), err
+}
+
+// isAt reports whether the item that is spelt just so is at a version. A caller that gives that number means no other.
+func (c *Client) isAt(ctx context.Context, id ItemID, version uint64) bool {
+	if version == 0 || schema.HasOneSpelling(id.Owner+id.Name) {
+		return false
+	}
+	listed, err := c.Entry(ctx, id.Owner, id.Name)
+	return err == nil && listed.Owner == id.Owner && listed.Name == id.Name && listed.Version == version
 }
 
 func (c *Client) raiseFloor(id ItemID, version uint64) (floor uint64, err error) {

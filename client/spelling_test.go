@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 
 	"example.com/cairn/client"
@@ -68,5 +69,44 @@ func TestAnItemIsReadByItsExactNameAfterThatHasFoundAnotherSpelling(t *testing.T
 	judge := knownbug.Always(t, 1440, "only-older")
 	if _, err := device.Get(t.Context(), "ada", composed, client.ReadOptions{}); err != nil {
 		judge.Error(err)
+	}
+}
+
+// Bug 1440.
+func TestWhatANameHasFoundHidesNoItemThatIsSpeltJustSo(t *testing.T) {
+	t.Parallel()
+	crew := crewtest.New()
+	defer crew.Close()
+	ada := crew.Add("ada", 0)
+	crewtest.AwaitNeighbour(ada, crew.Add("bo", 0))
+	writer, reader := must(client.New(client.Config{URL: ada.URL})), must(client.New(client.Config{URL: ada.URL}))
+	save := func(name string) client.Written {
+		return must(writer.Put(t.Context(), "records/victim/"+name, []byte("{}"), client.WriteOptions{Wait: schema.MaxWait}))
+	}
+	lower, higher := save(composed), save(decomposed)
+	if lower.Version > higher.Version {
+		lower, higher = higher, lower
+	}
+	get := func(least uint64) string {
+		return must(reader.Get(t.Context(), "ada", lower.Name, client.ReadOptions{Min: least})).Name
+	}
+	if get(higher.Version) != higher.Name { // as at a device that knows only that one
+		t.Fatal("the name has not found the other spelling")
+	}
+
+	for page, err := range reader.List(t.Context(), client.Query{}) {
+		if must(page, err); len(page.Items) != 2 || len(page.Outdated) > 0 {
+			t.Errorf("it lists %d items, and %+q as outdated", len(page.Items), page.Outdated)
+		}
+	}
+	board := must(reader.Board(t.Context(), client.Selection{}, client.NoWait))
+	if len(board.Records) != 2 || slices.ContainsFunc(board.Records, func(r client.Record) bool { return r.Fields == nil }) {
+		t.Errorf("the board has %+v", board.Records)
+	}
+	if get(lower.Version) != lower.Name {
+		t.Error("a read that gives the listed version gets the other item")
+	}
+	if get(0) != higher.Name || get(1) != higher.Name {
+		t.Error("a read that does not say which it means has gone back")
 	}
 }

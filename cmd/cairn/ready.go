@@ -43,7 +43,8 @@ func (s *session) ready(selection client.Selection, wait time.Duration) error {
 		return err
 	}
 	s.qualify(r, true)
-	if !s.asJSON && selection != (client.Selection{}) && r.Incident != nil { // with no selection the verdict is about all of it
+	// With no selection the verdict is about all of it, but for other sites that are out of reach.
+	if !s.asJSON && r.Incident != nil && (selection != (client.Selection{}) || ready && r.Incident.Behind) {
 		fmt.Fprintln(s.out, describeIncident(r))
 	}
 	switch {

@@ -24,6 +24,7 @@ const (
 	restoreSaved = "saved"
 	oneHolder    = "unconfirmed" // it is back, but perhaps on this device only
 	unchanged    = "unchanged"
+	retired      = "retired"     // the device has that very version, and an order of the office hides it
 	exists       = "exists"      // it has another version, which can be read or is on its way
 	unreachable  = "unreachable" // it has another version, which cannot
 	nameTaken    = "name-taken"  // it is another device's, and this one has or had something else of that name
@@ -132,7 +133,7 @@ func reportRestored(s *session, folder *unpacked) error {
 		}
 	}
 	fmt.Fprintf(s.log, "%s: %d saved, %d unchanged, %d without a file, %d left.\n", formatCount(len(folder.items), "item"),
-		len(names[restoreSaved]), len(names[unchanged]), len(names[noFile]), len(names[restoreFails])+len(names[notTried])+len(names[unreachable])+len(names[exists])+len(names[badFile])+len(names[notDeleted])+len(names[nameTaken])+len(names[noSubject]))
+		len(names[restoreSaved]), len(names[unchanged])+len(names[retired]), len(names[noFile]), len(names[restoreFails])+len(names[notTried])+len(names[unreachable])+len(names[exists])+len(names[badFile])+len(names[notDeleted])+len(names[nameTaken])+len(names[noSubject]))
 	say := func(names []string, format string) {
 		if len(names) > 0 {
 			fmt.Fprintf(s.log, format+"\n", formatCount(len(names), "item"), firstFew(names))
@@ -140,6 +141,7 @@ func reportRestored(s *session, folder *unpacked) error {
 	}
 	say(deletedHere, "Deleted, but perhaps on this device only: %s, %s.")
 	say(slices.DeleteFunc(names[oneHolder], func(name string) bool { return slices.Contains(deletedHere, name) }), "Back, but perhaps on this device only: %s, %s.")
+	say(names[retired], "Retired by the office, and left so: %s, %s. --overwrite saves them anew.")
 	say(renamed, "Numbered, since the name was taken: %s, %s.")
 	say(slices.DeleteFunc(names[exists], func(name string) bool { return slices.Contains(namesakes, name) }), "NOT restored: %s with another version, which --overwrite writes over: %s.")
 	say(namesakes, "NOT restored: %s whose name this device has used, perhaps for something else: %s. Restore those on another device.")

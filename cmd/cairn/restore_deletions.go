@@ -73,8 +73,11 @@ func (r *restorer) signAnew(deletions []archive.Entry) error {
 			continue
 		}
 		known, err := r.Entry(r.ctx, client.Me, e.Name)
-		if err != nil {
+		hidden, hiddenErr := r.hiddenVersion(known, e.Name)
+		if err = cmp.Or(err, hiddenErr); err != nil {
 			return errors.Join(err, batch.wait())
+		} else if hidden >= e.Version {
+			continue
 		}
 		it := &restored{Written: client.Written{Owner: e.Owner, Name: e.Name}, Outcome: notTried, deletion: true}
 		if known.Name == e.Name && known.Version >= e.Version {
@@ -95,6 +98,8 @@ func (r *restorer) signAnew(deletions []archive.Entry) error {
 			written, err := r.Delete(r.ctx, e.Name, r.optionsFor(e, client.Item{}, false))
 			if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Reason == schema.ReasonDamaged {
 				it.Outcome = badFile
+			} else if errors.Is(err, client.ErrConditionFailed) && r.mayBeRetired(known) {
+				it.Outcome = notDeleted
 			} else if err != nil {
 				it.Outcome = restoreFails
 				return fmt.Errorf("deleting %s: %w", e.Name, err)

@@ -220,7 +220,23 @@ func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome str
 	default:
 		return exists, nil
 	}
-	written, err := r.Put(r.ctx, it.Name, body, r.optionsFor(e, listed, same))
+	hidden, err := r.hiddenVersion(listed, it.Name)
+	if err != nil {
+		return restoreFails, err
+	} else if hidden == e.Version && hidden != 0 && !r.overwrite {
+		return retired, nil
+	}
+	options := r.optionsFor(e, listed, same)
+	written, err := r.Put(r.ctx, it.Name, body, options)
+	if errors.Is(err, client.ErrConditionFailed) && r.mayBeRetired(listed) {
+		if !r.overwrite {
+			return exists, nil
+		}
+		options.IfAbsent = false
+		if options.IfVersion, err = r.Tip(r.ctx, it.Name); err == nil { // a base may just have brought it back
+			written, err = r.Put(r.ctx, it.Name, body, options)
+		}
+	}
 	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Kind == schema.Queued && !r.overwrite {
 		return exists, nil
 	} else if refused && refusal.Reason == schema.ReasonDamaged {
@@ -230,6 +246,19 @@ func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome str
 	}
 	it.Written, it.Vouched = written, e.Revoked != nil && *e.Revoked
 	return restoreSaved, nil
+}
+
+// mayBeRetired reports whether an item that is not listed may exist even so.
+func (r *restorer) mayBeRetired(listed client.Item) bool {
+	return listed.Version == 0 && r.device.Retirement != nil
+}
+
+// hiddenVersion returns the retired version or deletion that the device has of such an item, or 0.
+func (r *restorer) hiddenVersion(listed client.Item, name string) (uint64, error) {
+	if !r.mayBeRetired(listed) || r.ahead.has(name) {
+		return 0, nil
+	}
+	return r.Tip(r.ctx, name)
 }
 
 // judgeUnread asks the catalog whether a held version that could not be read was damaged. Doubt and the user's floor refuse

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/device/api/schema"
 	"example.com/cairn/internal/model/retirement"
 	"example.com/cairn/internal/storage/disk"
 )
@@ -86,6 +87,12 @@ func (s *session) retire(o retireOptions) error {
 	if stop(); err != nil {
 		return err
 	}
+	var keeps []client.Plan
+	if draft.Spared.Kept > 0 {
+		if keeps, err = s.Keeps(s.ctx); err != nil {
+			return err
+		}
+	}
 	text, outcome := draft.Text, "Nothing has changed. To retire them, add --yes --incident DIR. To spare some, such as maps, first give this base a keep of them."
 	if text != nil {
 		signed := sign(text)
@@ -102,13 +109,15 @@ func (s *session) retire(o retireOptions) error {
 			}
 		}
 	} else if draft.Versions == 0 && (o.Final || !o.StandDown) {
-		outcome = "There is nothing to retire, and nothing has changed."
+		if outcome = "There is nothing to retire, and nothing has changed."; draft.Spared != (schema.Spared{}) {
+			outcome = "All that is selected is spared, and nothing has changed."
+		}
 	}
 	draft.Text = nil
-	return errors.Join(s.report(draft, "%s%s", describeDraft(draft, o, text != nil), outcome), err)
+	return errors.Join(s.report(draft, "%s%s", describeDraft(draft, keeps, o, text != nil), outcome), err)
 }
 
-func describeDraft(d client.Draft, o retireOptions, signed bool) string {
+func describeDraft(d client.Draft, keeps []client.Plan, o retireOptions, signed bool) string {
 	var text strings.Builder
 	verb := "Would retire"
 	if signed {
@@ -131,6 +140,9 @@ func describeDraft(d client.Draft, o retireOptions, signed bool) string {
 	}
 	spared(d.Spared.Records, "as victims, hazards, worksites, urgent items, follow-ups or TAK markers")
 	spared(d.Spared.Kept, "as this base keeps them")
+	for _, keep := range keeps {
+		fmt.Fprintf(&text, "  Its keep of %s ends with: cairn keep --stop --id %s\n", describeSelection(keep), keep.ID)
+	}
 	spared(d.Spared.Unconfirmed, "as not yet confirmed by both bases")
 	if spared(d.Spared.Displaced, "until their displaced versions are discarded"); o.StandDown {
 		fmt.Fprintf(&text, "Gone home: %s\n", strings.Join(o.Owners, ", "))

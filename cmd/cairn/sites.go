@@ -14,7 +14,7 @@ func describeBehind(otherSites string) string {
 	case "":
 		return behindWarning
 	case schema.OtherSitesTooMany:
-		return fmt.Sprintf("This may lack items of other sites, or show older versions of them: over %d are selected. Choose an owner, a prefix or an area.", core.MaxListedAbroad)
+		return fmt.Sprintf("This may lack items of other sites, or show older versions of them: over %d are selected, so they come a few at a time, the newest first. Ask again, or choose an owner, a prefix or an area.", core.MaxListedAbroad)
 	}
 	return "This may lack items of other sites, or show older versions of them: the base is out of reach, or has yet to answer."
 }
@@ -25,7 +25,7 @@ func describeSite(device string) string {
 	case "":
 		return ""
 	case item.AllSites:
-		return "It gives each device that links to it only the news of that one's home site, and answers for the rest.\n"
+		return "It is a base, so start it with a --copy-budget that has room for every item. Two such bases can take over what the handhelds retire.\n"
 	default:
 		return fmt.Sprintf("Its home site is %q.\n", site)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/model/item"
 )
 
 func init() {
@@ -69,7 +70,11 @@ func printDevice(out io.Writer, status client.Status) {
 		row("lan", "%s", describeLAN(status.LAN))
 	}
 	if status.Base != nil {
-		row("base", "it fetches everything, and lacks %s", formatCount(status.Base.Lacking, "item"))
+		fetched := "everything"
+		if item.HomeOf(status.Device) != "" {
+			fetched = "all that its site hears of"
+		}
+		row("base", "it fetches %s, and lacks %s", fetched, formatCount(status.Base.Lacking, "item"))
 	}
 	row("outbox", "%s", formatCount(storage.Queued, "write"))
 	row("channel", "%.3g Mbit/s", float64(status.BitsPerSecond)/1e6)

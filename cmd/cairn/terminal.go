@@ -69,8 +69,10 @@ func formatBytes(bytes int64) string {
 		return fmt.Sprintf("%d bytes", bytes)
 	case bytes < 1e6:
 		return fmt.Sprintf("%d KB", bytes/1e3)
+	case bytes < 1e9:
+		return fmt.Sprintf("%.1f MB", float64(bytes)/1e6)
 	}
-	return fmt.Sprintf("%.1f MB", float64(bytes)/1e6)
+	return fmt.Sprintf("%.1f GB", float64(bytes)/1e9)
 }
 
 // formatAge gives a time in the largest unit that fits it twice.

@@ -23,6 +23,8 @@ func init() {
 		for page := range s.List(s.ctx, client.Query{Filter: filter, Limit: 1}) { // Watch reports any error
 			if page.UnknownOwner {
 				fmt.Fprintln(s.log, "Nothing may come:", describeUnknown(filter.Owner))
+			} else if page.OtherSites != "" {
+				fmt.Fprintln(s.log, describeBehind(page.OtherSites))
 			}
 		}
 		if isTerminal(s.rawLog) {

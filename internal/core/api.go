@@ -159,6 +159,7 @@ type Page struct {
 	More     bool
 	Behind   bool // the catalog is known to lack news, or has not been compared with any other
 	Retired  bool // an order may have retired more, which only a base that has everything lists
+	Abroad   bool // other sites may have more, whose news has not been asked for or has not come
 	Cursor   Cursor
 	Unplaced int // with Near: the items that were left out only for having no place
 }

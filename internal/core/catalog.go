@@ -45,7 +45,7 @@ func (n *Node) ListPausing(clock Clock, q Query, pause func()) Page {
 	n.at(clock)
 	page, limit := Page{Behind: n.behind(), Cursor: n.cursor()}, min(cmp.Or(q.Limit, MaxPage), MaxPage)
 	selection := Selection{Prefix: q.Prefix, Owner: q.Owner, Near: q.Near, WithinM: q.WithinM}.Canonical()
-	page.Retired = n.mayBeRetired(selection)
+	page.Retired, page.Abroad = n.mayBeRetired(selection), n.mayLackAbroad(selection)
 	walk := &stride{pause: pause}
 	n.followUpIndex(walk) // which areas need, and so do the page's threads
 	index, words := n.withPrefix(selection.Prefix, walk), search(strings.Fields(item.Fold(q.Contains)))

@@ -97,7 +97,8 @@ func (n *Node) NoteDevices(clock Clock, last bool) {
 		noted := n.noteOfDevice(note)
 		name, exactly := n.bestName(id, noted.name), last || now > at+silentAfter
 		silence, vitals := n.presence.Silence(now, id), n.lastVitals(id, noted)
-		if name != noted.name || silence != noted.silence || vitals.Alarms() != noted.vitals.Alarms() || noted.guessed != n.store.Guessed() || at > noted.at+noteLag || at > noted.at && exactly {
+		if name != noted.name || silence != noted.silence || vitals.Alarms() != noted.vitals.Alarms() || vitals.Dismissed != noted.vitals.Dismissed ||
+			noted.guessed != n.store.Guessed() || at > noted.at+noteLag || at > noted.at && exactly {
 			var w wire.Writer
 			w.String(name)
 			w.Int(int64(at))

@@ -54,7 +54,7 @@ func (n *Node) Fleet(clock Clock) Fleet {
 	}
 	at := make(map[item.DeviceID]int, len(others)+1)
 	add := func(id item.DeviceID, d fleet.Device) {
-		d.StoodDown = n.retirements.Order().IsStoodDown(id)
+		d.StoodDownBy = n.retirements.Order().StoodDown[id]
 		at[id], f.Devices = len(f.Devices), append(f.Devices, d)
 	}
 	add(n.self, n.ownFleetDevice())

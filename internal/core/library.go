@@ -24,7 +24,7 @@ func (n *Node) Library(clock Clock) Library {
 			told = append(told, of)
 		}
 	}
-	l := Library{Behind: n.behind()}
+	l := Library{Behind: n.behind() || n.mayLackAbroad(Selection{})}
 	for i := range store.Index(n.store.Len()) {
 		if !n.exists(i) || n.store.IsChunk(i) {
 			continue

@@ -39,16 +39,20 @@ type retirements struct {
 	joiningAt time.Duration // when the device last was not level
 	order     retirement.ID
 	orderedAt time.Duration // when that came, or the device started
+	// stoodDown is the number of the order that has stood this device down, or 0, and stoodDownAt when that came, if in this run.
+	stoodDown   uint32
+	stoodDownAt time.Duration
 }
 
 // startRetirements comes before all that looks at the catalog.
 func (n *Node) startRetirements() {
 	n.retirements.Book = retire.New(retire.Config{Identity: n.config.Identity, Store: n.store, Rand: n.rand, Host: retireHost{n}})
+	n.retirements.stoodDown, n.retirements.stoodDownAt = n.retirements.Order().StoodDown[n.config.Identity.DeviceID], wire.LongAgo
 }
 
 func (n *Node) assembleBases() {
 	n.retirements.bases = bases.New(bases.Config{
-		Identity: n.config.Identity, Store: n.store, Holder: n.keeper.Holder, Book: n.retirements.Book, Host: retireHost{n}, Rand: n.rand, Count: n.count,
+		Identity: n.config.Identity, Store: n.store, Holder: n.keeper.Holder, Book: n.retirements.Book, Host: retireHost{n}, Count: n.count,
 	}, n.now)
 }
 
@@ -76,7 +80,8 @@ func (n *Node) PlanRetirement(clock Clock, s Retiring) (*RetirePlanning, error) 
 		return nil, fmt.Errorf("an earlier release cannot obey an order, and would stop the reads around it; first upgrade %s", strings.Join(behind[:min(len(behind), 10)], ", "))
 	}
 	for _, other := range n.OtherDevices(clock) {
-		if other.Heard && other.Silence == presence.Heard && now > n.retirements.orderedAt+packUpFor {
+		heardSince := other.Vitals.Dismissed != 0 && other.Vitals.Dismissed >= n.retirements.Order().StoodDown[other.ID]
+		if (heardSince || other.Heard && other.Silence == presence.Heard) && now > n.retirements.orderedAt+packUpFor {
 			s.AtWork = append(s.AtWork, other.ID)
 		}
 	}
@@ -181,11 +186,17 @@ func (n custodyHost) Recalls(name string) bool {
 // retireHost lends the rest of the node to packages retire and bases, and those to the news and the links.
 type retireHost struct{ *Node }
 
-func (n retireHost) Adopted(planned bool) {
+func (n retireHost) Adopted(planned, includesLast bool) {
+	if r := &n.retirements; r.Order().StoodDown[n.self] != r.stoodDown {
+		r.stoodDown, r.stoodDownAt = r.Order().StoodDown[n.self], n.now
+	}
 	retired := n.news.Retract(n.now, n.retirements.Covers)
 	for _, i := range retired {
 		n.holdings.touch(i)
 		n.stir(n.store.Entry(i).Key)
+	}
+	if item.IsBase(n.config.Identity.Device) && !(planned && includesLast) { // or it has been whole throughout
+		n.WholeChanged()
 	}
 	n.inventory.Renumber()
 	n.markAll()
@@ -194,7 +205,7 @@ func (n retireHost) Adopted(planned bool) {
 			n.presence.Listed(owner, 0, n.store.Sum(owner))
 		}
 	}
-	n.uplinks.Retract(retired)
+	n.uplinks.Retract(retired, includesLast)
 	n.uplinks.Post(0, wire.Orders, n.retirements.Word())
 	n.retirements.bases.Adopted(retired, planned)
 	n.output.News = true
@@ -254,7 +265,7 @@ func (n retireHost) Listed(now time.Duration, i store.Index) {
 	}
 }
 
-func (n retireHost) Mate() (string, uint32) { return n.uplinks.Mate() }
+func (n retireHost) Mates(yield func(name string, session uint32) bool) { n.uplinks.Mates(yield) }
 
 func (n retireHost) TellRetired(to item.DeviceID, i store.Index) { n.uplinks.TellRetired(to, i) }
 
@@ -264,7 +275,7 @@ func (n retireHost) Restore(i store.Index) { n.news.Restore(n.now, i) }
 
 func (n retireHost) Forgot(i store.Index) { n.holdings.touch(i) }
 
-func (n retireHost) BecameWhole() {
+func (n retireHost) WholeChanged() {
 	for b := range n.store.Bodies() {
 		n.holdings.touch(b.Index)
 	}

@@ -43,9 +43,8 @@ func (n *Node) startRevocations() {
 
 // Revoking is what came of a revocation from a file.
 type Revoking struct {
-	Ticket   store.Ticket // it is durable once that is Flushed
-	Fresh    bool         // it revokes more than was known
-	Replaced []string     // NAME/GENERATION of each replacement that stays trusted, and that its maker did not know of
+	Fresh    bool     // it revokes more than was known
+	Replaced []string // NAME/GENERATION of each replacement that stays trusted, and that its maker did not know of
 }
 
 // Revoke takes a checked revocation from a file.
@@ -58,7 +57,7 @@ func (n *Node) Revoke(clock Clock, r identity.Revocation) (Revoking, error) {
 			outcome.Replaced = append(outcome.Replaced, fmt.Sprint(device, "/", revoked.Generation+1))
 		}
 	}
-	outcome.Ticket = n.store.Flush()
+	n.store.Flush()
 	return outcome, err
 }
 
@@ -94,9 +93,6 @@ func (n *Node) knowsReplacementOf(revoked identity.Revoked) bool {
 	}
 	return false
 }
-
-// RevocationFlushed reports whether the disk has answered for a ticket from Revoke.
-func (n *Node) RevocationFlushed(t store.Ticket) (done bool, err error) { return n.store.Flushed(t) }
 
 // RevocationRisks has a sentence for each way in which a revocation cuts this device off.
 func (n *Node) RevocationRisks(clock Clock) []string { return n.revocations.Risks(n.at(clock)) }

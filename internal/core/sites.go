@@ -24,7 +24,7 @@ const (
 	ReachUnreached = sites.Unreached
 	ReachTooMany   = sites.TooMany
 
-	// MaxListedAbroad is the most of other sites' items that a listing brings.
+	// MaxListedAbroad is the most of other sites' items that a listing brings whole.
 	MaxListedAbroad = sites.MaxListed
 
 	// followEvery is how often the device asks what is new at other sites in its plans, and among its own items if it is away from home.
@@ -128,6 +128,11 @@ func (n *Node) lacksAbroad(s Selection) bool {
 	return n.sites.Fed() && n.sites.List(n.now, sites.Selection{Selection: s}) != ReachWhole
 }
 
+// mayLackAbroad is for sums and exports of what is listed here. It asks nothing, and is also true with no link.
+func (n *Node) mayLackAbroad(s Selection) bool {
+	return n.sites.MayLack(n.now, sites.Selection{Selection: s})
+}
+
 // askAbroad seeks the base's answer for a read, and reports whether that is all that it lacks. One that also lacks the body asks only once
 // that is in sight, since its want tells the base as much, and most such reads of a busy site miss anyway.
 func (n *Node) askAbroad(w *waiter, i store.Index, known bool, passing *item.Sealed) (awaits bool) {
@@ -174,6 +179,8 @@ type sitesHost struct{ *Node }
 func (n sitesHost) Reaches(id item.DeviceID) bool { return n.uplinks.Reaches(id) }
 
 func (n sitesHost) Owe(site string, i store.Index, named bool) { n.uplinks.Owe(site, i, named) }
+
+func (n sitesHost) Lags(site string) bool { return n.uplinks.Lags(n.now, site) }
 
 func (n sitesHost) FeedsChanged() {
 	n.sites.followAt = wire.LongAgo

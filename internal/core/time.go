@@ -7,6 +7,3 @@ func (n *Node) Time(clock Clock) time.Duration { return n.at(clock) }
 
 // TimeAt returns the device's time at a Clock.Running. It alone is safe for concurrent use.
 func (n *Node) TimeAt(running time.Duration) time.Duration { return running + n.offset }
-
-// DiskID names the disk whose time that is.
-func (n *Node) DiskID() uint32 { return n.store.DiskID() }

@@ -22,7 +22,9 @@ func (n *Node) Standing(clock Clock) Standing {
 // AssignGroup gives the label of the device's group, as a virtual radio has chosen it. Its members are then exactly
 // the neighbours that have been given the same, so a tie to another crew is never one.
 // hearsPart says that the radio reaches more devices than it has made neighbours.
-func (n *Node) AssignGroup(label uint32, hearsPart bool) {
+// apart says that a jam has long kept it from some of them, whose news it may therefore lack.
+func (n *Node) AssignGroup(label uint32, hearsPart, apart bool) {
 	n.group.Assign(label)
 	n.exchange.HearsPart = hearsPart
+	n.news.Apart = apart
 }

@@ -38,7 +38,7 @@ func (n *Node) isClose(id item.DeviceID) bool {
 
 // takeVitals brings up to date what the device tells of itself. Beacons are made even where there is no radio.
 func (n *Node) takeVitals() {
-	v := &n.presence.OwnVitals
+	v, was := &n.presence.OwnVitals, n.presence.OwnVitals
 	if n.now >= n.vitals.countDue || !v.Known() {
 		onlyHere, room := n.keeper.Vitals()
 		v.OnlyHere, n.vitals.countDue = uint32(onlyHere), n.now+countPinsEvery
@@ -57,4 +57,10 @@ func (n *Node) takeVitals() {
 		sign(presence.Charging, n.power.Charging) | sign(presence.Twinned, n.presence.HasTwin(n.now)) |
 		sign(presence.BadDisk, n.config.InMemory || n.store.Trouble() != "") |
 		sign(presence.Stuck, n.vitals.queued > 0 && n.now >= n.vitals.queuedSince+stuckAfter)
+	if v.Dismissed = n.retirements.stoodDown; v.Alarms() == presence.Stopping && n.now < n.retirements.stoodDownAt+packUpFor {
+		v.Dismissed = 0 // to be switched off is to obey
+	}
+	if n.retirements.stoodDown != 0 && (v.Dismissed != was.Dismissed || v.Alarms() != was.Alarms()) { // it may be gone before the next words
+		n.uplinks.TellVitalsNow()
+	}
 }

@@ -184,7 +184,7 @@ beneath_a_mesh() {
 	systemctl start cairn-radio@wlan0
 }
 
-# The unit is made as docs/sites.md says.
+# The unit is made as docs/devices.md says.
 serve_as_base() {
 	dpkg --install cairn.deb
 	systemctl disable --now cairn@wlan0

@@ -1,5 +1,21 @@
 // Package board says what victims, hazards and worksites are as records, and has the one rule for their status.
 // The API applies it, and the commands and the page show the result.
+//
+// A status is a follow-up whose label is one of its kind's statuses. The rule is:
+//
+//  1. The last such follow-up counts, or else the body's status, or else the kind's first. An edit of the
+//     record undoes no follow-up, but marks it as from before the last edit.
+//  2. A follow-up replaces those that its writer had seen, which "; saw=" in its content type names.
+//     One that does not say is taken to have seen all that are older.
+//  3. A follow-up that was not seen gives way only to a later step onward, and only if it was no step back and
+//     the ages tell the order. Otherwise the record is disputed, and has the status that leaves more to do.
+//  4. A step back is a dispute too, unless its type names the status that it corrects, as "; over=evacuated".
+//     Cancelling is such a step once a victim is more than reported. Neither takes back a status that its
+//     writer had not seen, so while the body is out of reach a cancellation that does not name the body's
+//     status leaves the status unknown.
+//  5. A deletion takes back only its owner's words. If another device has given a status, the record stays
+//     until that is the kind's last, and is disputed while there is something to do. If a new record takes
+//     its ID, both are listed.
 package board
 
 import (

@@ -14,6 +14,7 @@ import (
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 
+	"example.com/cairn/internal/lab/browsertest"
 	"example.com/cairn/internal/testing/longtest"
 )
 
@@ -45,10 +46,8 @@ func needLong(t *testing.T) {
 }
 
 func openBrowser(t *testing.T, url string) browser {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("disable-component-update", true),
+	ctx := browsertest.Browser(context.Background(), t, chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP "+plainHost+" 127.0.0.1"))
-	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
-	t.Cleanup(stopBrowser)
 	return browser{t: t, ctx: ctx}.openTab(url)
 }
 

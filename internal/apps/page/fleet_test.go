@@ -17,6 +17,8 @@ func TestTheFleetsScreenHasTheWorstOfThousandsFirst(t *testing.T) {
 	b := ada.open("device")
 	b.tap("All devices")
 	b.see("has no list of the enrolled devices", "This device ·")
+	b.see("Only devices that this one has heard of")
+	b.seeNo("This list may mislead")
 	must(http.DefaultClient.Do(must(http.NewRequest(http.MethodPut, ben.URL+"/v1/battery?percent=4", nil)))).Body.Close()
 
 	names := []string{"ada", "ben", "<b>bold"}

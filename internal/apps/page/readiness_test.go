@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -71,8 +72,12 @@ func TestACrewGetsReadyForItsBlock(t *testing.T) {
 	b.see("The whole incident", "The crew has 50%: 1 of its 2 items")
 	b.look("not-ready")
 	mate.see("your group")
+	b.tap("8 hours")
 	b.tap("We are going there next")
 	b.see("The crew is asked")
+	if left := must(ada.Forecasts(t.Context()))[0].ExpiresMs; left < (7*time.Hour).Milliseconds() || left > (8*time.Hour).Milliseconds() {
+		t.Errorf("the forecast has %d ms left, and was given for 8 hours", left)
+	}
 
 	mate.tap("Ready")
 	mate.see("Going next", "Everything under block7/", "asked by ada")

@@ -47,6 +47,7 @@ type chatLog struct {
 	change  uint64 // the number of its last
 	version uint64 // that the device holds
 	queued  uint64 // the ID that its last write had in the outbox, or 0
+	latest  uint64 // that the device has heard of
 }
 
 // chat is all the logs.
@@ -70,10 +71,19 @@ func (c *chat) note(id itemID, version, queued uint64) {
 	defer c.mu.Unlock()
 	if was := c.logs[id]; version > was.version || queued > was.queued {
 		c.count++
-		c.logs[id] = chatLog{c.count, max(version, was.version), max(queued, was.queued)}
+		c.logs[id] = chatLog{c.count, max(version, was.version), max(queued, was.queued), was.latest}
 		close(c.changed)
 		c.changed = make(chan struct{})
 	}
+}
+
+// expect takes the news of a version. That is no change, since it brings nothing to read.
+func (c *chat) expect(id itemID, version uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	log := c.logs[id]
+	log.latest = max(log.latest, version)
+	c.logs[id] = log
 }
 
 func (c *chat) forget(id itemID) {
@@ -172,22 +182,23 @@ func (c *chat) hear(_ context.Context, listed client.Item) error {
 		c.forget(id)
 	} else if listed.Bytes <= cot.MaxStoredBytes {
 		c.note(id, listed.HeldVersion, 0)
+		c.expect(id, listed.Version)
 	}
 	return nil
 }
 
 // readChat takes an earlier version while the latest is out of reach, since that has only fewer messages.
 // For the same reason the longer body is the later: an old disk's outbox may have one that the saved log has long passed.
-// With an error it may return a part.
-func (s *Server) readChat(ctx context.Context, id itemID, log chatLog) (body []byte, err error) {
+// It also returns the saved version that it has read, if any. With an error it may return a part.
+func (s *Server) readChat(ctx context.Context, id itemID, log chatLog) (body []byte, version uint64, err error) {
 	if log.queued != 0 {
 		if body, err = s.device.QueuedBody(ctx, log.queued); !errors.Is(err, client.ErrNotFound) && (err != nil || log.version == 0) {
-			return body, err
+			return body, 0, err
 		}
 	}
 	got, err := s.device.Get(ctx, id.owner, id.name, client.ReadOptions{OlderOK: true, Wait: s.readWait()})
 	if len(got.Body) > len(body) {
 		body = got.Body
 	}
-	return body, err
+	return body, got.Version, err
 }

@@ -14,12 +14,8 @@ import (
 	"example.com/cairn/internal/apps/cot"
 )
 
-const (
-	// recentChat is how many messages a session remembers at the least, to tell one that has been stored twice.
-	recentChat = 8192
-	// A log that cannot be read is tried again after retryAfter, and then ever less often.
-	longestChatRetry = time.Minute
-)
+// recentChat is how many messages a session remembers at the least, to tell one that has been stored twice.
+const recentChat = 8192
 
 // recent has the messages that a client has lately sent or been sent.
 type recent struct {
@@ -48,20 +44,24 @@ func (r *recent) isNew(e event) bool {
 
 // passed is how far a session has gone through a log.
 type passed struct {
-	change uint64
-	bytes  int
-	names  []string // that the client had then
+	change  uint64
+	version uint64
+	bytes   int
+	names   []string // that the client had then
 }
 
 // followChat sends all chat that is for this client, and then what comes.
 func (c *session) followChat(ctx context.Context) {
 	done := map[itemID]passed{}
+	var missing gaps
+	look := time.NewTimer(0)
+	defer look.Stop()
 	for pause := retryAfter; ; {
 		logs, changed := c.server.chat.all()
 		maps.DeleteFunc(done, func(id itemID, _ passed) bool { return logs[id] == chatLog{} })
 		names, byHour := c.knownAs(), map[string][]itemID{}
 		for id, log := range logs {
-			if was := done[id]; was.change != log.change || !slices.Equal(was.names, names) {
+			if was := done[id]; log.change != 0 && (was.change != log.change || !slices.Equal(was.names, names)) {
 				byHour[path.Dir(id.name)] = append(byHour[path.Dir(id.name)], id)
 			}
 		}
@@ -69,12 +69,12 @@ func (c *session) followChat(ctx context.Context) {
 		for _, hour := range slices.Sorted(maps.Keys(byHour)) { // so that no more than an hour's is in memory
 			var due []*entry
 			for _, id := range byHour[hour] {
-				body, err := c.server.readChat(ctx, id, logs[id])
+				body, version, err := c.server.readChat(ctx, id, logs[id])
 				if due = append(due, messagesFor(names, body, done[id])...); err != nil {
 					retry = time.After(pause)
 					continue
 				}
-				done[id] = passed{logs[id].change, len(body), names}
+				done[id] = passed{logs[id].change, version, len(body), names}
 			}
 			if c.sendChat(due, names) != nil {
 				return
@@ -88,8 +88,14 @@ func (c *session) followChat(ctx context.Context) {
 			return
 		case <-changed:
 		case <-c.renamed:
+		case <-look.C:
+			logs, _ = c.server.chat.all()
+			if notice, needed := missing.look(c.findGaps(logs, done)); needed && c.tell(notice) != nil {
+				return
+			}
+			look.Reset(c.server.lookForGapsEvery)
 		case <-retry:
-			pause = min(2*pause, longestChatRetry)
+			pause = min(2*pause, lookForGapsEvery) // since each look tries again too
 		}
 	}
 }

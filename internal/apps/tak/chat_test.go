@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
 )
 
 func chatText(number int, detail string) string {
@@ -227,4 +229,99 @@ func TestAnOldDisksOutboxHidesNoLaterChat(t *testing.T) {
 	s[0].MoveTo(0)
 	early.hasChat(0, 8)
 	s[0].connect().hasChat(0, 8)
+}
+
+// learnOf gives the device only the news of some items, as a courier with no room does.
+func (s *station) learnOf(items ...client.Item) {
+	s.stop()
+	s.Stop()
+	for _, it := range items {
+		s.LearnAll(store.Listing{Owner: it.Owner, Name: it.Name, Version: item.Version(it.Version), Size: it.Bytes, Type: it.Type})
+	}
+	s.Start()
+	s.hasty = true
+	s.serve(nil)
+}
+
+// isToldOnce returns the uid of the one notice that the client gets.
+func (p *phone) isToldOnce(words string) string {
+	p.t.Helper()
+	p.hear(words)
+	time.Sleep(time.Second)
+	notices := p.about(noticeMark)
+	if len(notices) != 1 {
+		p.t.Errorf("it has %d notices", len(notices))
+	}
+	return notices[0].Get("uid")
+}
+
+// Bug 2194.
+func TestAClientIsToldOnceWhoseChatIsMissingAndGetsItWhenItComes(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy", "newcomer")
+	ada, bo, cy, newcomer := s[0], s[1], s[2], s[3]
+	awaitVitals(s)
+	newcomer.MoveTo(2)
+	sender := ada.connect()
+	sender.say(s[:3], chatTexts(0, 5, "")...)
+	cy.connect().hasChat(0, 5)
+	cy.MoveTo(1)
+	sender.say(s[:2], chatTexts(5, 8, "")...)
+	bo.connect().hasChat(0, 8)
+	cy.learnOf(ada.chatLogs()...)
+	newcomer.MoveTo(1)
+	eventually(t, "the newcomer has the news", func() bool { return len(newcomer.chatLogs()) > 0 })
+	newcomer.learnOf()
+
+	const missing = `Chat from the device "ada" is missing`
+	some, none := cy.connect(), newcomer.connect()
+	some.hasChat(0, 5)
+	some.isToldOnce(missing)
+	if none.isToldOnce(missing) != newcomer.connect().isToldOnce(missing) {
+		t.Error("a client that connects again gets a second notice")
+	}
+
+	merge(0, s...)
+	some.hasChat(0, 8)
+	none.hasChat(0, 8)
+	late := newcomer.connect()
+	late.hasChat(0, 8)
+	if notices := late.about(noticeMark); len(notices) > 0 {
+		t.Errorf("with all the chat, a client is told %q", remarksOf(notices[0]))
+	}
+}
+
+func TestAClientIsToldOfAMissingMessageThatIsAnItemOfItsOwn(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy")
+	s[0].meetEarlierRelease()
+	s[2].MoveTo(1)
+	s[0].connect().say(s[:2], chatTexts(0, 2, "")...)
+	s[2].learnOf(s[0].items()...)
+	away := s[2].connect()
+	away.isToldOnce(`Chat from the device "ada" is missing`)
+	s[2].MoveTo(0)
+	away.hasChat(0, 2)
+}
+
+func TestOnlyAGapThatLastsIsToldAndEachDevicesOnceUntilItHasClosed(t *testing.T) {
+	ada, adaLater, bo := gap{itemID{"ada", "log"}, 1}, gap{itemID{"ada", "log"}, 2}, gap{itemID{"bo", "log"}, 0}
+	var g gaps
+	for at, step := range []struct {
+		open []gap
+		told string
+	}{
+		{[]gap{ada}, ""},
+		{[]gap{adaLater, bo}, ""}, // ada's is coming
+		{[]gap{adaLater, bo}, `the devices "ada", "bo" is`},
+		{[]gap{ada}, ""},
+		{[]gap{ada, bo}, ""},
+		{[]gap{ada, bo}, `the device "bo" is`},
+	} {
+		found := map[gap]bool{}
+		for _, open := range step.open {
+			found[open] = true
+		}
+		if notice, needed := g.look(found); needed != (step.told != "") || needed && !strings.Contains(remarksOf(notice), step.told) {
+			t.Errorf("look %d does not tell %q", at, step.told)
+		}
+	}
 }

@@ -235,6 +235,21 @@ func (p *picture) all() (entries []*entry) {
 	return entries
 }
 
+// awaited returns the subjects that have a word of some kind whose body has not come.
+func (p *picture) awaited(kind cot.Kind) (subjects []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for subject, all := range p.subjects {
+		for _, r := range all {
+			if r.word.Kind == kind && r.isAwaited() {
+				subjects = append(subjects, subject)
+				break
+			}
+		}
+	}
+	return subjects
+}
+
 // since returns the subjects that have changed after a change, the last change's number, and word of the next.
 func (p *picture) since(number uint64) (subjects []string, last uint64, changed <-chan struct{}) {
 	p.mu.Lock()

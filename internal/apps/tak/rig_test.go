@@ -39,7 +39,7 @@ type station struct {
 	server  *Server
 	address string
 	stop    func()
-	hasty   bool // from its next start, its server soon gives up on a package
+	hasty   bool // from its next start, its server soon gives up on a package, and soon tells of missing chat
 	noTurns bool // likewise, it writes what takes turns only when the test says so
 
 	stopPatience time.Duration // likewise, unless it is 0
@@ -72,7 +72,7 @@ func (s *station) serveOn(listener net.Listener) {
 	}
 	server.stopPatience = cmp.Or(s.stopPatience, stopPatience)
 	if s.hasty {
-		server.patience = 200 * time.Millisecond
+		server.patience, server.lookForGapsEvery = 200*time.Millisecond, 200*time.Millisecond
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)

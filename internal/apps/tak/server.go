@@ -52,7 +52,8 @@ type Server struct {
 	fetching *semaphore.Weighted // packages for offers
 	patience time.Duration       // with a package that does not come, or that a client has stopped sending or taking
 
-	stopPatience time.Duration
+	stopPatience     time.Duration
+	lookForGapsEvery time.Duration
 
 	sharing         sync.Mutex // held while the shared picture is changed, and guards the rest
 	versions        map[itemID]loaded
@@ -70,7 +71,7 @@ func NewServer(device *client.Client, name string, log io.Writer) *Server {
 	s := &Server{device: device, self: name, log: log, shared: newPicture(), passing: newPicture(), joined: make(chan struct{}, 1), loaded: make(chan struct{})}
 	s.fetching, s.patience, s.pace = semaphore.NewWeighted(packagesAtOnce), stallTimeout, pace
 	s.versions, s.unsaved, s.repeatedAt = map[itemID]loaded{}, map[string]uint64{}, map[string]time.Time{}
-	s.lastKey, s.chat = map[string]string{}, newChat()
+	s.lastKey, s.chat, s.lookForGapsEvery = map[string]string{}, newChat(), lookForGapsEvery
 	s.stored, s.stopPatience = make(chan struct{}, 1), stopPatience
 	s.markLoaded = sync.OnceFunc(func() { close(s.loaded) })
 	return s
@@ -89,6 +90,7 @@ func (s *Server) Serve(stopping context.Context, listener net.Listener) error {
 	workers.Go(func() { s.keepFollowing(ctx, s.followChat) })
 	workers.Go(func() { s.watchOutbox(ctx) })
 	workers.Go(func() { s.followDevices(ctx) })
+	workers.Go(func() { s.followOtherSites(ctx) })
 	workers.Go(func() { s.sharePaced(stopping) })
 	if s.Packages != nil {
 		workers.Go(func() { s.servePackages(ctx) })

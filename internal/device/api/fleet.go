@@ -18,7 +18,7 @@ const maxEnrolledBytes = core.MaxEnrolled * 8 * item.MaxOwnerBytes
 func (s *Server) fleet(w http.ResponseWriter, _ request) error {
 	fleet := s.device.Fleet()
 	w.Header().Set(schema.HeaderTimeMs, strconv.Itoa(schema.NoTime))
-	return writeJSON(w, http.StatusOK, schema.Fleet{Devices: each(fleet.Devices, fleetDeviceJSON), Risks: append([]string{}, fleet.Risks...)})
+	return writeJSON(w, http.StatusOK, schema.Fleet{Devices: each(fleet.Devices, fleetDeviceJSON), Risks: append([]string{}, fleet.Risks...), Usual: fleet.Usual})
 }
 
 func fleetDeviceJSON(d core.FleetDevice) schema.FleetDevice {

@@ -81,6 +81,13 @@ paths:
     head: *read
     put:
       summary: Save a version on this device and another
+      description: >-
+        A try is dated by its arrival, and writes on one HTTP/1.1 connection keep their order. For a right age on a link that can drop out,
+        count the wait for the connection too, and set TCP_USER_TIMEOUT to 2 s. Closing only the sending side is no hang-up.
+        An exact spelling of the name wins, and a write without a condition always writes that one, so items never merge.
+        A write with a key and no date gets 504 in place of 503, unless its base was written since the device's start.
+        In the outbox, an item that waits holds up no other, and a condition passes over a write that may_be_saved.
+        A queued follow-up without about goes after the waiting write of its item, and is refused unless that is saved.
       parameters:
         - &queue
           name: queue
@@ -162,12 +169,17 @@ paths:
         4XX: *refused
     delete:
       summary: Save a deletion, which is a version
-      description: With Cairn-Same-As and Cairn-Age-Ms it brings back an export's deletion, even of a name that the owner does not know. That of a TAK event gets 400 if the event would stand as before.
+      description: >-
+        With Cairn-Same-As and Cairn-Age-Ms it brings back an export's deletion, even of a name that the owner does not know. That of a TAK event gets 400 if the event would stand as before.
+        A queued deletion drops the item's waiting writes, unless its base lacks them. With a condition, or if it may be a repeat, it does so only once it has succeeded.
+        If-Match with the version under a waiting write fails. A deletion that is made over a waiting write is refused if that write would be.
+        One that drops a write, or has a base, is saved even if the device knows no version, since a lost disk may have saved one. Any other is then not-found.
       parameters: [*queue, *key, *repeat, *guessed, *over, *after, *seen, *wrote, *now, *match, *w_same, *w_age, *w_restores, *w_at_least]
       responses: *written
   /v1/items:
     get:
       summary: List the catalog by name and then owner, without deleted items
+      description: A power cut can take back the last 10 s of news, but for versions that have been read, until a neighbour tells it again.
       parameters:
         - &prefix {name: prefix, in: query, description: "The start of the name, in any Unicode form.", schema: {type: string}}
         - &owner {name: owner, in: query, description: A device's name or me., schema: {type: string}}
@@ -451,6 +463,7 @@ paths:
                 additionalProperties: false
                 properties:
                   risks: {type: array, items: {type: string}, description: Why this view may mislead.}
+                  usual: {type: array, items: {type: string}, description: "Those of the risks that a sound handheld has too: it has no list of the enrolled devices."}
                   devices:
                     type: array
                     items:

@@ -50,6 +50,7 @@ type scripted struct {
 	reads   []core.ReadRequest
 	writes  []core.WriteRequest
 	queries []core.Query
+	abroad  sync.Map // the prefixes and words that were asked of the base
 }
 
 func (d *scripted) Identity() *identity.Identity { return d.id }
@@ -70,7 +71,10 @@ func (d *scripted) Write(_ context.Context, request core.WriteRequest) (core.Wri
 
 func (d *scripted) ReachAbroad(string) core.Reach { return d.unasked }
 
-func (d *scripted) ListAbroad(core.Selection, string) core.Reach { return d.reach }
+func (d *scripted) ListAbroad(s core.Selection, contains string) core.Reach {
+	d.abroad.Store([2]string{s.Prefix, contains}, true)
+	return d.reach
+}
 
 func (d *scripted) List(query core.Query) core.Page {
 	d.queries = append(d.queries, query)
@@ -85,7 +89,6 @@ func (d *scripted) StoredName(owner, name string) (string, string) { return owne
 func (d *scripted) OtherDevices() []core.OtherDevice               { return nil }
 func (d *scripted) Plans() []core.Plan                             { return nil }
 func (d *scripted) Unconfirmed(string) *item.Sealed                { return nil }
-func (d *scripted) DiskID() uint32                                 { return 7 }
 func (d *scripted) Time() time.Duration                            { return d.now }
 func (d *scripted) Evict(int) bool                                 { return false }
 func (d *scripted) Guessed() store.Guess                           { return 0 }

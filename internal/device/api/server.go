@@ -48,7 +48,6 @@ type Device interface {
 	Airtime(bytes int) time.Duration
 	Tip(name string) item.Version
 	Unconfirmed(name string) *item.Sealed
-	DiskID() uint32
 	Highest(name string) item.Version
 	StoredName(owner, name string) (storedOwner, storedName string)
 	Changes(since core.Cursor, prefix, owner string, limit int) node.Changes

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/cairn/internal/apps/cot"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/device/api/schema"
 	"example.com/cairn/internal/device/nap"
@@ -12,10 +13,22 @@ import (
 // abroadWait is the longest that a listing waits for the base, and abroadPoll how often it looks.
 const abroadWait, abroadPoll = 4 * time.Second, 100 * time.Millisecond
 
+// askAbroad does not wait. Where a look at all kinds of item selects too many, markers and records must not wait behind the rest,
+// so it asks for each of those by itself too.
+func (s *Server) askAbroad(selection core.Selection, contains string) core.Reach {
+	reach := s.device.ListAbroad(selection, contains)
+	if reach == core.ReachTooMany && selection.Prefix == "" && contains == "" {
+		s.device.ListAbroad(selection, schema.RecordHint)
+		selection.Prefix = cot.Prefix
+		s.device.ListAbroad(selection, "")
+	}
+	return reach
+}
+
 // listAbroad has the other sites' items of a selection brought into the catalog. It returns why they may still be lacking, or "".
 func (s *Server) listAbroad(ctx context.Context, selection core.Selection, contains string, deadline time.Time) (otherSites string) {
 	for {
-		switch reach := s.device.ListAbroad(selection, contains); {
+		switch reach := s.askAbroad(selection, contains); {
 		case reach == core.ReachWhole:
 			return ""
 		case reach == core.ReachTooMany:

@@ -34,3 +34,19 @@ func TestAListingOfUrgentOrHeldItemsNeedsALinkButNoAnswer(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2342.
+func TestALookAtTooManyOfAllKindsAlsoAsksForMarkersAndRecords(t *testing.T) {
+	for _, reach := range []core.Reach{core.ReachWhole, core.ReachTooMany} {
+		for _, path := range []string{"/v1/items", "/v1/layers", "/v1/features"} {
+			r, d := newScripted(t, Access{})
+			d.reach = reach
+			r.want(200, "GET "+path, "")
+			for _, narrower := range [][2]string{{"tak/", ""}, {"", "record"}} {
+				if _, asked := d.abroad.Load(narrower); asked != (reach == core.ReachTooMany) {
+					t.Errorf("with the reach %d, %s asked for %q: %t", reach, path, narrower, asked)
+				}
+			}
+		}
+	}
+}

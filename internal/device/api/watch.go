@@ -35,7 +35,7 @@ func (s *Server) watch(w http.ResponseWriter, r request) error {
 	heartbeat := time.NewTicker(schema.WatchHeartbeat) // so that either end notices if the other has gone
 	defer heartbeat.Stop()
 	inputEnd := r.inputEnd()
-	followAbroad := func() { s.device.ListAbroad(core.Selection{Prefix: prefix, Owner: owner}, "") }
+	followAbroad := func() { s.askAbroad(core.Selection{Prefix: prefix, Owner: owner}, "") }
 	for followAbroad(); ; {
 		changes := s.device.Changes(cursor, prefix, owner, watchBatch)
 		if writeEvents(w, changes) != nil || http.NewResponseController(w).Flush() != nil {

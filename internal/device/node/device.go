@@ -213,7 +213,7 @@ func (d *Device) take(in *radio.Input) {
 		d.lastHeard = clock.Running
 	}
 	if in.Group != 0 {
-		d.core.AssignGroup(in.Group, in.HearsPart)
+		d.core.AssignGroup(in.Group, in.HearsPart, in.Apart)
 	}
 	if in.Rate > 0 {
 		d.core.SetRate(in.Rate)

@@ -34,6 +34,7 @@ type Input struct {
 	Rate      int      // if not 0, the channel's rate as newly measured, in bits a second
 	Group     uint32   // if not 0, the label of the group in which a virtual radio has put the device
 	HearsPart bool     // with a Group: that radio reaches devices which it has not made neighbours
+	Apart     bool     // with a Group: a jam has long kept that radio from some of them
 	Forged    int      // announcements that were dropped as forged, malformed or of another incident
 	HasFix    bool     // Fix is a fresh reading, which may be the unknown place
 	Fix       item.Place

@@ -1,8 +1,10 @@
-// Package browsertest opens the lab's pages in a real browser, for their tests.
+// Package browsertest opens pages in a real browser, for their tests.
 package browsertest
 
 import (
 	"context"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +15,23 @@ import (
 
 // patience only guards against hangs. A run begins once its folders are synced, which a busy disk holds up.
 const patience = 5 * time.Minute
+
+// Browser returns a context whose first tab starts Chromium. That ends with the test, and leaves no files.
+func Browser(ctx context.Context, t *testing.T, options ...chromedp.ExecAllocatorOption) context.Context {
+	// Chromium is killed, so it cannot remove its socket's folder. The path of t.TempDir can be too long for a socket.
+	folder, err := os.MkdirTemp("", "browser")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := chromedp.NewExecAllocator(ctx, slices.Concat(chromedp.DefaultExecAllocatorOptions[:], options, []chromedp.ExecAllocatorOption{chromedp.Env("TMPDIR=" + folder)})...)
+	t.Cleanup(func() {
+		stop()
+		if err := os.RemoveAll(folder); err != nil {
+			t.Log(err)
+		}
+	})
+	return ctx
+}
 
 // Tab is a page in Chromium. Its context is for chromedp's own functions.
 type Tab struct {
@@ -25,9 +44,7 @@ func Open(t *testing.T, url string) Tab {
 	longtest.Only(t, "needs Chromium")
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox)...)
-	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewContext(ctx)
+	ctx, cancel = chromedp.NewContext(Browser(ctx, t, chromedp.NoSandbox))
 	t.Cleanup(cancel)
 	tab := Tab{ctx, t}
 	tab.Do(chromedp.EmulateViewport(1400, 900), chromedp.Navigate(url))

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/cairn/internal/lab/record"
@@ -29,13 +30,13 @@ func (j *judge) mayBeDisplaced(version, by uint64) bool {
 	return j.lostTrack(j.t.End) && !j.oneLine(version, by) || j.sharedPause(j.t.End) || j.wentUnnamed(version, by, j.t.End)
 }
 
-// wentUnnamed reports whether a version from low to high has by then been followed by a write with a lower base.
+// wentUnnamed reports whether a write up to high has by then gone over a version with a base that lacks low. If low is 0, it lacks the version just below.
 func (j *judge) wentUnnamed(low, high uint64, at record.Ms) bool {
 	for n := 1; n < len(j.it.Versions); n++ {
 		below, v := j.it.Versions[n-1].Number, j.it.Versions[n].Number
 		w := j.madeBy(v)
 		missed := func(op record.Op) bool {
-			return op.Kind.Writes() && op.Sent <= at && j.baseLacks(&op, below) && op.Sent <= j.writeOf(&op).acked &&
+			return op.Kind.Writes() && op.Sent <= at && j.baseLacks(&op, cmp.Or(low, below)) && op.Sent <= j.writeOf(&op).acked &&
 				(w == nil && j.writeOf(&op).lowest >= v || j.writeOf(&op) == w)
 		}
 		if below >= low && v <= high && slices.ContainsFunc(j.it.Ops, missed) {

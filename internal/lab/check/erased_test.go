@@ -32,6 +32,24 @@ func TestADeletionLeavesNothingThatItsOwnerHadSeen(t *testing.T) {
 	})
 }
 
+// Version 30 is made over an outdated base, and so leaves what came after that base. The deletion names 30.
+func TestAnOutdatedBaseLeavesNothingThatItHasNamed(t *testing.T) {
+	leaves := func(version, base uint64) func(*script) {
+		return func(s *script) {
+			s.save(3000, 20).Min = 10
+			s.save(4000, 30).Min = base
+			s.delete(5000, 99)
+			s.onDisks(99, emptyBody, owner, backup)
+			s.onDisks(20, 20, owner, backup)
+			s.run.Bodies.Add(record.Body{Device: backup, Version: version, Digest: record.Digest(version), SetAside: true})
+		}
+	}
+	tell(t, []story{
+		{name: "the version after its base", play: leaves(20, 10)},
+		{name: "its base", broken: breaks(notErased), play: leaves(10, 10)},
+	})
+}
+
 // The owner is wiped, and gets version 10 back at 13 s. A write has a number for its base that stands for a waiting one.
 func TestABaseThatStandsForAnUnsavedWriteNamesNoMoreThanThat(t *testing.T) {
 	leaves := func(waitsFrom record.Ms, itsBase uint64, outcome record.Outcome) func(*script) {

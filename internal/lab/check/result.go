@@ -1,5 +1,3 @@
-// Package check judges a run against the five promises and the copy budget. It
-// works from the run's records alone and shares no logic with the node.
 package check
 
 import (

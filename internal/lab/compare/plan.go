@@ -1,5 +1,3 @@
-// Package compare simulates several policies on the same scenarios, side by
-// side within the machine's memory, and tabulates the results.
 package compare
 
 import (

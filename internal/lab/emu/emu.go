@@ -1,9 +1,3 @@
-// Package emu plays a scenario in real time, with one process for each device.
-//
-// A run has a hub and one or more parts. A part is one machine's share of the
-// devices: it starts their processes, sends their operations over HTTP and plays
-// their faults. The hub plays the air, keeps the time and writes the records.
-// Part 0 lives in the hub's process, and talks to it as the others do.
 package emu
 
 import (

@@ -1,9 +1,3 @@
-// Package medium is the air that the simulator and the emulator share: frame
-// queues, carrier sense, backoff, collisions, fading and loss, exact to the
-// event inside each tick. The same seed and calls give the same result.
-//
-// A driver repeats: Move devices and Send their frames, Step, then collect
-// Heard and Left for each device.
 package medium
 
 import (

@@ -1,5 +1,3 @@
-// Package mobility says where each device is at each moment. It reads the
-// trace formats of common simulators and GPS loggers, and describes a trace.
 package mobility
 
 import (

@@ -1,5 +1,3 @@
-// Package record defines what a lab run leaves behind, and writes and reads
-// those files. The checker and the report work from these records alone.
 package record
 
 import (

@@ -1,5 +1,3 @@
-// Package report turns a run's records into its figures: report.json, a text
-// summary and a self-contained HTML page, for one run or for a comparison.
 package report
 
 import (

@@ -1,6 +1,3 @@
-// Package scenario says what a run plays: the radio's settings, the devices'
-// movement, the items, the operations and the faults. A scenario comes from a
-// folder, from a built-in generator or from a Go literal.
 package scenario
 
 import (

@@ -133,13 +133,14 @@ func (g *game) checkVersions(f *followed) {
 	}
 }
 
-// hasForgottenBase is for a version that is kept beside a repeat whose base stands for a write that was never saved.
+// hasForgottenBase is for a version that is kept, and told of, beside a repeat whose base stands for a write that was never saved.
 // A tiny table may have dropped that write's receipt, and the base then names nothing. The checker knows no tables.
 func (g *game) hasForgottenBase(f check.Finding) bool {
 	isSaved := func(base item.Version) bool {
 		return slices.ContainsFunc(g.followed, func(w *followed) bool { return w.Version == uint64(base) || w.Dequeued.Version == base })
 	}
-	return g.plan.TableRows != 0 && (f.Rule == "not-erased" || f.Rule == "needless-conflict") && slices.ContainsFunc(g.followed, func(w *followed) bool {
+	isKept := f.Rule == "not-erased" && g.toldOfDisplaced[int(f.Item)] || f.Rule == "needless-conflict"
+	return g.plan.TableRows != 0 && isKept && slices.ContainsFunc(g.followed, func(w *followed) bool {
 		return w.Item == f.Item && w.repeated && w.Outcome != record.Saved && w.WriteRequest.SentOver != 0 && !isSaved(w.WriteRequest.SentOver)
 	})
 }

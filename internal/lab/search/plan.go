@@ -1,6 +1,3 @@
-// Package search looks for broken promises in small random districts. A seed
-// decides the movement, the load, the budgets and the faults. Every run ends
-// calmly, and then each saved version must be readable and on two devices.
 package search
 
 import (

@@ -27,7 +27,7 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 		return nil, err
 	}
 	defer s.Close()
-	g := &game{Sim: s, plan: p, large: map[record.Digest][]byte{}, settled: map[int]bool{}}
+	g := &game{Sim: s, plan: p, large: map[record.Digest][]byte{}, settled: map[int]bool{}, toldOfDisplaced: map[int]bool{}}
 	if p.Holders {
 		g.watch = watchHolders(g)
 	}
@@ -59,19 +59,20 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 // game is a plan that is being played. It checks what the records cannot show.
 type game struct {
 	*sim.Sim
-	plan      *Plan
-	awaited   []awaited
-	large     map[record.Digest][]byte // the bodies, by their lists
-	lastLarge []byte
-	settled   map[int]bool // by item in conflict: its owner has saved a new write
-	followed  []*followed  // in the order of their first requests
-	watch     *watch       // nil unless the plan is for that
-	rotten    []int        // devices on which a chunk was damaged
-	onImages  []*onImage
-	replaced  []store.BodyFile // see followImages
-	levels    *levels
-	office    *office
-	findings  []check.Finding
+	plan            *Plan
+	awaited         []awaited
+	large           map[record.Digest][]byte // the bodies, by their lists
+	lastLarge       []byte
+	settled         map[int]bool // by item in conflict: its owner has saved a new write
+	followed        []*followed  // in the order of their first requests
+	toldOfDisplaced map[int]bool // by item: its last final read was
+	watch           *watch       // nil unless the plan is for that
+	rotten          []int        // devices on which a chunk was damaged
+	onImages        []*onImage
+	replaced        []store.BodyFile // see followImages
+	levels          *levels
+	office          *office
+	findings        []check.Finding
 }
 
 type awaited struct {
@@ -191,6 +192,7 @@ func (g *game) audit(device, item int) {
 		call.ReadRequest.Wait = largeWait
 	}
 	g.checkLarge(g.Await(call), sim.Span{0, math.MaxInt32})
+	g.toldOfDisplaced[item] = call.ReadResult.Displaced != 0
 	if g.settled[item] && call.ReadResult.Conflict {
 		g.flag(check.Survives, "conflict-unsettled", device, item, "flags version %d, which its owner wrote to settle the conflict", call.Version)
 	}
@@ -261,32 +263,16 @@ type Search struct {
 // Replay returns the command that plays one of the seeds again.
 func (s Search) Replay(seed uint64) string {
 	command := fmt.Sprintf("cairn lab search --first %d --seeds 1", seed)
-	if s.Wide {
-		command += " --wide"
-	}
-	if s.Order {
-		command += " --order"
-	}
-	if s.Chain {
-		command += " --chain"
-	}
-	if s.Sites {
-		command += " --sites"
-	}
-	if s.Holders {
-		command += " --holders"
-	}
-	if s.Shift {
-		command += " --shift"
-	}
-	if s.Stream {
-		command += " --stream"
-	}
-	if s.Retire {
-		command += " --retire"
-	}
-	if s.Mesh {
-		command += " --mesh"
+	for _, flag := range []struct {
+		name string
+		on   bool
+	}{
+		{"wide", s.Wide}, {"order", s.Order}, {"chain", s.Chain}, {"sites", s.Sites}, {"holders", s.Holders},
+		{"shift", s.Shift}, {"stream", s.Stream}, {"retire", s.Retire}, {"mesh", s.Mesh},
+	} {
+		if flag.on {
+			command += " --" + flag.name
+		}
 	}
 	return command
 }

@@ -12,8 +12,12 @@ func TestSeedsWithRetirementsBreakNoPromise(t *testing.T) {
 		t.Error("nothing was retired")
 	}
 	expectNoFailure(t, Search{First: 1, Seeds: 12, Retire: true})
-	expectNoFailure(t, Search{First: 1088, Seeds: 1, Retire: true})              // an owner's old disk
-	expectNoFailure(t, Search{First: 1177, Seeds: 1, Retire: true})              // a displaced version that the bases had not heard of
-	expectNoFailure(t, Search{First: 4122, Seeds: 1, Retire: true, Order: true}) // a recall crosses a link before its order
-	expectNoFailure(t, Search{First: 6031, Seeds: 1, Retire: true, Sites: true}) // a recall uses up no promise to a site
+	expectNoFailure(t, Search{First: 1088, Seeds: 1, Retire: true})               // an owner's old disk
+	expectNoFailure(t, Search{First: 1177, Seeds: 1, Retire: true})               // a displaced version that the bases had not heard of
+	expectNoFailure(t, Search{First: 4122, Seeds: 1, Retire: true, Order: true})  // a recall crosses a link before its order
+	expectNoFailure(t, Search{First: 6031, Seeds: 1, Retire: true, Sites: true})  // a recall uses up no promise to a site
+	expectNoFailure(t, Search{First: 22011, Seeds: 1, Retire: true, Sites: true}) // a mate withholds a body at the first ask
+	expectNoFailure(t, Search{First: 31167, Seeds: 1, Retire: true, Sites: true}) // a base lacks a body that has been recalled
+	expectNoFailure(t, Search{First: 32470, Seeds: 1, Retire: true})              // a repair comes as a delta over a torn body
+	expectNoFailure(t, Search{First: 32766, Seeds: 1, Retire: true, Sites: true}) // a rival order makes a base whole
 }

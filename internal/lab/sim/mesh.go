@@ -69,7 +69,7 @@ func (d *device) tendMesh(now time.Duration, atOnce bool) {
 	v.Step(now, overlay.Standing{Address: discovery.Address{V4: medium.AddressOf(d.index)}, Key: s.RadioKey, Crew: s.Crew, Place: s.Place})
 	if state := v.State(); v.IsNews(state, v.told) {
 		v.told = state
-		d.node.AssignGroup(state.Cell, state.HearsPart)
+		d.node.AssignGroup(state.Cell, state.HearsPart, state.Apart)
 		d.node.SetRate(state.Rate)
 	}
 }

@@ -1,9 +1,3 @@
-// Package sim plays a district in virtual time: the real node logic and store,
-// on fake disks and the lab's radio model. The same scenario gives the same
-// history, however many cores play it.
-//
-// Run plays a whole scenario. A scripted story instead makes a Sim with New,
-// mixes RunFor with calls and faults, looks at nodes and disks, and ends with Finish.
 package sim
 
 import (

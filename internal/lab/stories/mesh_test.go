@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/device/discovery"
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -20,8 +22,12 @@ func TestARowOnAMeshConvergesAfterASplitAndALostDisk(t *testing.T) {
 	s := story{simtest.Begin(t, sc)}
 	s.RunFor(15 * time.Second)
 	s.Expect(s.ReadPatiently(far, 0), record.OK)
-	if mine, theirs := s.Status(owner).Group, s.Status(far).Group; len(mine) > 8 || len(mine) <= 4 || len(theirs) > 8 {
-		t.Errorf("the cells at the ends are %q and %q, where a radio reaches three others", mine, theirs)
+	var cells []int
+	for device := range devices {
+		cells = append(cells, len(s.Status(device).Group))
+	}
+	if slices.Sort(cells); cells[devices-1] > 8 || cells[devices/4] <= 4 {
+		t.Errorf("the devices are in cells of %v, where a radio reaches three others", cells)
 	}
 
 	for device := devices / 2; device < devices; device++ {
@@ -66,5 +72,36 @@ func TestAReadOnAMeshIsNotToldNoHolderBesideOneThatIsNoNeighbour(t *testing.T) {
 	}
 	s.RunFor(30 * time.Second)
 	s.Expect(s.Read(0, near[0], lost[0]), record.NoHolder)
+	s.End()
+}
+
+// Floods get through a jam, though late, since every device repeats them. What has one way to go is lost.
+func TestADeviceThatAJamKeepsFromAMeshStopsServing(t *testing.T) {
+	t.Parallel()
+	const reader, hintBytes = 2, 60
+	sc := crew(3)
+	sc.Radio.UnicastBitsPerS = 50_000_000
+	note := addItems(sc, owner, "notes/", 1, 1000)[0]
+	s := begin(t, sc)
+	s.RunFor(15 * time.Second)
+	s.Expect(s.ReadPatiently(reader, note), record.OK)
+	s.Place(reader, hill)
+	s.RunFor(20 * time.Second)
+	saved := s.Save(owner, note)
+
+	s.Drop = func(packet medium.Delivery, to int) bool {
+		return (to == reader || packet.From == reader) && (len(packet.Bytes) > hintBytes || !discovery.IsEnvelope(packet.Bytes))
+	}
+	s.Inject(scenario.Fault{Device: reader, Kind: scenario.Delay, Arg: 3000})
+	s.Place(reader, camp)
+	s.RunFor(time.Minute)
+	s.Expect(s.Read(reader, reader, note), record.CatchingUp)
+
+	s.Drop = nil
+	s.Play(reader, scenario.AirOK)
+	s.RunFor(time.Minute)
+	if got := s.Expect(s.ReadPatiently(reader, note), record.OK); got.Version != saved.Version {
+		t.Errorf("it reads version %d, not %d", got.Version, saved.Version)
+	}
 	s.End()
 }

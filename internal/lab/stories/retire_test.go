@@ -213,6 +213,70 @@ func TestABaseThatLosesItsDiskGetsAllBackFromTheOther(t *testing.T) {
 	}
 }
 
+// Bug 2271.
+func TestAThirdBaseOnAnEmptyDiskIsFilled(t *testing.T) {
+	t.Parallel()
+	const count = 20
+	sc := crewAndBases(simtest.Together, notes(count, 500)...)
+	third := addBase(sc, secondBase)
+	sc.SetSite(item.AllSites, third, 1)
+	s := story{simtest.Begin(t, sc)}
+	s.Play(third, scenario.Kill, scenario.Wipe)
+	s.awaitBases()
+	s.retire(core.Retiring{}, count)
+	s.awaitDropped(0, upTo(0, crewVan+1)...)
+	s.Play(third, scenario.Start)
+	s.Within(time.Minute, "it has all", func() bool {
+		return s.Status(third).Copies == count && len(s.Status(third).Risks)+len(s.Status(secondBase).Risks) == 0
+	})
+	s.Play(secondBase, scenario.Kill)
+	for number := range count {
+		s.Get(third, number)
+	}
+	s.Play(secondBase, scenario.Start)
+	s.End()
+}
+
+// Bug 2272.
+func TestWhatOnlyTheLoserOfTwoRivalOrdersRetiredComesBack(t *testing.T) {
+	t.Parallel()
+	sc := crewAndBases(simtest.Together, notes(2, 500)...)
+	apart := sc.Devices() // of the crew's site, so no question brings its items, and in no island with it
+	addSite(sc, 3, 2, 0)
+	sc.Links = append(sc.Links, satellite(apart, firstBase))
+	sc.SetSite("north", owner, crewVan+1)
+	sc.SetSite("north", apart, 2)
+	sc.Items[0].Owner, sc.Items[1].Owner = apart, apart
+	sc.Items[0].Exists, sc.Items[1].Exists = false, false // a guessed age would be told again
+	s := story{simtest.Begin(t, sc)}
+	s.Expect(s.Write(apart, apart, 0, 500), record.Saved)
+	s.Expect(s.Write(apart, apart, 1, 500), record.Saved)
+	s.RunFor(20 * time.Second)
+	s.awaitBases()
+	var texts [2][]byte
+	var ids [2]retirement.ID
+	for number, it := range sc.Items {
+		texts[number] = s.draft(core.Retiring{Prefix: it.Name}).Text
+		order, err := retirement.Decode(texts[number])
+		if err != nil {
+			t.Fatal(err)
+		}
+		ids[number] = order.ID
+	}
+	loser := 0
+	if ids[0].After(ids[1]) {
+		loser = 1
+	}
+	for _, number := range []int{loser, 1 - loser} {
+		if err := s.GiveOrder(firstBase, s.Office.SignOrder(texts[number])); err != nil {
+			t.Fatal(err)
+		}
+		s.RunFor(time.Minute)
+	}
+	s.Expect(s.ReadPatiently(2, loser), record.OK)
+	s.End()
+}
+
 // Bug 2171.
 func TestAnOwnerWithAnEmptyDiskWritesOverWhatIsRetiredKnowingly(t *testing.T) {
 	t.Parallel()
@@ -329,7 +393,7 @@ func TestACrewThatIsBackAtWorkIsNoLongerStoodDown(t *testing.T) {
 	t.Parallel()
 	const gone, back = 1, 2
 	s := beginWithBases(t, crewAndBases(simtest.Together, 500))
-	isStoodDown := func(device int) bool { return s.inFleet(owner, device).StoodDown }
+	isStoodDown := func(device int) bool { return s.inFleet(owner, device).StoodDownBy > 0 }
 	s.retire(core.Retiring{Owners: []string{s.Identities[gone].Device, s.Identities[back].Device}, StandDown: true}, 0)
 	s.Play(gone, scenario.Kill)
 	s.retire(core.Retiring{}, 1)
@@ -346,12 +410,45 @@ func TestACrewThatIsBackAtWorkIsNoLongerStoodDown(t *testing.T) {
 	s.End()
 }
 
+// Bug 2175.
+func TestStandingDownExplainsOnlyASilenceThatBeganBeforeIt(t *testing.T) {
+	t.Parallel()
+	const left, stayed = 1, 2
+	sc := crewAndBases(simtest.Together, 500)
+	sc.Movement[left], sc.Movement[stayed] = mobility.Still(mobility.Point{X: -100})[0], mobility.Still(mobility.Point{X: -100, Y: 3})[0]
+	s := beginWithBases(t, sc)
+	s.enroll(owner)
+	s.enroll(secondBase)
+	standDown := func() {
+		s.retire(core.Retiring{Owners: []string{s.Identities[left].Device, s.Identities[stayed].Device}, StandDown: true}, 0)
+	}
+	expect := func(want fleet.State, devices ...int) {
+		t.Helper()
+		s.awaitState(4*time.Minute, owner, want, devices...)
+		s.awaitState(time.Minute, secondBase, want, devices...)
+	}
+	s.walk(simtest.Away, left)
+	standDown()
+	expect(fleet.StoodDown, left)
+	s.walk(mobility.Point{X: -100}, left)
+	expect(fleet.Well, left)
+	s.walk(simtest.Away, left, stayed)
+	expect(fleet.Away, left, stayed)
+	s.Node(owner).NoteDevices(s.Clock(owner), true)
+	s.Flush(owner)
+	s.Play(owner, scenario.Kill, scenario.Start)
+	expect(fleet.Away, left, stayed)
+	standDown()
+	expect(fleet.StoodDown, left, stayed)
+	s.EndTogether()
+}
+
 func TestStandingDownDoesNotExplainASuddenSilence(t *testing.T) {
 	t.Parallel()
 	const dead = 1
 	s := beginWithBases(t, crewAndBases(simtest.Together, 500))
 	s.retire(core.Retiring{Owners: []string{s.Identities[dead].Device}, StandDown: true}, 0)
-	if s.RunFor(2 * time.Minute); !s.inFleet(owner, dead).StoodDown {
+	if s.RunFor(2 * time.Minute); s.inFleet(owner, dead).StoodDownBy == 0 {
 		t.Fatal("the order has not come")
 	}
 	s.Play(dead, scenario.Kill)

@@ -35,8 +35,9 @@ func BenchmarkTwoWeeksWithOrders(b *testing.B) {
 		s.Play(pairs[1][0], scenario.Kill)
 		s.Play(pairs[1][1], scenario.Kill)
 		var first [2]footprint
+		retired := 0
 		for day := range days {
-			dawn := s.Now()
+			dawn, writtenAtDawn := s.Now(), rest.written
 			for turn, pair := range pairs {
 				for _, device := range pair {
 					s.Play(device, scenario.Start)
@@ -55,6 +56,8 @@ func BenchmarkTwoWeeksWithOrders(b *testing.B) {
 				}
 				if s.RunFor(20 * time.Second); turn == 1 {
 					s.retireBefore(dawn, pair)
+					rest.expectAtBothBases(retired, writtenAtDawn, 2*day*notesAShift)
+					retired = writtenAtDawn
 				}
 				kept := s.Status(pair[0]).Retirement
 				for _, device := range pair {
@@ -64,13 +67,17 @@ func BenchmarkTwoWeeksWithOrders(b *testing.B) {
 				if first[turn].heap == 0 || day == 1 && turn == 0 { // which is the first day on which it has a day behind it
 					first[turn] = f
 				}
-				fmt.Printf("day %2d, shift %d, at %v: %v; %+v; %d doubts so far\n", day+1, turn+1, s.Now(), f, kept, s.Counters()["doubts"])
-				if 2*f.heap > 3*first[turn].heap || 2*f.log > 3*first[turn].log {
+				starts := raceStarts(f, first[turn])
+				fmt.Printf("day %2d, shift %d, at %v: %v; starts of %v; %+v; %d doubts so far\n", day+1, turn+1, s.Now(), f, starts, kept, s.Counters()["doubts"])
+				if 2*f.heap > 3*first[turn].heap || 2*f.log > 3*first[turn].log || 2*starts[0] > 3*starts[1] {
 					b.Errorf("on day %d a handheld has %v, after %v", day+1, f, first[turn])
 				}
 			}
 		}
-		rest.expectAtBothBases()
+		rest.expectAtBothBases(0, retired, 2*(days-1)*notesAShift)
+		running := liveHeap()
+		s.Play(crewVan, scenario.Kill)
+		fmt.Printf("%d names; the van, which has never restarted, had %.1f MB of heap\n", rest.written+len(s.Items), float64(running-liveHeap())/1e6)
 		s.End()
 	}
 }
@@ -98,35 +105,56 @@ func (s story) retireBefore(dawn time.Duration, pair []int) {
 // footprint is what a start from a device's disk takes.
 type footprint struct {
 	heap, log int
-	start     time.Duration
+	start     func() (*core.Node, time.Duration) // from the disk as it was then
 }
 
 func (f footprint) String() string {
-	return fmt.Sprintf("%.1f MB of heap, %.1f MB of log, a start of %v", float64(f.heap)/1e6, float64(f.log)/1e6, f.start.Round(time.Millisecond))
+	return fmt.Sprintf("%.1f MB of heap, %.1f MB of log", float64(f.heap)/1e6, float64(f.log)/1e6)
 }
 
-func (s story) footprintOf(device int) (f footprint) {
-	heap := func() int {
-		var memory runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&memory)
-		return int(memory.HeapAlloc)
-	}
-	f.start = time.Hour
-	for range 3 {
-		folder := s.Disk(device).Synced()
-		log, _ := folder.ReadFile("log")
-		f.log = len(log)
-		before, began := heap(), time.Now()
-		node, err := core.Start(core.Config{Identity: s.Identities[device], Disk: folder, Unwatched: true, BudgetBytes: s.CopyBudgetBytes}, s.Clock(device))
+func liveHeap() int {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	runtime.ReadMemStats(&memory)
+	return int(memory.HeapAlloc)
+}
+
+// starter starts a device from what it has synced by now, as often as it is called.
+func (s story) starter(device int) func() (*core.Node, time.Duration) {
+	synced, clock := s.Disk(device).Synced(), s.Clock(device)
+	return func() (*core.Node, time.Duration) {
+		config := core.Config{Identity: s.Identities[device], Disk: synced.Copy(), Unwatched: true, BudgetBytes: s.Device(device).CopyBudgetBytes}
+		began := time.Now()
+		node, err := core.Start(config, clock)
 		if err != nil {
 			s.T.Fatal(err)
 		}
-		f.start = min(f.start, time.Since(began))
-		f.heap = heap() - before
-		runtime.KeepAlive(node)
+		return node, time.Since(began)
 	}
+}
+
+func (s story) footprintOf(device int) footprint {
+	log, _ := s.Disk(device).Synced().ReadFile("log")
+	f := footprint{log: len(log), start: s.starter(device)}
+	before := liveHeap()
+	node, _ := f.start()
+	f.heap = liveHeap() - before
+	runtime.KeepAlive(node)
 	return f
+}
+
+// raceStarts times two in turns, so that the machine's other work slows both alike, and returns the best of each.
+func raceStarts(a, b footprint) (best [2]time.Duration) {
+	best = [2]time.Duration{time.Hour, time.Hour}
+	runtime.GC()
+	for range 7 {
+		for at, f := range []footprint{a, b} {
+			_, took := f.start()
+			best[at] = min(best[at], took.Round(time.Millisecond))
+		}
+	}
+	return best
 }
 
 // restOfIncident stands for the devices that are not played.
@@ -167,13 +195,31 @@ func (r *restOfIncident) write(count int) {
 	}
 }
 
-func (r *restOfIncident) expectAtBothBases() {
-	for n := range r.written {
-		owner, name, deleted := r.nth(n)
-		for _, base := range []int{firstBase, secondBase} {
-			if sealed, _, ok := r.Node(base).Export(r.Clock(base), owner.Device, name); !ok || sealed.Deleted != deleted {
-				r.T.Fatalf("base %d lacks %s/%s", base, owner.Device, name)
+// expectAtBothBases reads some of the rest's names, and the handhelds' first notes, at each base alone and from only what it has synced.
+func (r *restOfIncident) expectAtBothBases(from, to, notes int) {
+	for _, base := range []int{firstBase, secondBase} {
+		node, _ := r.starter(base)()
+		clock := r.Clock(base)
+		for range 50 { // until it has stopped waiting for neighbours
+			clock.Running += 100 * time.Millisecond
+			node.Step(clock)
+		}
+		read := func(owner, name string) *item.Sealed {
+			node.Read(clock, 1, core.ReadRequest{Owner: owner, Name: name, HasFloor: true})
+			results := node.Step(clock).Reads
+			if len(results) != 1 || results[0].Sealed == nil {
+				r.T.Fatalf("base %d answers a read of %s/%s with %+v", base, owner, name, results)
 			}
+			return results[0].Sealed
+		}
+		for n := from; n < to; n++ {
+			owner, name, deleted := r.nth(n)
+			if got := read(owner.Device, name); got.Deleted != deleted || !deleted && string(got.Body()) != name {
+				r.T.Fatalf("base %d has another version of %s/%s", base, owner.Device, name)
+			}
+		}
+		for n := range notes {
+			read(r.Owner(n), r.Items[n].Name)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/model/wire"
-	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
@@ -38,11 +37,7 @@ func TestTwinsFarFromTheVansOfLargeSitesNoticeEachOther(t *testing.T) {
 	}
 	s.Play(twin, scenario.Kill)
 	s.RunFor(2 * time.Minute)
-	if write := s.Await(s.Edit(owner, 0)); write.Outcome == record.NotSaved && seesTwin(owner) {
-		knownbug.Expect(t, 1985, "^a twin that is off still stops a write$").Error("a twin that is off still stops a write")
-	} else {
-		s.Expect(write, record.Saved)
-	}
+	s.Save(owner, 0)
 	s.End()
 }
 

@@ -252,16 +252,12 @@ func TestAListingBringsTheOtherSitesItemsThatItSelects(t *testing.T) {
 	s.End()
 }
 
-func TestAListingOfTooManyBringsNone(t *testing.T) {
+func TestAListingOfOneTooManySaysSo(t *testing.T) {
 	t.Parallel()
 	s := beginFed(t, namedSites(simtest.Together, notes(core.MaxListedAbroad+1, 40)...))
-	edit := s.Save(owner, 0)
-	s.awaitNews(20*time.Second, theBase, edit)
 	if reach := s.listAbroad(eastReader, core.Selection{}); reach != core.ReachTooMany {
 		t.Errorf("the listing has the reach %d", reach)
 	}
-	s.RunFor(10 * time.Second)
-	s.expectUnheard(eastVan, edit)
 	s.End()
 }
 

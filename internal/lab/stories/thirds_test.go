@@ -223,8 +223,9 @@ func TestTheItemsOfADeviceThatDiesBesideItsCrewGetAnotherHolder(t *testing.T) {
 		t.Fatal("the story needs items with two holders")
 	}
 	s.Play(owner, scenario.Kill)
-	s.Within(time.Minute, "both are on two running devices", func() bool { return len(s.pinnedOn(0)) > 2 && len(s.pinnedOn(1)) > 2 })
-	if s.RunFor(10 * time.Minute); s.backupsOn(others...) > 6 { // which makes four running holders of each
+	repaired := func() bool { return len(s.pinnedOn(0)) > 2 && len(s.pinnedOn(1)) > 2 }
+	s.Within(time.Minute, "both are on two running devices", repaired)
+	if s.RunFor(10 * time.Minute); s.backupsOn(others...) > 6 || !repaired() { // 6 make four running holders of each
 		t.Errorf("%d more pins were made", s.backupsOn(others...))
 	}
 	s.End()

@@ -64,8 +64,10 @@ type Order struct {
 	Sums map[item.DeviceID]uint64
 	// Totals has the same of all that it covers, in short. By that an owner knows whether its disk has all of its past.
 	Totals map[item.DeviceID]uint32
-	// StoodDown are the devices whose crews have gone home, in order.
-	StoodDown []item.DeviceID
+	// StoodDown has the devices whose crews have gone home, each with the number of the last order that has said so.
+	StoodDown map[item.DeviceID]uint32
+	// Over is the Plan of the order that this one was drafted over.
+	Over uint64
 }
 
 // boardName matches the board's victims, hazards and worksites.
@@ -119,8 +121,9 @@ func (o *Order) Covers(owner item.DeviceID, name string, key item.Key, version i
 func (o *Order) Next(plan uint64) *Order {
 	next := &Order{
 		ID: ID{o.Serial + 1, plan}, Limits: map[item.DeviceID][]Limit{}, Spared: map[item.Key]item.Version{}, Sums: map[item.DeviceID]uint64{},
-		Totals: map[item.DeviceID]uint32{}, StoodDown: slices.Clone(o.StoodDown),
+		Totals: map[item.DeviceID]uint32{}, StoodDown: map[item.DeviceID]uint32{}, Over: o.Plan,
 	}
+	maps.Copy(next.StoodDown, o.StoodDown)
 	for owner, limits := range o.Limits {
 		next.Limits[owner] = slices.Clone(limits)
 	}
@@ -140,17 +143,12 @@ func (o *Order) Extend(owner item.DeviceID, l Limit) {
 	o.Limits[owner] = limits
 }
 
-// StandDown adds a device whose crew has gone home.
-func (o *Order) StandDown(device item.DeviceID) {
-	if at, found := slices.BinarySearch(o.StoodDown, device); !found {
-		o.StoodDown = slices.Insert(o.StoodDown, at, device)
-	}
-}
+// StandDown says that a device's crew has gone home.
+func (o *Order) StandDown(device item.DeviceID) { o.StoodDown[device] = o.Serial }
 
-// IsStoodDown reports whether a device is among those.
-func (o *Order) IsStoodDown(device item.DeviceID) bool {
-	_, found := slices.BinarySearch(o.StoodDown, device)
-	return found
+// Includes reports whether an order is known to cover all that another does. Of two rivals, each may retire what the other leaves.
+func (o *Order) Includes(other ID) bool {
+	return other.Serial == 0 || other == ID{o.Serial - 1, o.Over}
 }
 
 // Encode returns what the office signs.
@@ -174,8 +172,13 @@ func (o *Order) Encode() ([]byte, error) {
 		w.Uint(uint64(o.Spared[key]))
 	}
 	w.Uint(uint64(len(o.StoodDown)))
-	for _, device := range o.StoodDown {
+	stoodDown := slices.Sorted(maps.Keys(o.StoodDown))
+	for _, device := range stoodDown {
 		w.Fixed(uint64(device), 4)
+	}
+	w.Fixed(o.Over, 8)
+	for _, device := range stoodDown {
+		w.Uint(uint64(o.StoodDown[device]))
 	}
 	if len(w)+item.SignatureBytes > MaxBytes {
 		return nil, ErrTooLarge
@@ -207,9 +210,15 @@ func Decode(text []byte) (*Order, error) {
 		o.Spared[key] = version()
 	}
 	for left := count(); left > 0 && r.OK(); left-- {
-		o.StoodDown = append(o.StoodDown, item.DeviceID(r.Fixed(4)))
+		o.StoodDown[item.DeviceID(r.Fixed(4))] = 1
 	}
-	if !r.OK() || r.More() || o.Serial == 0 || len(text) > MaxBytes || !slices.IsSorted(o.StoodDown) {
+	if r.More() { // the first orders ended here
+		o.Over = r.Fixed(8)
+		for _, device := range slices.Sorted(maps.Keys(o.StoodDown)) {
+			o.StoodDown[device] = uint32(r.Uint(uint64(o.Serial)))
+		}
+	}
+	if !r.OK() || r.More() || o.Serial == 0 || len(text) > MaxBytes {
 		return nil, ErrMalformed
 	}
 	return o, nil

@@ -71,6 +71,16 @@ func TestAnOrderForFiveThousandOwnersIsSmallAndALargerOneIsRefused(t *testing.T)
 	}
 }
 
+func TestAnOrderWithoutItsLastFieldsOpens(t *testing.T) {
+	o := new(Order).Next(1).Next(2)
+	o.StandDown(7)
+	text, _ := o.Encode()
+	const lastFields = 8 + 1
+	if got, err := Decode(text[:len(text)-lastFields]); err != nil || got.StoodDown[7] != 1 || got.Includes(ID{1, 1}) || !o.Includes(ID{1, 1}) {
+		t.Errorf("it is %+v: %v", got, err)
+	}
+}
+
 func office(t testing.TB, seed byte) (*identity.Incident, *identity.Identity) {
 	random := rand.NewChaCha8([32]byte{seed})
 	incident, err := identity.NewIncident("test", random)

@@ -7,7 +7,7 @@ import (
 )
 
 // Further fields go in front of what they add to: a zero byte, their length, and a field.List. They can stand wherever the
-// byte that would come is never zero, so they cost nothing while there are none. docs/code.md lists the places.
+// byte that would come is never zero, so they cost nothing while there are none. Package field lists the places.
 
 // Further appends further fields, if there are any.
 func (w *Writer) Further(fields field.List) {

@@ -23,14 +23,15 @@ type Gaps struct {
 	Prefix    string          `json:"prefix"` // that it was limited to
 	Owner     string          `json:"owner"`  // likewise
 	Owners    []Gap           `json:"may_lack"`
-	HeardOf   []item.DeviceID `json:"heard_of"`          // every other device that this one knew of
-	Behind    bool            `json:"behind"`            // its catalog lacked news, or had not been compared with another
-	Queued    int             `json:"queued"`            // writes in its outbox
-	Displaced int             `json:"displaced"`         // versions, which no export has
-	Unread    int             `json:"unread"`            // of the items that it lacks, those that were held, but damaged or edited meanwhile
-	Carried   int             `json:"carried,omitempty"` // versions that it leaves out, since earlier exports have them
-	Damage    []string        `json:"damage,omitempty"`  // of a stopped device's folder
-	Retired   bool            `json:"retired,omitempty"` // it may lack what the office has retired
+	HeardOf   []item.DeviceID `json:"heard_of"`              // every other device that this one knew of
+	Behind    bool            `json:"behind"`                // its catalog lacked news, or had not been compared with another
+	Queued    int             `json:"queued"`                // writes in its outbox
+	Displaced int             `json:"displaced"`             // versions, which no export has
+	Unread    int             `json:"unread"`                // of the items that it lacks, those that were held, but damaged or edited meanwhile
+	Carried   int             `json:"carried,omitempty"`     // versions that it leaves out, since earlier exports have them
+	Damage    []string        `json:"damage,omitempty"`      // of a stopped device's folder
+	Retired   bool            `json:"retired,omitempty"`     // it may lack what the office has retired
+	Abroad    bool            `json:"other_sites,omitempty"` // it may lack other sites' items, whose news stays there
 	// Unconfirmed counts its own items with a later write that it has signed, and that another device may have saved.
 	Unconfirmed int `json:"unconfirmed,omitempty"`
 }
@@ -62,10 +63,11 @@ type survey struct {
 
 // surveyGaps finds out how old the news of each device is. One that has no item yet, or none with the prefix, may have written one since.
 func surveyGaps(d Device, order Order) *survey {
+	selected := d.List(core.Query{Prefix: order.Prefix, Owner: order.Owner, Limit: 1})
 	s := &survey{byOwner: map[string]Gap{}, Gaps: Gaps{
 		Device: d.Identity().Device, Prefix: order.Prefix, Owner: order.Owner, HeardOf: []item.DeviceID{},
 		Behind: d.List(core.Query{Limit: 1}).Behind && !order.Stopped, Queued: order.Queued, Displaced: order.Displaced, Damage: order.Damage,
-		Unread: d.Unnamed(), Retired: d.List(core.Query{Prefix: order.Prefix, Owner: order.Owner, Limit: 1}).Retired,
+		Unread: d.Unnamed(), Retired: selected.Retired, Abroad: selected.Abroad,
 	}}
 	if !s.leavesOut(s.Device) {
 		s.Unconfirmed = d.UnconfirmedItems(order.Prefix)

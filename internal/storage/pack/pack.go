@@ -1,8 +1,3 @@
-// Package pack gives a body the form in which it is stored and sent: the body itself, one zstd frame,
-// or the text form, which stores coordinates, times and UUIDs as numbers. The true size, which its owner has signed, tells
-// the first from the others, and the first byte tells those apart. Each form needs nothing but itself, and must stay readable for ever.
-//
-// The functions are pure, and safe for concurrent use. Their coders take megabytes, so they are shared, and freed when idle.
 package pack
 
 import (

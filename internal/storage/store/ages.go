@@ -222,8 +222,15 @@ func (f *frameWriter) age(e *Entry) {
 
 func (c *catalog) replayAge(r *wire.Reader) {
 	key, version, savedAt, measuredAt := item.Key(r.Fixed(8)), item.Version(r.Uint(uint64(item.MaxVersion))), r.Int(), r.Int()
-	if i, known := c.Find(key); known && r.OK() && c.Entry(i).Version == version {
+	if i, known := c.Find(key); known && r.OK() {
+		c.resumeAge(i, version, time.Duration(savedAt), Guess(measuredAt))
+	}
+}
+
+// resumeAge gives a version the age in the log's latest record of it.
+func (c *catalog) resumeAge(i Index, version item.Version, savedAt time.Duration, measuredAt Guess) {
+	if c.Entry(i).Version == version {
 		e := c.edit(i)
-		e.SavedAt, e.measuredAt = time.Duration(savedAt), Guess(measuredAt)
+		e.SavedAt, e.measuredAt = savedAt, measuredAt
 	}
 }

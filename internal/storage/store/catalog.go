@@ -2,9 +2,7 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -18,63 +16,6 @@ const rareType = MaxOwners
 // Index numbers items from 0, in the order in which this device learned of them.
 // It holds until the store is closed.
 type Index int32
-
-// Entry is what the catalog knows of an item.
-type Entry struct {
-	Key      item.Key
-	Version  item.Version  // the highest known; 0 while only the name is
-	SavedAt  time.Duration // device time at which Version was saved
-	Size     int32         // of the true body
-	Packed   int32         // of the packed body; 0 if it is not known to be packed
-	OwnerID  item.DeviceID
-	lat, lon int32
-	Deleted  bool
-
-	state     entryState
-	nameBytes uint8
-	owner     ownerNumber
-	kind      uint16
-	nameAt    uint32
-	held      slotNumber // of the Copy or Pinned body
-
-	Hallmark   item.Hallmark // of Version; it fills a gap here
-	measuredAt Guess         // the catalog's guessed, less this age's Guess
-}
-
-// ownerNumber takes the three bytes that an entry has left for it.
-type ownerNumber [3]byte
-
-func ownerNumberOf(n uint32) ownerNumber { return ownerNumber{byte(n), byte(n >> 8), byte(n >> 16)} }
-
-func (o ownerNumber) value() int { return int(o[0]) | int(o[1])<<8 | int(o[2])<<16 }
-
-// entryState keeps an entry small, since every device has one for every item.
-type entryState uint8
-
-const (
-	placed    entryState = 1 << iota
-	extended             // the catalog has an extent for it
-	unlogged             // changed since the log was last written
-	logging              // is in a batch on its way to the log
-	rewritten            // in more than its version, size and age, since the log was last written
-	unlinked             // has lost a servable body whose file is not yet gone for good
-	exposed              // and a batch has been at its files since the folder was last synced
-	retired              // see retired.go
-)
-
-// is reports whether e is in any of these states.
-func (e *Entry) is(states entryState) bool { return e.state&states != 0 }
-
-func (e *Entry) set(states entryState, on bool) {
-	if e.state &^= states; on {
-		e.state |= states
-	}
-}
-
-// Stored returns the bytes that the body takes on a disk and on the air. Of a large one they are its list's.
-func (e *Entry) Stored() int { return min(cmp.Or(e.PackedFile(), int(e.Size)), item.MaxBodyBytes) }
-
-func (e *Entry) logged() bool { return !e.is(unlogged | logging) }
 
 // catalog has no pointer for each item, so the garbage collector passes it by.
 type catalog struct {
@@ -157,17 +98,6 @@ func (c *catalog) Sum(owner item.DeviceID) uint32 { return uint32(c.sums[owner])
 // PageChange is what a rise of one item does to its PageSum, by XOR.
 func PageChange(key item.Key, from, to item.Version) uint64 {
 	return item.VersionHash(key, from) ^ item.VersionHash(key, to)
-}
-
-// Page yields an owner's items that have a version, without chunks. It visits the whole catalog, which takes about a millisecond.
-func (c *catalog) Page(owner item.DeviceID) iter.Seq[Index] {
-	return func(yield func(Index) bool) {
-		for i := range Index(c.count) {
-			if e := c.Entry(i); e.OwnerID == owner && c.IsNews(i) && !yield(i) {
-				return
-			}
-		}
-	}
 }
 
 // Type returns the item's content type.

@@ -165,8 +165,10 @@ func (s *Store) replayRecord(r *wire.Reader, found *replay) {
 		}
 	case recordEntry, recordHallmarked, recordPacked:
 		if e := readRow(r, kind); r.OK() {
-			if _, _, err := s.merge(&e, widest); err != nil {
+			if i, _, err := s.merge(&e, widest); err != nil {
 				r.Fail()
+			} else {
+				s.resumeAge(i, e.version, e.savedAt, 0) // the version may be known, with an age that has since been moved
 			}
 		}
 	case recordEdit:

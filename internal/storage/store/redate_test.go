@@ -48,3 +48,26 @@ func TestABodyAheadOfTheLogSharesItsGuessWithNoOlderAge(t *testing.T) {
 		t.Errorf("it is known: %v; both have the guess %d", known, s.Guess(older))
 	}
 }
+
+// The log has no record of its own for the guess that counts every start of the folder.
+func TestAMovedAgeOutlastsAStartWhateverItsGuess(t *testing.T) { // bug 2400
+	for _, held := range []bool{false, true} {
+		for _, less := range []Guess{0, 1} {
+			d := newDisk(1)
+			s := open(t, d)
+			i := learnNote(s, "note")
+			if held {
+				i = put(t, s, version(1, 1), Pinned).Index
+			}
+			ok(t, s.Close())
+			s = must(Open(d, self, noon.Add(time.Hour), 1))
+			s.Redate(func(Index) bool { return true }, -time.Minute, s.guessed-less)
+			savedAt, guess := s.Entry(i).SavedAt, s.Guess(i)
+			ok(t, s.Close())
+			s = must(Open(d, self, noon.Add(time.Hour+time.Second), 1))
+			if at := s.Entry(i).SavedAt; at != savedAt || s.Guess(i) != guess+1000 {
+				t.Errorf("held %v: the time has gone from %v to %v, and the guess from %d to %d", held, savedAt, at, guess, s.Guess(i))
+			}
+		}
+	}
+}

@@ -1,12 +1,3 @@
-// Package store keeps a device's catalog, bodies and notes across crashes.
-//
-// Each body is an immutable file whose name gives its version and role, so the
-// folder alone says what is held and what must not be served or evicted. The
-// rest is in one checksummed log. Small bodies move into bundles once they are
-// many, and keep their names there.
-//
-// Calls change memory, and the disk follows in batches, which a driver may run
-// on another thread. Apart from that a Store is not safe for concurrent use.
 package store
 
 import (

@@ -8,6 +8,8 @@ import { count, distance, link, nameText, unplacedText, unsearchedText } from ".
 import { jitterM, metres, metresTo, placeText } from "./geo.js";
 import { isAlone } from "./links.js";
 import { keepFresh, remember } from "./live.js";
+import { Notes } from "./notes.js";
+import { spokenName } from "./recordfields.js";
 import { rows } from "./rows.js";
 import { Waiting, unplaced, withWaiting } from "./waiting.js";
 
@@ -32,7 +34,7 @@ export function catalogView(view) {
   let choice = { search: "", scope: "all", within: "250", rows: String(rowsAtOnce), ...Object.fromEntries(parameters) };
   /** Stays put until the device has moved, or the jitter of its fix would shuffle rows under a finger. @type {Place | null} */
   let centre = null;
-  const waiting = new Waiting();
+  const [waiting, notes] = [new Waiting(), new Notes(view)];
   const [drafts, controls] = [el("div"), el("div")];
   const results = el("div", {}, el("p", {}, "Loading…"));
   root.append(drafts, searchBox(choice.search, (search) => choose({ search })), controls, results);
@@ -66,7 +68,7 @@ export function catalogView(view) {
         ? nothing(listing, asked.search ? "such item" : filter.noun, status())
         : unsearched && el("p", { className: "facts" }, unsearched),
       asked.scope === "near" && listing && el("p", { className: "facts" }, entries.length > 0 && "Nearest first. ", unplacedText(listing.unplaced + unplaced(queued), "listed here")),
-      rows(entries, here),
+      rows(entries, here, await notes.of(entries)),
       listing?.next !== undefined && (items.length < mostRows
         ? actions(button("Show more", () => choose({ rows: String(Math.min(2 * items.length, mostRows)) })))
         : el("p", {}, `These are the first ${count(items.length, "item")}. Search to find the others.`)),
@@ -90,7 +92,7 @@ function draftsNotice(drafts) {
     const kind = { "#/edit": "Edit of ", "#/follow-up": "Follow-up to " }[route] ?? "New item";
     const parameters = new URLSearchParams(query);
     parameters.set("draft", key);
-    return el("a", { href: `${route}?${parameters}` }, kind, nameText(parameters.get("name") ?? ""), fields.name && ": ", nameText(fields.name));
+    return el("a", { href: `${route}?${parameters}` }, kind, spokenName(parameters.get("name") ?? ""), fields.name && ": ", nameText(fields.name));
   }));
 }
 

@@ -14,7 +14,7 @@ import { keepFresh, remember } from "./live.js";
  * @typedef {{name: string, self?: boolean, state: string, risks: string[], heard_ms: number | null, heard_at_least?: boolean, release: number | null,
  *   place?: Place, place_age_ms?: number, place_age_at_least?: boolean, battery_percent?: number, vitals: Vitals | null}} FleetDevice
  */
-/** @typedef {{devices: FleetDevice[], risks: string[]}} Fleet */
+/** @typedef {{devices: FleetDevice[], risks: string[], usual?: string[]}} Fleet */
 
 /** A phone lays out this many in no time, and an incident may have thousands. */
 const pageRows = 50;
@@ -52,8 +52,11 @@ export function fleetView(view) {
     /** @type {Map<string, number>} */
     const counts = new Map();
     for (const { state } of fleet.devices) counts.set(state, (counts.get(state) ?? 0) + 1);
+    const { risks, usual = [] } = fleet;
     show(summary,
-      ...fleet.risks.map((risk) => notice("warning", "This list may mislead", risk)),
+      ...risks.map((risk) => (usual.includes(risk)
+        ? notice("plain", "Only devices that this one has heard of", risk)
+        : notice("warning", "This list may mislead", risk))),
       el("p", { className: "tags" }, ...[...counts].map(([state, n]) => stateTag(state, `\u00a0${n.toLocaleString("en")}`))));
     const sought = search.toLowerCase();
     const found = fleet.devices.filter(({ name }) => name.toLowerCase().includes(sought));

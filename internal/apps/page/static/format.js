@@ -24,7 +24,8 @@ export const age = ({ age_ms, age_at_least, age_guessed }) => `${age_guessed ? "
 /** @param {number} bytes */
 export function size(bytes) {
   if (bytes < 1e4) return `${bytes}\u00a0bytes`;
-  return bytes < 1e6 ? `${Math.floor(bytes / 1e3)}\u00a0KB` : `${(bytes / 1e6).toFixed(1)}\u00a0MB`;
+  if (bytes < 1e6) return `${Math.floor(bytes / 1e3)}\u00a0KB`;
+  return bytes < 1e9 ? `${(bytes / 1e6).toFixed(1)}\u00a0MB` : `${(bytes / 1e9).toFixed(1)}\u00a0GB`;
 }
 
 /** @param {number} n @param {string} noun */

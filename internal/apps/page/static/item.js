@@ -51,7 +51,7 @@ export function itemView(view) {
   let unseen = false;
   let deleting = false;
   view.root.append(
-    el("h1", {}, original ? nameText(original.label) : spokenName(name)),
+    el("h1", {}, ...(original && kindIn(original.name) ? [spokenName(original.name), ": "] : []), original ? nameText(original.label) : spokenName(name)),
     original ? el("p", {}, "Follow-up to ", el("a", { href: itemLink(original) }, spokenName(original.name))) : "",
     kindIn(name) ? statusPanel(view, { owner, name }) : "",
     followUps?.headline ?? "", outcome, el("div", { id: "item" }, content, known, buttons), followUps?.section ?? "", blockOffer(view, name));

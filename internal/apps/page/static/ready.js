@@ -16,6 +16,9 @@ import { rows } from "./rows.js";
 
 const defaultWithinM = 250;
 
+/** How long a crew may be there. @type {[string, string][]} */
+const stays = [["30m", "30 min"], ["2h", "2 hours"], ["8h", "8 hours"], ["24h", "24 hours"]];
+
 /** @param {View} view */
 export async function readyView(view) {
   const { root, parameters, status, signal } = view;
@@ -29,6 +32,7 @@ export async function readyView(view) {
     selection = next ? { ...next, within_m: next.within_m || defaultWithinM } : { ...selection, near: status().place };
   }
   let spot = selection.near;
+  let [[stay]] = stays;
   const [heading, verdict, placeChoice, plans] = [el("h1"), el("div", { id: "verdict", role: "status" }), el("div"), el("div")];
   const prefix = el("input", { id: "prefix", value: selection.prefix, placeholder: "block7/", autocapitalize: "none", oninput: () => choose({ prefix: prefix.value.trim() }) });
   const owners = new Set([selection.owner, status().device, ...status().devices.map(({ name }) => name)].filter(Boolean).sort());
@@ -69,6 +73,12 @@ export async function readyView(view) {
       actions(linkButton("Pick a spot on the map", "#/map")));
   }
 
+  /** @param {string} chosen */
+  function chooseStay(chosen) {
+    stay = chosen;
+    refresh();
+  }
+
   /** @param {Selection} asked @param {Readiness} readiness @param {Plan[]} next @param {Plan[]} kept */
   function judge(asked, readiness, next, kept) {
     const query = queryOf(asked);
@@ -81,7 +91,9 @@ export async function readyView(view) {
       : [
         going
           ? el("p", {}, el("b", {}, readiness.crew.length > 1 ? "The crew is asked to get ready for it." : "This device is getting ready for it."))
-          : actions(button("We are going there next", () => planner.change("PUT", "next", query), "primary")),
+          : el("div", {},
+            el("p", {}, "How long will you need it?"), toggles(stays, stay, chooseStay),
+            actions(button("We are going there next", () => planner.change("PUT", "next", { ...query, for: stay }), "primary"))),
         actions(
           !forMe && button("Keep on my device", () => planner.change("PUT", "keep", query)),
           !forCrew && button("Keep for the crew", () => planner.change("PUT", "keep", { ...query, group: "true" }))),

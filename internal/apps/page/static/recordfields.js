@@ -32,6 +32,12 @@ function objectIn(text) {
   }
 }
 
+/** @param {string} text of a record */
+export function noteIn(text) {
+  const note = objectIn(text)?.note;
+  return typeof note === "string" ? note : "";
+}
+
 /** Returns nothing unless the text is a JSON object. @param {string} text */
 export function fieldsTable(text) {
   const fields = objectIn(text);

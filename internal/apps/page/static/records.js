@@ -9,7 +9,7 @@ import { age, count, duration, itemLink, link, nameText, way } from "./format.js
 import { placeText } from "./geo.js";
 import { keepFresh, oldMs } from "./live.js";
 import { spokenName } from "./recordfields.js";
-import { followUpRow, tag } from "./rows.js";
+import { followUpRow, noteLine, tag } from "./rows.js";
 import { firstVersion, keyOf } from "./threads.js";
 
 /** @import { Age, Entry, Item, Place, QueuedWrite } from "./api.js" */
@@ -161,7 +161,7 @@ export function recordRow(record, here) {
   const facts = [peopleText(record), fields?.triage && `triage ${fields.triage}`, fields?.sector && `sector ${fields.sector}`].filter(Boolean).join(" · ");
   return el("li", {}, el("a", { className: "row", href: recordLink(record) },
     el("strong", {}, `${capital(kind)} `, nameText(id)), facts && " · ", nameText(facts),
-    fields?.note && el("p", { className: "caption" }, nameText(fields.note.slice(0, 200))),
+    noteLine(fields?.note),
     el("p", { className: "facts tags" }, ...statusTags(record), present.status !== "unknown" && el("span", {}, ...source(present))),
     place && el("p", { className: "facts" }, usng, " ", el("b", {}, way(here, place)))));
 }

@@ -4,6 +4,7 @@
 import { captionElement } from "./body.js";
 import { el } from "./dom.js";
 import { age, ago, count, itemLink, nameText, wayTo } from "./format.js";
+import { spokenName } from "./recordfields.js";
 import { caveat, entryIn, firstAge, keyOf, parseFollowUp } from "./threads.js";
 
 /** @import { Age, Bearing, Entry, FollowUp, Item, Place, QueuedWrite } from "./api.js" */
@@ -20,8 +21,11 @@ export const tag = (kind, text) => el("span", { className: `tag ${kind}` }, text
 /** @param {{name: string}} item */
 export function title({ name }) {
   const to = parseFollowUp(name);
-  return to ? el("span", {}, nameText(to.label), ", follow-up to ", nameText(to.name)) : nameText(name);
+  return to ? el("span", {}, nameText(to.label), ", follow-up to ", spokenName(to.name)) : spokenName(name);
 }
+
+/** @param {string} [note] of a record */
+export const noteLine = (note) => note && el("p", { className: "caption" }, nameText(note.slice(0, 200)));
 
 /** Gives the age of words that were only made urgent or calm since, so that they do not pass for news. @param {Numbered & Age} record */
 export const firstWritten = (record) => Boolean(record.same_as?.earlier_ms) && age(firstAge(record));
@@ -40,11 +44,12 @@ const queuedTags = (write) => [
   tag("queued", write.may_be_saved ? "Unconfirmed" : write.state === "refused" ? "Not saved" : "On this device only"),
 ];
 
-/** @param {Entry} entry @param {Place | null} here @param {Child} heading @param {Bearing} [bearing] */
-function rowLink(entry, here, heading, bearing) {
+/** @param {Entry} entry @param {Place | null} here @param {Child} heading @param {Bearing} [bearing] @param {string} [note] */
+function rowLink(entry, here, heading, bearing, note) {
   const [distance, doubt] = [wayTo(here, entry), caveat(bearing)];
   return el("a", { className: "row", href: itemLink(entry) },
     el("strong", {}, heading),
+    noteLine(note),
     captionElement(entry.type),
     el("p", { className: "facts" }, el("b", {}, nameText(entry.owner)), ` · ${age(entry)}`, firstWritten(entry) && ` (first written ${firstWritten(entry)})`,
       "checked_ms" in entry && ` · checked\u00a0${ago(entry.checked_ms, entry.checked_at_least)}`),
@@ -60,9 +65,9 @@ export const followUpRow = (followUp) => rowLink(entryIn(followUp), null, nameTe
 
 /**
  * Puts each entry above its newest follow-ups. A follow-up stands alone only if its item is not there.
- * @param {Entry[]} entries @param {Place | null} here
+ * @param {Entry[]} entries @param {Place | null} here @param {(entry: Entry) => string | undefined} [noteOf]
  */
-export function rows(entries, here) {
+export function rows(entries, here, noteOf) {
   const inThreads = new Set(entries.filter(({ name }) => !parseFollowUp(name)).flatMap(({ follow_ups = [] }) => follow_ups.map(entryIn).map(keyOf)));
   return el("ul", {}, ...entries.filter((entry) => !inThreads.has(keyOf(entry))).flatMap((entry) => {
     const thread = entry.follow_ups ?? [];
@@ -70,7 +75,7 @@ export function rows(entries, here) {
     const allEarlier = thread.every(({ subject }) => ["current", "earlier"].includes(subject));
     const others = thread.length - shown.length;
     return [
-      el("li", {}, rowLink(entry, here, title(entry), entry.bearing)),
+      el("li", {}, rowLink(entry, here, title(entry), entry.bearing, noteOf?.(entry))),
       ...shown.map((followUp) => el("li", { className: "follow-up" }, followUpRow(followUp))),
       others > 0 && el("li", { className: "follow-up facts" }, el("a", { className: "row", href: itemLink(entry) }, count(others, `${allEarlier ? "earlier" : "other"} follow-up`))),
     ];

@@ -6,7 +6,7 @@ import { expected, listAll } from "./api.js";
 import { el } from "./dom.js";
 import { raiseOpened } from "./floors.js";
 import { age, itemLink, link, nameText, wayTo } from "./format.js";
-import { kindIn, spokenName } from "./recordfields.js";
+import { kindIn } from "./recordfields.js";
 import { Records, isDeleted, statusWord } from "./records.js";
 import { title } from "./rows.js";
 import { caveat, keyOf, newestFirst, parseFollowUp } from "./threads.js";
@@ -48,7 +48,7 @@ export async function urgentBanner({ device, incident_id, place }) {
   const { item: newest, news } = alarm;
   const distance = wayTo(place, newest);
   const note = records.get(keyOf(newest))?.record.fields?.note;
-  const name = kindIn(newest.name) ? spokenName(newest.name) : title(newest);
+  const name = title(newest);
   const doubt = caveat(newest.bearing)?.headline;
   return [
     el("a", { href: itemLink(newest) }, el("strong", {}, "Urgent: ", note ? nameText(note.slice(0, mostNoteLetters)) : name),

@@ -42,10 +42,7 @@ func (n *Neighbour) Knows(key item.Key) bool {
 	return n != nil && (n.covered[pageOf(key)] > 0 || n.presumed>>pageOf(key)&1 != 0)
 }
 
-// Complete reports whether every member has told most of what it holds.
-func (t *Table) Complete() bool { return t.complete }
-
-// Covers reports whether every member has also told whether it holds this item. Only then does silence mean that none does.
+// Covers reports whether every member has told most of what it holds, and whether it holds this item. Only then does silence mean that none does.
 func (t *Table) Covers(i store.Index) bool {
 	return t.complete && !t.Store.IsChunk(i) && i < t.covered[pageOf(t.Store.Entry(i).Key)] &&
 		!(t.edited.has(i) && slices.ContainsFunc(t.neighbours, func(n *Neighbour) bool { return slices.Contains(n.edited, i) && t.Member(n.id) }))

@@ -18,6 +18,8 @@ const (
 	maxSurveyed = 64 // guesses
 	// hopError is what rounding and a frame's usual wait may do to an age.
 	hopError = ageUnit + transit
+	// Two running clocks differ by at most one part in driftParts.
+	driftParts = 1000
 )
 
 // ages is the part of the catalog's ages that running clocks have not measured.
@@ -105,7 +107,7 @@ func (n *News) GuessedAges() (chosen []store.Index) {
 // disagreement is how much later a notice dates a version than the catalog does, or 0 if hops and drift explain that.
 func (n *News) disagreement(now time.Duration, i store.Index, v *notice) time.Duration {
 	savedAt := n.Store.Entry(i).SavedAt
-	if by := v.SavedAt - savedAt; by.Abs() > time.Second+(now-max(v.SavedAt, savedAt))/1000 {
+	if by := v.SavedAt - savedAt; by.Abs() > time.Second+(now-max(v.SavedAt, savedAt))/driftParts {
 		return by
 	}
 	return 0
@@ -136,6 +138,12 @@ func (n *News) beats(i store.Index, v *notice) bool {
 // younger, since that may have been saved after whatever bent the neighbour's.
 func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
 	mine, savedAt, by := n.Store.Guess(i), n.Store.Entry(i).SavedAt, n.disagreement(now, i, v)
+	agreed := by == 0
+	// A lower bound has no clock to speak for it, and a delay only makes a notice's age shorter.
+	// What was left here would set these ages apart from later ones, with which the next start gives them one guess.
+	if short := savedAt - v.SavedAt; mine.AtLeast() && short > hopError+(now-savedAt)/driftParts {
+		by = -short
+	}
 	same := func(other store.Index) bool {
 		return (n.isGuessed(other) || n.Store.IsRetired(other)) && n.Store.Guess(other) == mine
 	}
@@ -153,11 +161,12 @@ func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
 	m.blur += max((v.SavedAt-n.Store.Entry(i).SavedAt).Abs()-hopError, 0) // what is too little to correct adds up from start to start
 	// The drift of two clocks over a long age is too much for a far shorter one.
 	// And an older version may have been through more starts, whose small errors add up, so it keeps its mark.
+	// A sample that disagreed may have been the only one that was wrong, so the others keep theirs until one agrees.
 	from := n.Store.Entry(i).SavedAt
 	upTo := max(now-(now-v.SavedAt)/4, from)
 	n.redate(now, func(other store.Index) bool {
 		at := n.Store.Entry(other).SavedAt
-		return same(other) && from <= at && at <= upTo
+		return other == i || agreed && same(other) && from <= at && at <= upTo
 	}, 0, m)
 	n.noteGuesses()
 }

@@ -78,3 +78,44 @@ func TestAYoungerVersionsAgeNeverVouchesForAnOlderOnes(t *testing.T) { // bug 16
 		t.Errorf("the older has the guess %d, and the younger %d", d.Store.Guess(3), d.Store.Guess(4))
 	}
 }
+
+// guessing returns a device that has two versions with one guess, whose ages are too short by so much. The first is the older.
+func guessing(t *testing.T, guess store.Guess, short [2]time.Duration) (d *device, hearMeasured func(store.Index), stillShort func(store.Index) time.Duration) {
+	a := settled(t, 1, catalogOf(10), inChain)
+	d = a.devices[0]
+	savedAt := [2]time.Duration{a.now - 30*time.Second, a.now - 20*time.Second}
+	for i, at := range savedAt {
+		edit := listing(i, 100)
+		edit.SavedAt = at + short[i]
+		if err := d.AnnounceGuessed(a.now, edit, guess); err != nil {
+			t.Fatal(err)
+		}
+	}
+	hearMeasured = func(i store.Index) {
+		d.takeAge(a.now, i, &notice{Listing: store.Listing{SavedAt: savedAt[i]}, remarks: remarks{guess: store.Measured}})
+	}
+	return d, hearMeasured, func(i store.Index) time.Duration { return d.Store.Entry(i).SavedAt - savedAt[i] }
+}
+
+func TestALowerBoundThatIsALittleShortIsCorrected(t *testing.T) { // bug 2401
+	const short = 700 * time.Millisecond
+	for by, left := range map[time.Duration]time.Duration{short: 0, -short: -short} { // a delayed notice looks like the second
+		d, hearMeasured, stillShort := guessing(t, store.BlindGuess(1), [2]time.Duration{by, by})
+		hearMeasured(0)
+		for i := range store.Index(2) {
+			if stillShort(i) != left || d.isGuessed(i) {
+				t.Errorf("an age that was short by %v is short by %v, with the guess %d", by, stillShort(i), d.Store.Guess(i))
+			}
+		}
+	}
+}
+
+func TestASampleThatDisagreesVouchesForNoOtherAge(t *testing.T) { // bug 2401
+	d, hearMeasured, stillShort := guessing(t, store.GuessFor(time.Minute), [2]time.Duration{3 * time.Second, 0})
+	if hearMeasured(0); d.isGuessed(0) || !d.isGuessed(1) {
+		t.Fatalf("the sample has the guess %d, and an age that it has bent by %v has %d", d.Store.Guess(0), stillShort(1), d.Store.Guess(1))
+	}
+	if hearMeasured(1); stillShort(0) != 0 || stillShort(1) != 0 || d.isGuessed(1) {
+		t.Errorf("the ages are short by %v and %v, and the second has the guess %d", stillShort(0), stillShort(1), d.Store.Guess(1))
+	}
+}

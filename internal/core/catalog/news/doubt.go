@@ -127,7 +127,10 @@ func (n *News) judge(now time.Duration) {
 
 // weighClaims adds the doubt of the island to the verdict.
 func (n *News) weighClaims(now time.Duration) {
-	if n.doubted, n.beyondAsking = n.verdict.doubted, n.beyondAsking[:0]; now < n.tooNewUntil {
+	if n.Apart {
+		n.doubtsAllUntil = now + claims.Lasts // by then it has gaps to those that it has found
+	}
+	if n.doubted, n.beyondAsking = n.verdict.doubted, n.beyondAsking[:0]; now < n.doubtsAllUntil {
 		n.doubted = claims.All()
 	}
 	for _, c := range n.claims.Open(now) {

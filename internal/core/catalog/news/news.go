@@ -51,6 +51,8 @@ type Config struct {
 	NoRadio bool
 	// FindsWithin is how long a virtual radio may take to find the rest of its island. A real one hears its neighbours at once.
 	FindsWithin time.Duration
+	// Apart says that it has long failed to, since the network is jammed. The news of any owner may then be missing.
+	Apart bool
 	// Connecting, unless nil, reports whether a link that has been dialled since a time may be about to work.
 	Connecting func(now, since time.Duration) bool
 	// Proven reports whether a neighbour is known not to be a recording.
@@ -121,21 +123,21 @@ type News struct {
 
 	labels []labelHistory // by item
 
-	levelDue     time.Duration // when the state is told ahead of the next beacon
-	mendedAt     time.Duration // when a version last came that was long overdue
-	feedingAt    time.Duration // when a level neighbour last asked for part of a backlog
-	linkedUntil  time.Duration // see link_word.go
-	recital      recital
-	jam          float64       // as of the last Tick
-	tellings     int           // the same
-	verdict      verdict       // the same
-	doubted      claims.Owners // the same
-	tooNewUntil  time.Duration
-	fullUntil    time.Duration   // see full.go
-	retellings   int             // of the state, that are owed ahead of the next beacon
-	wantsProof   bool            // of the sender of the last state
-	deafAhead    []item.DeviceID // neighbours that have more, and have long heard nobody
-	beyondAsking []claims.Claim  // that cast doubt, on a subject that hears no question
+	levelDue       time.Duration // when the state is told ahead of the next beacon
+	mendedAt       time.Duration // when a version last came that was long overdue
+	feedingAt      time.Duration // when a level neighbour last asked for part of a backlog
+	linkedUntil    time.Duration // see link_word.go
+	recital        recital
+	jam            float64       // as of the last Tick
+	tellings       int           // the same
+	verdict        verdict       // the same
+	doubted        claims.Owners // the same
+	doubtsAllUntil time.Duration
+	fullUntil      time.Duration   // see full.go
+	retellings     int             // of the state, that are owed ahead of the next beacon
+	wantsProof     bool            // of the sender of the last state
+	deafAhead      []item.DeviceID // neighbours that have more, and have long heard nobody
+	beyondAsking   []claims.Claim  // that cast doubt, on a subject that hears no question
 }
 
 // New starts with the catalog in the store.

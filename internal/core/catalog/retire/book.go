@@ -34,7 +34,8 @@ var ErrReplayed = errors.New("this device already has that order or a later one"
 // Host is what a Book needs of the rest of a device.
 type Host interface {
 	// Adopted follows a new order. Planned says that this is a base which has confirmed it.
-	Adopted(planned bool)
+	// Unless it includes the last, versions may be news again that were dropped or refused.
+	Adopted(planned, includesLast bool)
 	// Send broadcasts a message of kind wire.Orders, or gives it to a far end.
 	Send(farEnd item.DeviceID, message []byte)
 	// HasAir reports whether the radio can take a full frame that is not urgent.
@@ -108,6 +109,7 @@ func (b *Book) Take(now time.Duration, signed []byte) error {
 	} else if err := b.Store.SetNote(orderNote, signed); err != nil {
 		return err
 	}
+	includesLast := o.Includes(b.order.ID)
 	b.order, b.signed = o, b.Store.Note(orderNote)
 	for key, r := range b.recalled {
 		if r.serial < o.Serial {
@@ -126,7 +128,7 @@ func (b *Book) Take(now time.Duration, signed []byte) error {
 	b.Store.SetRule(b.Covers)
 	b.Store.Flush()
 	b.announce(now)
-	b.Host.Adopted(planned)
+	b.Host.Adopted(planned, includesLast)
 	return nil
 }
 

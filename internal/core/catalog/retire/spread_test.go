@@ -18,7 +18,7 @@ type device struct {
 	sent [][]byte
 }
 
-func (d *device) Adopted(bool)                         {}
+func (d *device) Adopted(_, _ bool)                    {}
 func (d *device) HasAir() bool                         { return true }
 func (d *device) Send(_ item.DeviceID, message []byte) { d.sent = append(d.sent, message) }
 

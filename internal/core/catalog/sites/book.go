@@ -1,6 +1,8 @@
 package sites
 
 import (
+	"time"
+
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/storage/store"
@@ -19,6 +21,8 @@ type book struct {
 	listed   sparse.Set // those whose present version a listing has sent
 	// ahead has the answers that were above the catalog. The asker's news may never come here, if another base lies between.
 	ahead map[item.Key]item.Version
+	// instalments has the selections that have lately had one, and when.
+	instalments map[item.Key]time.Duration
 }
 
 // bookOf returns that of a far end's site, or nil if the far end is told everything.
@@ -29,7 +33,7 @@ func (s *Sites) bookOf(farEnd string) *book {
 	}
 	if s.books[site] == nil {
 		src := source{s.self, s.Run, site}
-		s.books[site] = &book{source: src, id: src.id(), ahead: map[item.Key]item.Version{}}
+		s.books[site] = &book{source: src, id: src.id(), ahead: map[item.Key]item.Version{}, instalments: map[item.Key]time.Duration{}}
 	}
 	return s.books[site]
 }

@@ -13,7 +13,7 @@ import (
 // The listing is whole once the catalog has that sum. It promises nothing: a read of such an item still needs its own answer.
 
 const (
-	// MaxListed bounds the other sites' items that one listing brings, since the whole site hears of them.
+	// MaxListed bounds the other sites' items that one listing brings whole, since the whole site hears of them.
 	MaxListed = 4096
 	// listedAtOnce is how many notices one question brings.
 	listedAtOnce = 512
@@ -38,6 +38,13 @@ func (sel *Selection) write(w *wire.Writer) {
 	w.String(sel.Contains)
 }
 
+// subject also reports whether a question about it fits in a frame.
+func (sel *Selection) subject() (about subject, fits bool) {
+	var w wire.Writer
+	sel.write(&w)
+	return subject{item.KeyOf("", string(w)), sel}, len(w) <= maxSelectionBytes // no owner has an empty name
+}
+
 func readSelection(r *wire.Reader) *Selection {
 	before := r.Len()
 	sel := &Selection{plan.ReadSelection(r), r.String(maxContainsBytes)}
@@ -55,7 +62,7 @@ const (
 	Whole     Reach = iota
 	Asking          // the base has only just been asked
 	Unreached       // no link leads there, or its answer or its news has not come
-	TooMany         // over MaxListed of their items are selected, so none is sent
+	TooMany         // over MaxListed of their items are selected, so they come in instalments
 )
 
 // listing is what a device has asked one feed about a selection.
@@ -63,6 +70,7 @@ type listing struct {
 	subject
 	firstAt, lastAt time.Duration // that it was wanted, since it was last whole
 	wholeAt         time.Duration // when the answer came that the catalog last matched
+	cutUntil        time.Duration // while the last answer holds, if it was tooMany. That outlasts the time between two looks of a watch
 }
 
 // within reports whether all that a selection of an owner, or with "" of anybody, can have is at home at a site.
@@ -89,15 +97,33 @@ func (s *Sites) List(now time.Duration, sel Selection) (worst Reach) {
 	if len(sel.Contains) > maxContainsBytes {
 		sel.Contains = ""
 	}
-	var w wire.Writer
-	sel.write(&w)
-	about := subject{item.KeyOf("", string(w)), &sel} // no owner has an empty name
+	about, fits := sel.subject()
 	for _, f := range s.feeds {
 		if !within(sel.Owner, f.site) {
-			worst = max(worst, s.reach(now, f, about, len(w) <= maxSelectionBytes))
+			worst = max(worst, s.reach(now, f, about, fits))
 		}
 	}
 	return worst
+}
+
+// MayLack reports whether the catalog may lack other sites' items of a selection, since neither that nor everything has lately been listed.
+// It asks nothing, so that a look at the catalog does not bring the whole incident's names to the site.
+func (s *Sites) MayLack(now time.Duration, sel Selection) bool {
+	if len(s.feeds) == 0 {
+		return s.Unasked(now, sel.Owner) != Whole
+	}
+	for _, f := range s.feeds {
+		if !within(sel.Owner, f.site) && !f.hasListed(now, &sel) && !f.hasListed(now, &Selection{}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *feed) hasListed(now time.Duration, sel *Selection) bool {
+	about, _ := sel.subject()
+	l := f.listings[about.key]
+	return l != nil && now < l.wholeAt+wholeFor
 }
 
 func (s *Sites) reach(now time.Duration, f *feed, about subject, fits bool) Reach {
@@ -105,9 +131,9 @@ func (s *Sites) reach(now time.Duration, f *feed, about subject, fits bool) Reac
 	if !fits || !known && len(f.listings) >= maxUnlisted {
 		return Unreached
 	} else if !known {
-		l = &listing{subject: about, firstAt: now, wholeAt: longAgo}
+		l = &listing{subject: about, firstAt: now, wholeAt: longAgo, cutUntil: longAgo}
 		f.listings[about.key] = l
-	} else if l.lastAt < l.wholeAt+wholeFor {
+	} else if l.lastAt < max(l.wholeAt+wholeFor, l.cutUntil) {
 		l.firstAt = now
 	}
 	a, answered := f.answers[about.key]
@@ -120,7 +146,7 @@ func (s *Sites) reach(now time.Duration, f *feed, about subject, fits bool) Reac
 	switch l.lastAt = now; {
 	case now < l.wholeAt+wholeFor:
 		return Whole
-	case answered && a.version == tooMany:
+	case now < l.cutUntil:
 		return TooMany
 	case now < l.firstAt+asksFor && !f.silent(now):
 		return Asking
@@ -131,6 +157,9 @@ func (s *Sites) reach(now time.Duration, f *feed, about subject, fits bool) Reac
 // match holds a recent answer against the catalog. That is done when it comes and at each tick, since the next edit may soon follow its notices.
 func (s *Sites) match(now time.Duration, f *feed, l *listing) {
 	a := f.answers[l.key]
+	if l.cutUntil = longAgo; a.version == tooMany {
+		l.cutUntil = a.at + keptFor
+	}
 	if a.at > l.wholeAt && now < a.at+wholeFor/2 && a.version >= leastSum && a.version == s.sum(f.site, l.subject, func(store.Index) {}) {
 		l.wholeAt = a.at
 	}
@@ -156,10 +185,11 @@ func (s *Sites) sum(site string, about subject, each func(store.Index)) item.Ver
 }
 
 // list answers a van that has some sum of a listing. Each of the site's vans gets the notices, so none is sent a second time.
-func (s *Sites) list(b *book, about subject, theirs item.Version) item.Version {
+func (s *Sites) list(now time.Duration, b *book, about subject, theirs item.Version) item.Version {
 	var all []store.Index
 	sum := s.sum(b.site, about, func(i store.Index) { all = append(all, i) })
 	if sum == tooMany {
+		s.sendInstalment(now, b, about)
 		return sum
 	}
 	sent := 0

@@ -154,7 +154,7 @@ func (s *Sites) Hear(now time.Duration, from Peer, r *wire.Reader) {
 			s.hearAnswer(now, f, about.key, version)
 		case form < itemForm || to != s.self:
 		case b != nil && b.id == id && about.selection != nil:
-			s.reply(from, owed{id, about.key, s.list(b, about, version)})
+			s.reply(from, owed{id, about.key, s.list(now, b, about, version)})
 		case b != nil && b.id == id:
 			s.Wanted(from, about.key, version)
 		case f != nil:

@@ -22,6 +22,8 @@ type Host interface {
 	Reaches(item.DeviceID) bool
 	// Owe has each van of a site told of an item's version, with its name if that may be new there.
 	Owe(site string, i store.Index, named bool)
+	// Lags reports whether news has lately had to wait on a working link to a site.
+	Lags(site string) bool
 	// FeedsChanged says that any item may now need an answer, or need one no longer.
 	FeedsChanged()
 	// Answered says that an answer about an item has come.

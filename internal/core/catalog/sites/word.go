@@ -194,6 +194,9 @@ func (s *Sites) Tick(now time.Duration) {
 	}
 	s.lapsed = slices.DeleteFunc(s.lapsed, func(f *feed) bool { return now > f.roseAt+lapsedFor })
 	maps.DeleteFunc(s.distances, func(_ item.DeviceID, d distance) bool { return now > d.at+distanceLasts })
+	for _, b := range s.books {
+		b.forgetInstalments(now)
+	}
 	for peer := range s.replies {
 		if peer.isFar() && !s.Host.Reaches(peer.ID) {
 			delete(s.replies, peer)

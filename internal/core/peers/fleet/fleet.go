@@ -11,11 +11,14 @@ import (
 	"example.com/cairn/internal/model/item"
 )
 
+// noList is the one risk of a view that is no fault, since only the command post's devices are given the list.
+const noList = `This device has no list of the enrolled devices, so those that it has never heard of are missing here. "cairn fleet --incident DIR" gives it one.`
+
 // Device is what is known of one device.
 type Device struct {
 	Name                    string
-	Self, Enrolled, Revoked bool // Revoked is false once a replacement has been heard of
-	StoodDown               bool
+	Self, Enrolled, Revoked bool   // Revoked is false once a replacement has been heard of
+	StoodDownBy             uint32 // the number of the last order that has said that its crew has gone home, or 0
 
 	Heard, EverHeard bool // of, since this device started; at all
 	Ago              time.Duration
@@ -49,6 +52,7 @@ type Fleet struct {
 	Alone   bool          // it has no neighbour, and no link is up
 
 	Risks []string // Judge's doubts of the view itself
+	Usual []string // those of them that a sound handheld has too
 }
 
 // Judge gives each device its risks, and sorts the worst first.
@@ -75,7 +79,9 @@ func (f *Fleet) Judge() {
 	slices.SortFunc(f.Devices, func(a, b Device) int {
 		return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(b.atStake(), a.atStake()), cmp.Compare(a.Name, b.Name))
 	})
-	f.Risks = f.risksOfView(enrolled)
+	if f.Risks = f.risksOfView(enrolled); enrolled == 0 {
+		f.Usual = []string{noList}
+	}
 }
 
 // atStake counts the writes and versions that may be on a device alone.
@@ -90,7 +96,7 @@ func (f *Fleet) risksOfView(enrolled int) (risks []string) {
 	}
 	switch {
 	case enrolled == 0:
-		risks = append(risks, `This device has no list of the enrolled devices, so those that it has never heard of are missing here. "cairn fleet --incident DIR" gives it one.`)
+		risks = append(risks, noList)
 	case enrolled < len(f.Devices):
 		risks = append(risks, fmt.Sprintf(`The list of enrolled devices is out of date, and lacks at least %d. "cairn fleet --incident DIR" renews it.`, len(f.Devices)-enrolled))
 	}

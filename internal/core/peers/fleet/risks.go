@@ -49,9 +49,17 @@ func (d *Device) tellsItsState() bool {
 	return d.Vitals.Known() && d.VitalsAgo <= d.Ago+vitalsLag && !(d.Heard && d.VitalsNoted)
 }
 
-// hasGoneHome says whether standing down explains a device's silence. It may be back at work, so it never explains a sudden one.
+// mayBeBack reports whether the last word of a device that is stood down may be later than that order. Its crew may then be at work.
+// Old word is repeated without vitals, so those from before a restart count if they are of its time.
+func (d *Device) mayBeBack() bool {
+	known := d.tellsItsState() || d.Vitals.Known() && (d.VitalsAgo-d.Ago).Abs() <= vitalsLag
+	return d.StoodDownBy != 0 && d.EverHeard && (!known || d.Vitals.Dismissed >= d.StoodDownBy)
+}
+
+// hasGoneHome says whether standing down explains a device's silence. It never explains a sudden one.
 func (d *Device) hasGoneHome() bool {
-	return d.StoodDown && !d.Self && (d.Vitals.Signs&presence.Stopping != 0 || d.Silence != presence.Missed && (!d.Heard || d.Silence != 0))
+	return d.StoodDownBy != 0 && !d.Self && !d.mayBeBack() &&
+		(d.Vitals.Signs&presence.Stopping != 0 || d.Silence != presence.Missed && (!d.Heard || d.Silence != 0))
 }
 
 // risksOfWord judges whether a device is still heard of.
@@ -74,7 +82,7 @@ func (d *Device) risksOfWord() []risk {
 	case d.Silence == presence.BeyondLink:
 		return []risk{{Unheard, "Word of it came over a link, and no longer gets through."}}
 	case !d.tellsItsState():
-		return []risk{{Unknown, "Its present state is unknown. It is barely in range, or it or the devices between run an earlier release."}}
+		return []risk{{Unknown, "Its present state is unknown, as is usual for a minute after a start. If that lasts, it is barely in range, or it or the devices between run an earlier release."}}
 	}
 	return nil
 }
@@ -98,6 +106,7 @@ func (d *Device) risksOfState(latest int) (risks []risk) {
 	add(has(presence.BadDisk), Disk, "Its disk is full, failing or only memory, so it keeps nothing for others.")
 	add(v.Queued > 0, Waiting, "Writes in its outbox, which may be on it alone: %d.", v.Queued)
 	add(v.OnlyHere > 0, Exposed, "Saved versions that no other device is known to keep: %d.", v.OnlyHere)
+	add(d.mayBeBack() && (!d.Heard || d.Silence == presence.Quiet), Watch, "It may have been at work since the office stood it down. If it has gone home, stand it down again.")
 	add(d.LostDisk && !has(presence.Twinned), Watch, "It has lately come back with an empty or an old disk.")
 	add(v.Known() && v.RoomBytes() == 0, Watch, "It has next to no room for more backups.")
 	add(d.Release != 0 && d.Release < latest, Watch, "It runs release %d, and others run %d.", d.Release, latest)

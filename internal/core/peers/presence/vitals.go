@@ -37,9 +37,11 @@ type Vitals struct {
 	At       time.Duration
 	Queued   uint32 // writes in its outbox
 	OnlyHere uint32 // saved versions that no other device is known to keep
-	room     uint32
-	Release  uint16 // 0 if there are no vitals
-	Signs    Signs
+	// Dismissed is the number of an order that has stood it down, though it goes on running. Word from before it had that has 0.
+	Dismissed uint32
+	room      uint32
+	Release   uint16 // 0 if there are no vitals
+	Signs     Signs
 }
 
 // Known reports whether there are any.
@@ -54,7 +56,7 @@ func (v Vitals) RoomBytes() int64 { return int64(v.room) * roomUnit }
 // SetRoom notes that room.
 func (v *Vitals) SetRoom(bytes int64) { v.room = uint32(min(max(bytes/roomUnit, 0), math.MaxUint32)) }
 
-// Field returns them as part of a word of that time. A sound device leaves out the last three numbers, which are 0.
+// Field returns them as part of a word of that time. A sound device leaves out the last four numbers, which are 0.
 func (v Vitals) Field(heardAt time.Duration) field.List {
 	if !v.Known() {
 		return ""
@@ -63,10 +65,13 @@ func (v Vitals) Field(heardAt time.Duration) field.List {
 	w.Uint(uint64(v.Release))
 	w.Age(heardAt-v.At+wordUnit/2-1, wordUnit) // rounded up, as the word's own age is
 	w.Uint(uint64(v.room))
-	if v.Signs != 0 || v.Queued != 0 || v.OnlyHere != 0 {
+	if v.Signs != 0 || v.Queued != 0 || v.OnlyHere != 0 || v.Dismissed != 0 {
 		w.Uint(uint64(v.Signs))
 		w.Uint(uint64(v.Queued))
 		w.Uint(uint64(v.OnlyHere))
+	}
+	if v.Dismissed != 0 {
+		w.Uint(uint64(v.Dismissed))
 	}
 	return field.List("").With(tagVitals, string(w))
 }
@@ -80,6 +85,9 @@ func ReadVitals(fields field.List, heardAt time.Duration) Vitals {
 	}
 	if r.More() {
 		v.Signs, v.Queued, v.OnlyHere = Signs(r.Uint(math.MaxUint64)), uint32(r.Uint(math.MaxUint32)), uint32(r.Uint(math.MaxUint32))
+	}
+	if r.More() {
+		v.Dismissed = uint32(r.Uint(math.MaxUint32))
 	}
 	if !r.OK() || !v.Known() {
 		return Vitals{}

@@ -13,7 +13,7 @@ func TestVitalsCrossAsTheyAreAndNeverGrowYounger(t *testing.T) {
 	some := func() uint32 { return random.Uint32() >> random.IntN(64) }
 	for range 10_000 {
 		sent := Vitals{
-			At: time.Duration(random.Int64N(int64(time.Hour))), Queued: some(), OnlyHere: some(), room: some(),
+			At: time.Duration(random.Int64N(int64(time.Hour))), Queued: some(), OnlyHere: some(), Dismissed: some(), room: some(),
 			Release: max(uint16(some()), 1), Signs: Signs(some()),
 		}
 		heardAt := sent.At + time.Duration(some())

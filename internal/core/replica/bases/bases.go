@@ -6,7 +6,6 @@
 package bases
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"example.com/cairn/internal/core/catalog/retire"
@@ -19,8 +18,8 @@ import (
 
 // Host is what this package needs of the rest of a device.
 type Host interface {
-	// Mate returns the name of a base that a working link leads to, and the number of its run.
-	Mate() (name string, session uint32)
+	// Mates yields the name of each base that a working link leads to, and the number of its run. The first confirms, and all are repaired.
+	Mates(yield func(name string, session uint32) bool)
 	// TellRetired and WantRetired bring a mate the name and the body of a version that is no news.
 	TellRetired(to item.DeviceID, i store.Index)
 	WantRetired(i store.Index, from item.DeviceID)
@@ -29,8 +28,8 @@ type Host interface {
 	// Forgot follows the dropping of a name, and Answered a base's word on a read.
 	Forgot(i store.Index)
 	Answered(key item.Key)
-	// BecameWhole says that this base may now serve what is retired.
-	BecameWhole()
+	// WholeChanged says that this base may now serve what is retired, or no longer.
+	WholeChanged()
 	// Durable reports whether a pinned body would outlast a power cut, with all its chunks.
 	Durable(b store.Body) bool
 	// Behind reports whether news is known to be lacking.
@@ -48,26 +47,25 @@ type Config struct {
 	Holder   *holding.Holder
 	Book     *retire.Book
 	Host     Host
-	Rand     *rand.Rand
 	Count    func(name string, n int)
 }
 
 // Bases is one device's part, as a base or as any other. It sends nothing until there is an order, or two bases are linked.
 type Bases struct {
 	Config
-	isBase bool
-	now    time.Duration
-	way    way
-	asking asking
-	reads  reads
-	calls  map[uint64]call // that the mate has yet to answer
-	mirror mirror
-	plan   *planning
+	isBase  bool
+	now     time.Duration
+	way     way
+	asking  asking
+	reads   reads
+	calls   map[uint64]call // that the mate has yet to answer
+	mirrors map[item.DeviceID]*mirror
+	plan    *planning
 }
 
 // New takes the Holder's messages of this package.
 func New(c Config, now time.Duration) *Bases {
-	b := &Bases{Config: c, isBase: item.IsBase(c.Identity.Device), now: now, calls: map[uint64]call{}}
+	b := &Bases{Config: c, isBase: item.IsBase(c.Identity.Device), now: now, calls: map[uint64]call{}, mirrors: map[item.DeviceID]*mirror{}}
 	b.way.saidAt, b.reads.sought, b.reads.sendAt = wire.LongAgo, map[item.Key]*sought{}, wire.Never
 	c.Holder.OnBases = b.hear
 	return b
@@ -110,7 +108,9 @@ func (b *Bases) hear(m *holding.Heard, direct bool, reply func([]byte)) {
 func (b *Bases) Step(now time.Duration) time.Duration {
 	if b.now = now; b.isBase {
 		b.forgetOldCalls()
-		b.stepMirror()
+		for mate, session := range b.Host.Mates {
+			b.stepMirror(mate, session)
+		}
 		b.stepPlan()
 		return wire.Never
 	}

@@ -8,7 +8,6 @@ import (
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/retirement"
 	"example.com/cairn/internal/model/wire"
-	"example.com/cairn/internal/storage/store"
 )
 
 // maxCalls bounds the questions that a base has under way. Those beyond are asked again.
@@ -21,16 +20,24 @@ type call struct {
 	answered func(*wire.Reader)
 }
 
+// firstMate returns "" if there is none.
+func (b *Bases) firstMate() (name string, session uint32) {
+	for name, session = range b.Host.Mates {
+		break
+	}
+	return name, session
+}
+
 func (b *Bases) mate() item.DeviceID {
-	if name, _ := b.Host.Mate(); name != "" {
+	if name, _ := b.firstMate(); name != "" {
 		return item.IDOf(name)
 	}
 	return 0
 }
 
 // callMate reports whether there is one. The answer may never come.
-func (b *Bases) callMate(op byte, write func(*wire.Writer), answered func(*wire.Reader)) bool {
-	mate, token := b.mate(), b.Holder.NewToken()
+func (b *Bases) callMate(mate item.DeviceID, op byte, write func(*wire.Writer), answered func(*wire.Reader)) bool {
+	token := b.Holder.NewToken()
 	if mate == 0 || len(b.calls) >= maxCalls {
 		return false
 	}
@@ -55,7 +62,7 @@ func (b *Bases) hearMate(op byte, m *holding.Heard, reply func([]byte)) {
 		}
 	case opConfirm:
 		if q := readQuestion(&m.Reader); m.OK() {
-			b.judge(q, func(verdicts []verdict) {
+			b.judge(q, m.From, func(verdicts []verdict) {
 				writeVerdicts(&w, verdicts)
 				reply(w)
 			})
@@ -74,7 +81,7 @@ func (b *Bases) hearMate(op byte, m *holding.Heard, reply func([]byte)) {
 		order, session := retirement.ReadID(&m.Reader), uint32(m.Fixed(4))
 		if m.OK() && order == b.Book.Order().ID && session == b.Holder.Incarnation().Session {
 			b.Book.NoteWhole()
-			b.Host.BecameWhole()
+			b.Host.WholeChanged()
 			b.Store.Flush()
 		}
 	}
@@ -95,21 +102,21 @@ func (b *Bases) hearSettle(m *holding.Heard, reply func([]byte)) {
 
 // confirm has both bases judge a question, and gives the verdicts that hold for the two together.
 func (b *Bases) confirm(q question, then func([]verdict)) {
-	b.judge(q, func(own []verdict) {
+	b.judge(q, b.mate(), func(own []verdict) {
 		finish := func(theirs []verdict) {
 			for at, c := range q.claims {
 				own[at] = b.combine(c, own[at], theirs[at])
 			}
 			then(own)
 		}
-		if !b.askMate(q, finish) {
+		if !b.askMate(b.mate(), q, finish) {
 			finish(make([]verdict, len(own)))
 		}
 	})
 }
 
-func (b *Bases) askMate(q question, then func([]verdict)) bool {
-	return b.callMate(opConfirm, q.write, func(r *wire.Reader) {
+func (b *Bases) askMate(mate item.DeviceID, q question, then func([]verdict)) bool {
+	return b.callMate(mate, opConfirm, q.write, func(r *wire.Reader) {
 		if verdicts := readVerdicts(r, len(q.claims)); r.OK() {
 			then(verdicts)
 		}
@@ -131,10 +138,10 @@ func (b *Bases) combine(c claim, own, theirs verdict) verdict {
 }
 
 // judge pins what a question asks about, and gives this base's verdicts once that is durable.
-func (b *Bases) judge(q question, then func([]verdict)) {
+func (b *Bases) judge(q question, mate item.DeviceID, then func([]verdict)) {
 	verdicts, pinned := make([]verdict, len(q.claims)), make([]item.Version, len(q.claims))
 	for at, c := range q.claims {
-		verdicts[at] = b.judgeClaim(c, q.order)
+		verdicts[at] = b.judgeClaim(c, q.order, mate)
 		pinned[at] = b.Holder.Highest(c.key)
 	}
 	b.Holder.AfterFlush(func(err error) {
@@ -149,7 +156,7 @@ func (b *Bases) judge(q question, then func([]verdict)) {
 	})
 }
 
-func (b *Bases) judgeClaim(c claim, order retirement.ID) verdict {
+func (b *Bases) judgeClaim(c claim, order retirement.ID, mate item.DeviceID) verdict {
 	i, _ := b.Store.Find(c.key)
 	highest, isWhole := b.Holder.Highest(c.key), b.Book.IsWhole()
 	switch {
@@ -166,7 +173,9 @@ func (b *Bases) judgeClaim(c claim, order retirement.ID) verdict {
 	head := b.Holder.Rest(i)
 	switch {
 	case head == nil && b.Holder.LacksHighest(c.key):
-		b.want(i)
+		if mate != 0 && (c.stake == aName || b.Store.IsRetired(i)) { // no handheld may have it. Any other is on its way already
+			b.Host.WantRetired(i, mate)
+		}
 		return lacking
 	case head == nil:
 	case c.stake == aName, highest == c.version && head.Line == c.line, highest > c.version && b.Holder.Replaces(head, c.version, c.line):
@@ -182,11 +191,4 @@ func keptOrSpent(c claim, highest item.Version) verdict {
 		return spent
 	}
 	return kept
-}
-
-// want has a retired body fetched from the mate, which alone can have it. Any other is on its way already.
-func (b *Bases) want(i store.Index) {
-	if mate := b.mate(); mate != 0 && b.Store.IsRetired(i) {
-		b.Host.WantRetired(i, mate)
-	}
 }

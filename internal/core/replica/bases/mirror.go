@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/retirement"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
 
-// A base that has restarted may have an old or empty disk, or be another computer. So its mate goes through all that the two have
-// taken over, until it has pinned every one. Once it lists all that may be retired, it is told that it is whole.
+// A base that has restarted may have an old or empty disk, or be another computer. So each that is linked to it goes through all that
+// it has taken over, until it has pinned every one. Once it lists all that may be retired, it is told that it is whole.
 
 // Each round that leaves as many as the one before is followed by twice the pause.
 const shortestRest, longestRest = 2 * time.Second, time.Minute
@@ -29,19 +30,27 @@ type mirror struct {
 	rest, nextAt time.Duration
 }
 
-func (b *Bases) stepMirror() {
-	m := &b.mirror
-	mate, session := b.Host.Mate()
-	if mate == "" {
-		return
+func (b *Bases) mirrorOf(mate item.DeviceID) *mirror {
+	if b.mirrors[mate] == nil {
+		b.mirrors[mate] = new(mirror)
 	}
+	return b.mirrors[mate]
+}
+
+func (b *Bases) stepMirror(mate string, session uint32) {
+	to := item.IDOf(mate)
+	m := b.mirrorOf(to)
 	outdated := m.order != b.Book.Order().ID || !m.wasWhole
 	if mate != m.mate || session != m.session || outdated && !m.mateIsWhole && b.Book.IsWhole() && b.Book.Order().Serial > 0 {
 		*m = mirror{mate: mate, session: session, order: b.Book.Order().ID, wasWhole: b.Book.IsWhole(), again: b.shared()}
-		b.tellAges(m.again)
+		b.tellAges(to, m.again)
 	}
 	if m.round == nil && b.now >= m.nextAt && (len(m.again) > 0 || !m.mateIsWhole && m.wasWhole && m.order.Serial > 0) {
-		m.round = &round{left: m.again, claim: b.mirrorClaim, take: b.takeMirrored, ask: func(q question, then func([]verdict)) { b.askMate(q, then) }}
+		m.round = &round{
+			left: m.again, claim: b.mirrorClaim,
+			ask:  func(q question, then func([]verdict)) { b.askMate(to, q, then) },
+			take: func(i store.Index, _ claim, v verdict) { b.takeMirrored(to, i, v) },
+		}
 		m.again, m.unlisted = nil, 0
 	}
 	if m.round == nil || !b.advance(m.round) {
@@ -52,7 +61,7 @@ func (b *Bases) stepMirror() {
 	}
 	m.round, m.lacked, m.nextAt = nil, len(m.again), b.now+m.rest
 	if m.unlisted == 0 && m.wasWhole && !m.mateIsWhole {
-		b.callMate(opWhole, func(w *wire.Writer) {
+		b.callMate(to, opWhole, func(w *wire.Writer) {
 			m.order.Write(w)
 			w.Fixed(uint64(m.session), 4)
 		}, func(*wire.Reader) {})
@@ -71,11 +80,11 @@ func (b *Bases) shared() (items []store.Index) {
 }
 
 // tellAges shows the mate the ages of a few retired versions. By one it corrects all that have come through the same starts.
-func (b *Bases) tellAges(shared []store.Index) {
+func (b *Bases) tellAges(mate item.DeviceID, shared []store.Index) {
 	const samples = 32
 	for at := 0; at < len(shared); at += 1 + len(shared)/samples {
 		if b.Store.IsRetired(shared[at]) {
-			b.Host.TellRetired(b.mate(), shared[at])
+			b.Host.TellRetired(mate, shared[at])
 		}
 	}
 }
@@ -89,8 +98,8 @@ func (b *Bases) mirrorClaim(i store.Index) (claim, bool) {
 	return c, true
 }
 
-func (b *Bases) takeMirrored(i store.Index, _ claim, v verdict) {
-	m := &b.mirror
+func (b *Bases) takeMirrored(mate item.DeviceID, i store.Index, v verdict) {
+	m := b.mirrorOf(mate)
 	if v == kept || v == spent {
 		return
 	}
@@ -98,7 +107,7 @@ func (b *Bases) takeMirrored(i store.Index, _ claim, v verdict) {
 		m.unlisted++
 	}
 	if v >= unlisted && b.Store.IsRetired(i) {
-		b.Host.TellRetired(b.mate(), i)
+		b.Host.TellRetired(mate, i)
 	}
 }
 
@@ -116,11 +125,14 @@ func (b *Bases) Risks() (risks []string) {
 			atRest++
 		}
 	}
-	if m := &b.mirror; atRest > 0 && b.mate() == 0 {
+	if atRest > 0 && b.mate() == 0 {
 		risks = append(risks, fmt.Sprintf("Versions that handhelds have left to the bases, while no second base is linked: %d. "+
 			"If the other is lost, start a new one and link it to this.", atRest))
-	} else if unsure := m.unsure(); unsure > 0 {
-		risks = append(risks, fmt.Sprintf("Versions that %s has yet to show that it keeps: %d.", m.mate, unsure))
+	}
+	for mate := range b.Host.Mates {
+		if unsure := b.mirrorOf(item.IDOf(mate)).unsure(); unsure > 0 {
+			risks = append(risks, fmt.Sprintf("Versions that %s has yet to show that it keeps: %d.", mate, unsure))
+		}
 	}
 	return risks
 }

@@ -36,7 +36,7 @@ type Selection struct {
 	Prefix    string
 	OlderThan time.Duration
 	StandDown bool // the owners' crews have gone home
-	// AtWork are the devices that are heard of now. That ends an earlier order's standing down.
+	// AtWork are the devices that are heard of now, or have been since they were stood down. That ends an earlier order's standing down.
 	AtWork []item.DeviceID
 	// Final says that the draft is to be signed. The bases note its plan, by which they will know the order.
 	Final bool
@@ -59,10 +59,9 @@ type Draft struct {
 
 // Planning is a draft that is under way.
 type Planning struct {
-	Checked, Selected int
-	Done              bool
-	Draft             Draft
-	Err               error
+	Done  bool
+	Draft Draft
+	Err   error
 }
 
 type planning struct {
@@ -80,13 +79,13 @@ type planning struct {
 
 // Plan begins a draft in place of any other. The steps that follow bring it to its end.
 func (b *Bases) Plan(now time.Duration, wall time.Time, s Selection) (*Planning, error) {
-	mate, session := b.Host.Mate()
+	mate, session := b.firstMate()
 	switch b.now = now; {
 	case !b.isBase:
 		return nil, ErrNoBase
 	case mate == "":
 		return nil, ErrNoMate
-	case !b.Book.IsWhole() || !b.mirror.mateIsWhole || b.Host.Behind():
+	case !b.Book.IsWhole() || !b.mirrorOf(item.IDOf(mate)).mateIsWhole || b.Host.Behind():
 		return nil, ErrNotReady
 	}
 	b.endPlan(ErrChanged)
@@ -107,7 +106,7 @@ func (b *Bases) Plan(now time.Duration, wall time.Time, s Selection) (*Planning,
 			p.again = append(p.again, i)
 		}
 	}
-	b.plan, p.Selected = p, len(p.again)
+	b.plan = p
 	return p.Planning, nil
 }
 
@@ -127,7 +126,7 @@ func (b *Bases) stepPlan() {
 	if p == nil {
 		return
 	}
-	switch mate, session := b.Host.Mate(); {
+	switch mate, session := b.firstMate(); {
 	case mate == "":
 		b.endPlan(ErrNoMate)
 	case mate != p.Draft.Mate || session != p.session || b.Book.Order().ID != p.after, p.drafted && b.now > p.nextAt:
@@ -157,13 +156,11 @@ func (p *planning) take(i store.Index, c claim, v verdict) {
 	} else {
 		p.again = append(p.again, i)
 	}
-	p.Checked = len(p.confirmed)
 }
 
 // draft sets each owner's limit at the highest version that is confirmed, and spares all below that which are not.
 func (b *Bases) draft(p *planning) {
-	d, last := &p.Draft, b.Book.Order()
-	next := last.Next(b.Holder.NewToken())
+	d, next := &p.Draft, b.Book.Order().Next(b.Holder.NewToken())
 	goes := func(i store.Index) bool {
 		e := b.Store.Entry(i)
 		return p.confirmed[i] == e.Version && b.Holder.Displaced(e.Key) == 0
@@ -184,7 +181,9 @@ func (b *Bases) draft(p *planning) {
 		}
 	}
 	next.Totals = retire.Totals(next, b.Store)
-	next.StoodDown = slices.DeleteFunc(next.StoodDown, func(id item.DeviceID) bool { return slices.Contains(p.AtWork, id) })
+	for _, id := range p.AtWork {
+		delete(next.StoodDown, id)
+	}
 	for _, owner := range p.Owners {
 		if p.StandDown {
 			next.StandDown(item.IDOf(owner))
@@ -192,7 +191,7 @@ func (b *Bases) draft(p *planning) {
 	}
 	d.Serial, d.Owners, d.Unconfirmed = next.Serial, len(next.Sums), d.Unconfirmed+len(p.again)
 	text, err := next.Encode()
-	if err != nil || !p.Final || d.Versions == 0 && (!p.StandDown || slices.Equal(next.StoodDown, last.StoodDown)) {
+	if err != nil || !p.Final || d.Versions == 0 && !p.StandDown {
 		b.endPlan(err)
 		return
 	}
@@ -208,7 +207,7 @@ func (b *Bases) draft(p *planning) {
 }
 
 func (b *Bases) sharePlan(p *planning, plan uint64, text []byte) {
-	b.callMate(opPlan, func(w *wire.Writer) {
+	b.callMate(b.mate(), opPlan, func(w *wire.Writer) {
 		p.after.Write(w)
 		w.Fixed(plan, 8)
 	}, func(r *wire.Reader) {

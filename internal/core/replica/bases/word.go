@@ -66,8 +66,8 @@ func (b *Bases) HearWord(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	switch was := b.way; {
 	case !r.OK() || theirVia == b.Identity.DeviceID || now >= told.saidAt+wordLasts:
 	case b.isBase:
-		if base == from && from == b.mate() {
-			b.mirror.mateIsWhole = told.flags&whole != 0
+		if m := b.mirrors[from]; base == from && m != nil {
+			m.mateIsWhole = told.flags&whole != 0
 		}
 	case from == was.via, !b.inReach(), now > was.toldAt+tellerLasts, told.saidAt > was.saidAt+tellerLasts,
 		told.saidAt > was.saidAt-tellerLasts && (told.flags > was.flags || told.flags == was.flags && told.hops < was.hops):

@@ -15,7 +15,7 @@ const (
 	handoverLapse = 10 * time.Second
 	// GroupsFormIn is how long after a start a member may still pass for an outsider.
 	GroupsFormIn = 45 * time.Second
-	// A member that has been away for less than matesFor may only be on a break.
+	// A member that has been away for less than MatesFor may only be on a break.
 	MatesFor, noteMatesEvery = 30 * time.Minute, 5 * time.Second
 	// mateNoteLasts spares the disk a note at each look.
 	mateNoteLasts = time.Minute

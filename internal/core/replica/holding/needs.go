@@ -9,7 +9,7 @@ import (
 	"example.com/cairn/internal/model/wire"
 )
 
-// Undoing a repeat takes two steps in its minute, a parcel and a write, and each gets writeWithin.
+// Undoing a repeat takes two steps in its minute, a parcel and a write, and each gets WriteWithin.
 const WriteWithin = RepairWithin / 3
 
 // fairReads is what a step at that pace is worth. It must not follow the price of the air, which a backlog would drive up without end.

@@ -35,7 +35,7 @@ const (
 	callOutAfter = 2
 )
 
-// Motive says why a version is to be taken.
+// motive says why a version is to be taken.
 type motive byte
 
 const (

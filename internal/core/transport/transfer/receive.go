@@ -75,10 +75,11 @@ func (t *Transfers) complete(now time.Duration, whole *partial, data []byte) {
 			packed = t.Store.Entry(i).PackedFile()
 		}
 		if c := parseChain(whole.Ref, data, packed); c != nil {
+			came := *c // keeping it joins it to the steps before, but may also drop its own first ones
 			if t.deltas.add(whole.Key, c); t.deltas.find(whole.Ref) == nil {
 				t.giveUpDeltas(whole.Ref) // they are too large to be kept for passing on
 			}
-			t.applyDeltas(now, whole.Ref, c)
+			t.applyDeltas(now, whole.Ref, c, &came)
 			t.Host.DeltaArrived(now, whole.Ref)
 		}
 		return
@@ -96,21 +97,22 @@ func (t *Transfers) repack(s *item.Sealed) *item.Sealed {
 	return s.Repacked()
 }
 
-// applyDeltas brings this device's older body up to date, if the chain starts at or before it.
-func (t *Transfers) applyDeltas(now time.Duration, ref Ref, c *chain) {
+// applyDeltas brings this device's older body up to date, by the first of the chains that starts at or before it.
+func (t *Transfers) applyDeltas(now time.Duration, ref Ref, chains ...*chain) {
 	i, version := t.known(ref.Key)
 	if version == 0 {
 		return
 	}
 	held, ok := t.Store.Held(i)
-	if !ok || c.from(BaseOf(held.Version)) == nil {
+	at := slices.IndexFunc(chains, func(c *chain) bool { return c.from(BaseOf(held.Version)) != nil })
+	if !ok || at < 0 {
 		return
 	}
 	old, err := t.Store.Get(i, held.Version)
 	if err != nil {
 		return
 	}
-	if s := c.apply(old); t.verify(ref, s) {
+	if s := chains[at].apply(old); t.verify(ref, s) {
 		t.deliver(now, s)
 	} else {
 		t.deltas.drop(ref.Key)

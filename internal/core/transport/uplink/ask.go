@@ -10,6 +10,7 @@ import (
 	"example.com/cairn/internal/core/transport/exchange"
 	"example.com/cairn/internal/core/transport/transfer"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -119,6 +120,7 @@ type asking struct {
 	wants    []weighed
 	queued   []Want          // of the last look at all, those that had no place, in order
 	via      []item.DeviceID // by item: the far end that brought the news of its version as that spread, or 0
+	atMate   sparse.Set      // the items whose via is a base that has taken them over
 	base     base
 }
 
@@ -130,6 +132,7 @@ type weighed struct {
 func (a *asking) learned(i store.Index) {
 	if int(i) < len(a.via) {
 		a.via[i] = 0
+		a.atMate.Put(int(i), false)
 	}
 }
 
@@ -260,7 +263,7 @@ func (u *Uplinks) place(w Want) (placed bool) {
 	if placed = true; len(likely) == 0 {
 		likely = u.open
 	}
-	for _, l := range likely {
+	for _, l := range u.withMate(w.Index, likely) {
 		// A far end that wants it as much is seeking it already, and this may be only the echo of its want.
 		theirs := u.requestOf(l.id, c.Key)
 		if l.works() && (theirs == nil || !theirs.covers(u.now, &c) || theirs.reads < w.Reads) {

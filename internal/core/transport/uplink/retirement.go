@@ -40,21 +40,22 @@ func (u *Uplinks) hearRetirement(l *link, k kind, r *wire.Reader) {
 }
 
 // Retract takes versions that an order has retired out of what is owed. A comparison would list them all, so its link begins anew.
-func (u *Uplinks) Retract(retired []store.Index) {
-	if len(retired) == 0 {
+// So do all after an order that may be a rival of the last, since a link tells nothing twice.
+func (u *Uplinks) Retract(retired []store.Index, includesLast bool) {
+	if len(retired) == 0 && includesLast {
 		return
 	}
 	for _, l := range u.open {
-		if l.backlog != nil && l.backlog.compare.rows != nil {
+		if l.backlog != nil && (l.backlog.compare.rows != nil || !includesLast) {
 			l.backlog = nil
-			u.end(l, End{Reason: "an order of the office has come while the catalogs were compared"})
+			u.end(l, End{Reason: "an order of the office has come, and the catalogs must be compared anew"})
 		} else if l.backlog != nil {
 			l.backlog.drop(retired)
 		}
 	}
 	u.resting = slices.DeleteFunc(u.resting, func(b *backlog) bool {
 		b.drop(retired)
-		return !b.compared
+		return !b.compared || !includesLast
 	})
 }
 
@@ -75,6 +76,14 @@ func (u *Uplinks) Post(to item.DeviceID, k wire.Kind, message []byte) {
 	}
 }
 
+// TellVitalsNow has the next packet of each link take this device's vitals.
+func (u *Uplinks) TellVitalsNow() {
+	for l := range u.working {
+		l.wordsAt = wire.LongAgo
+		delete(l.told, u.Identity.DeviceID)
+	}
+}
+
 // TellRetired has a base tell another of a retired version. That outdates no copy, and so has no deadline.
 func (u *Uplinks) TellRetired(to item.DeviceID, i store.Index) {
 	if l := u.to(to); l != nil {
@@ -82,21 +91,37 @@ func (u *Uplinks) TellRetired(to item.DeviceID, i store.Index) {
 	}
 }
 
-// WantRetired has a base fetch such a version.
+// WantRetired has a base fetch a version that may be on no device but another base.
 func (u *Uplinks) WantRetired(i store.Index, from item.DeviceID) {
 	u.asking.cameBy(i, from)
+	u.asking.atMate.Put(int(i), true)
+	if l := u.to(from); l != nil {
+		if a := l.asks.of[u.Store.Entry(i).Key]; a != nil && a.until == wire.LongAgo { // it has come, and was not stored
+			a.restUntil = u.now
+		}
+	}
 	if b := &u.asking.base; len(b.lacking) < maxLacking { // whatever its policy would fetch unasked
 		b.lacking = append(b.lacking, i)
 	}
 	u.Stir()
 }
 
-// Mate returns the name of a base that a working link leads to, and the number of its run. It is the same one for as long as that works.
-func (u *Uplinks) Mate() (name string, session uint32) {
+// withMate adds that base to the links on which a version is asked for. It may have withheld it at first, and no other may have it.
+func (u *Uplinks) withMate(i store.Index, likely []*link) []*link {
+	if !u.asking.atMate.Has(int(i)) {
+		return likely
+	} else if l := u.to(u.asking.via[i]); l != nil && !slices.Contains(likely, l) {
+		return append(slices.Clip(likely), l)
+	}
+	return likely
+}
+
+// Mates yields the name of each base that a working link leads to, and the number of its run. The first is the same for as long as that works.
+func (u *Uplinks) Mates(yield func(name string, session uint32) bool) {
 	for l := range u.working {
-		if item.IsBase(l.Peer.Device) && l.id != u.Identity.DeviceID {
-			return l.Peer.Device, u.to(l.id).greeting.session
+		if item.IsBase(l.Peer.Device) && l.id != u.Identity.DeviceID && l == first(u.byFarEnd[l.id], (*link).works) &&
+			!yield(l.Peer.Device, u.to(l.id).greeting.session) {
+			return
 		}
 	}
-	return "", 0
 }

@@ -1,6 +1,8 @@
 package uplink
 
 import (
+	"time"
+
 	"example.com/cairn/internal/core/catalog/sites"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
@@ -25,6 +27,16 @@ func (u *Uplinks) Owe(site string, i store.Index, named bool) {
 	for _, b := range u.resting {
 		owe(b)
 	}
+}
+
+// Lags reports whether news has lately had to wait on a working link to one of a site's vans.
+func (u *Uplinks) Lags(now time.Duration, site string) bool {
+	for l := range u.working {
+		if item.HomeOf(l.Peer.Device) == site && now < l.standing.lagsTo {
+			return true
+		}
+	}
+	return false
 }
 
 // tellFeeds goes ahead of each standing, so that no far end gets level without it.

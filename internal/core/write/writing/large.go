@@ -108,7 +108,6 @@ func (wr *Writer) placingLarge() (count int) {
 
 // Upload is a large write that is on its way to a second device.
 type Upload struct {
-	Name  string
 	Key   item.Key
 	Bytes int
 }
@@ -117,7 +116,7 @@ type Upload struct {
 func (wr *Writer) Uploads() (uploads []Upload) {
 	for _, w := range wr.writes {
 		if w.LargeBytes > 0 && w.placement != nil {
-			uploads = append(uploads, Upload{w.Name, w.key, w.LargeBytes})
+			uploads = append(uploads, Upload{w.key, w.LargeBytes})
 		}
 	}
 	return uploads

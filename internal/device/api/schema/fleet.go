@@ -5,8 +5,9 @@ const FleetWell, FleetRevoked = "well", "revoked"
 
 // Fleet is one device's view of all the incident's devices.
 type Fleet struct {
-	Devices []FleetDevice `json:"devices"` // the worst first
-	Risks   []string      `json:"risks"`   // why this view may mislead
+	Devices []FleetDevice `json:"devices"`         // the worst first
+	Risks   []string      `json:"risks"`           // why this view may mislead
+	Usual   []string      `json:"usual,omitempty"` // those of the risks that a sound handheld has too
 }
 
 // FleetDevice is what is known of one device. What is unknown is nil.

@@ -82,6 +82,7 @@ func (o *Overlay) hearReport(m *message) {
 		o.remember(m.from)
 		o.noteIslander(m.from)
 		answer, all := f.seating, o.choosing.seated
+		answer.islanders = len(o.choosing.followers)
 		for range min(maxOthers, len(all)) {
 			answer.others, f.told = append(answer.others, all[f.told%len(all)]), f.told+1
 		}
@@ -94,7 +95,7 @@ func (o *Overlay) choose() {
 	c := &o.choosing
 	o.enter(o.self, uint64(o.now), o.card())
 	for id, f := range c.followers {
-		if o.now > f.heardAt+goneAfter {
+		if o.now > f.heardAt+goneAfter+o.patience() {
 			delete(c.followers, id)
 			o.chooseSoon()
 		}

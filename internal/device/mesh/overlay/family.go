@@ -34,19 +34,20 @@ func (o *Overlay) toward(to discovery.Address, ipv6 bool) netip.Addr {
 	return o.self.Toward(to)
 }
 
-// ask sends a message that calls for an answer, on both families once the last is overdue.
-func (o *Overlay) ask(lane Lane, to discovery.Address, m message) {
-	w, known := o.ways[to]
-	o.send(lane, o.toward(to, w.ipv6), m)
-	if other := o.toward(to, !w.ipv6); w.overdue(o.now) && other != o.toward(to, w.ipv6) {
-		o.send(lane, other, m)
+// ask sends a message that calls for an answer, on both families once the last is overdue. A new address may have to wait for its turn.
+func (o *Overlay) ask(lane Lane, to discovery.Address, m message) (sent bool) {
+	open := o.reach(to, m.kind)
+	for _, ip := range open {
+		o.send(lane, ip, m)
 	}
-	if !w.waiting {
+	w, known := o.ways[to]
+	if len(open) > 0 && !w.waiting {
 		w.waiting, w.askedAt = true, o.now
 	}
 	if w.usedAt = o.now; known || len(o.ways) < maxWays {
 		o.ways[to] = w
 	}
+	return len(open) > 0
 }
 
 // reply goes back on the family on which its question came.
@@ -66,12 +67,15 @@ func (o *Overlay) noteWay(m *message) {
 func (o *Overlay) sendFrame(n *neighbour, frame []byte) {
 	w := o.ways[n.Address]
 	to, other := o.toward(n.Address, w.ipv6), o.toward(n.Address, !w.ipv6)
-	if !to.IsValid() || !o.pace.Admit(n.path, len(frame)) {
+	usual, both := o.isOpen(to), !w.answered && w.overdue(o.now) && other != to && o.isOpen(other)
+	if !usual && !both || !o.pace.Admit(n.path, len(frame)) {
 		return
 	}
 	for _, packet := range n.width.packets(o.now, frame) {
-		o.config.Send(Lane(n.id), to, packet)
-		if !w.answered && w.overdue(o.now) && other != to {
+		if usual {
+			o.config.Send(Lane(n.id), to, packet)
+		}
+		if both {
 			o.config.Send(Lane(n.id), other, packet)
 		}
 	}

@@ -33,8 +33,9 @@ func (k kind) isHint() bool { return k == announce || k == knock }
 
 // These are flags in the byte after a message, which is left out if it has none.
 const (
-	sentToIPv6 = 1 << iota
-	countsWide // that count follows
+	sentToIPv6   = 1 << iota
+	countsWide   // that count follows
+	countsIsland // and then this one
 )
 
 const (
@@ -60,8 +61,14 @@ type message struct {
 	joinsHalves bool        // its sender does, and so has that count
 	card        choice.Card // of a report
 	cell        uint32      // of a seating
+	islanders   int         // how many report to the chooser; only in answer to a report
 	mates, ties []contact
 	others      []contact // a few of the island, by turns, so that each device could find the rest without a seed
+}
+
+// isReply reports whether a message was sent the moment that its question came, so that its echo measures a round trip.
+func (m *message) isReply() bool {
+	return m.kind == welcome || m.kind == answer || m.kind == host || m.kind == seating && m.islanders > 0
 }
 
 func (c contact) append(w *wire.Writer) {
@@ -115,10 +122,19 @@ func (m *message) encode() []byte {
 		flags = sentToIPv6
 	}
 	if m.joinsHalves {
-		w.Byte(flags | countsWide)
-		w.Uint(uint64(m.heardWide))
-	} else if flags != 0 {
+		flags |= countsWide
+	}
+	if m.islanders > 0 {
+		flags |= countsIsland
+	}
+	if flags != 0 {
 		w.Byte(flags)
+	}
+	if m.joinsHalves {
+		w.Uint(uint64(m.heardWide))
+	}
+	if m.islanders > 0 {
+		w.Uint(uint64(m.islanders))
 	}
 	return w
 }
@@ -143,6 +159,9 @@ func decode(bytes []byte) (m message, ok bool) {
 		flags := r.Byte()
 		if m.ipv6, m.joinsHalves = flags&sentToIPv6 != 0, flags&countsWide != 0; m.joinsHalves {
 			m.heardWide = uint32(r.Uint(math.MaxUint32))
+		}
+		if flags&countsIsland != 0 {
+			m.islanders = int(r.Uint(MaxDevices))
 		}
 	}
 	return m, r.OK()

@@ -22,6 +22,8 @@ type neighbour struct {
 	guestUntil time.Duration
 	apartSince time.Duration // when it last named this device's chooser, or came
 	answeredAt time.Duration // or when it came
+	reviewedAt time.Duration
+	triedFor   time.Duration // since its last answer, while its address was open
 	silent     bool
 	heard      uint32 // frames
 	width      width
@@ -42,7 +44,7 @@ func (o *Overlay) neighbour(id choice.ID) *neighbour {
 func (o *Overlay) meet(c contact) *neighbour {
 	n := o.neighbour(c.id)
 	if n == nil {
-		n = &neighbour{contact: c, path: o.pace.Add(o.now), answeredAt: o.now, apartSince: o.now}
+		n = &neighbour{contact: c, path: o.pace.Add(o.now), answeredAt: o.now, apartSince: o.now, reviewedAt: o.now}
 		o.neighbours = append(o.neighbours, n)
 	}
 	return n
@@ -92,7 +94,7 @@ func (o *Overlay) reviewNeighbours() {
 			o.pace.Remove(n.path)
 			return true
 		}
-		if n.seated && !n.silent && o.now > n.answeredAt+goneAfter {
+		if n.seated && !n.silent && n.triedFor > goneAfter+o.patience() {
 			o.pace.Remove(n.path) // it must not count among those that set the pace
 			n.path, n.silent = o.pace.Add(o.now), true
 		}
@@ -106,7 +108,11 @@ func (o *Overlay) reviewNeighbours() {
 }
 
 func (o *Overlay) probe(n *neighbour) {
-	if o.pace.Probe(o.now, n.path) {
+	since := n.reviewedAt
+	if n.reviewedAt = o.now; len(o.reach(n.Address, probe)) == 0 {
+		return
+	}
+	if n.triedFor += o.now - since; o.pace.Probe(o.now, n.path) {
 		o.ask(Lane(n.id), n.Address, message{kind: probe})
 	}
 }
@@ -120,7 +126,7 @@ func (o *Overlay) hearProbe(m *message) {
 
 func (o *Overlay) hearAnswer(m *message, sentAt time.Duration) {
 	if n := o.neighbour(m.from.id); n != nil {
-		n.answeredAt, n.silent = o.now, false
+		n.answeredAt, n.silent, n.triedFor = o.now, false, 0
 		o.unreached = slices.DeleteFunc(o.unreached, func(f failure) bool { return f.id == n.id })
 		if m.chooser.id == o.following.chooser.id {
 			n.apartSince = o.now
@@ -156,6 +162,8 @@ type State struct {
 	Neighbours, Silent int
 	HearsPart          bool // the island has devices that are not its neighbours
 	Rival              bool // another chooser, or its follower, stays in reach
+	Jammed             bool // answers are late by over a second
+	Apart              bool // a jam has long kept it from others of its island
 	Full               bool // this chooser has turned a device away
 	Strangers          bool // envelopes have lately been dropped
 }
@@ -164,12 +172,12 @@ type State struct {
 func (o *Overlay) IsNews(s, told State) bool {
 	const sameRate = 1.2 // rates within this factor count as one
 	moved := float64(max(s.Rate, told.Rate)) > sameRate*float64(min(s.Rate, told.Rate))
-	return moved || s.Rate != told.Rate && s.Rate == o.config.Ceiling || s.Cell != told.Cell || s.HearsPart != told.HearsPart
+	return moved || s.Rate != told.Rate && s.Rate == o.config.Ceiling || s.Cell != told.Cell || s.HearsPart != told.HearsPart || s.Apart != told.Apart
 }
 
 // State is to be read after each Step.
 func (o *Overlay) State() State {
-	s := State{Cell: o.seat.Cell, Rate: o.pace.Rate(o.now), HearsPart: o.now < o.partialUntil, Full: o.now < o.choosing.fullUntil, Strangers: o.now < o.droppedAt+freshFor}
+	s := State{Cell: o.seat.Cell, Rate: o.pace.Rate(o.now), HearsPart: o.now < o.partialUntil, Apart: o.apart(), Jammed: o.delays.lateness > overdueAfter, Full: o.now < o.choosing.fullUntil, Strangers: o.now < o.droppedAt+freshFor}
 	for _, n := range o.neighbours {
 		if s.Neighbours++; n.silent {
 			s.Silent++

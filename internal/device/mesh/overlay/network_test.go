@@ -25,6 +25,7 @@ type network struct {
 	noMulticast bool
 	reaches     func(a, b *device) bool
 	answersAt   func(from *device, to netip.Addr) []*device // who gets a packet for an IPv4 address, if not its numbered device
+	bridge      *bridge                                     // if any, it carries all packets
 
 	multicasts int
 	tap        func(from *device, to netip.Addr, packet []byte)
@@ -40,6 +41,11 @@ type device struct {
 
 func addressOf(i int) discovery.Address {
 	return discovery.Address{V4: netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), V6: netip.AddrFrom16([16]byte{0xfe, 0x80, 14: byte(i >> 8), 15: byte(i)})}
+}
+
+func numberOf(address netip.Addr) int {
+	bytes := address.As16()
+	return int(bytes[14])<<8 | int(bytes[15])
 }
 
 func newNetwork(seed uint64, count int) *network {
@@ -74,6 +80,10 @@ func (n *network) carry(from *device, to netip.Addr, packet []byte) {
 	if n.tap != nil {
 		n.tap(from, to, packet)
 	}
+	if n.bridge != nil {
+		n.bridge.send(slices.Index(n.devices, from), to, packet)
+		return
+	}
 	hearers, loss := n.devices, n.loss
 	if to.IsMulticast() {
 		if n.multicasts++; n.noMulticast {
@@ -81,8 +91,8 @@ func (n *network) carry(from *device, to netip.Addr, packet []byte) {
 		}
 	} else if to.Is4() && n.answersAt != nil {
 		hearers, loss = n.answersAt(from, to), loss/5
-	} else if b := to.As16(); int(b[14])<<8|int(b[15]) < len(n.devices) {
-		hearers, loss = n.devices[int(b[14])<<8|int(b[15]):][:1], loss/5
+	} else if numberOf(to) < len(n.devices) {
+		hearers, loss = n.devices[numberOf(to):][:1], loss/5
 	} else {
 		return
 	}
@@ -103,7 +113,9 @@ func (n *network) run(length time.Duration) {
 		for _, arrive := range n.arrivals[n.now] {
 			arrive()
 		}
-		delete(n.arrivals, n.now)
+		if delete(n.arrivals, n.now); n.bridge != nil {
+			n.bridge.step()
+		}
 		for _, d := range n.devices {
 			if d.Overlay != nil && n.now%StepEvery == d.phase {
 				d.Step(n.now, d.Standing)
@@ -114,7 +126,11 @@ func (n *network) run(length time.Duration) {
 
 // linked reports whether frames pass both ways.
 func (n *network) linked(a, b *device) bool {
-	return a.Overlay != nil && b.Overlay != nil && n.reaches(a, b) && a.neighbour(b.self.id) != nil && b.neighbour(a.self.id) != nil
+	return a.Overlay != nil && b.Overlay != nil && n.reaches(a, b) && a.sendsTo(b) && b.sendsTo(a)
+}
+
+func (d *device) sendsTo(other *device) bool {
+	return d.neighbour(other.self.id) != nil && (d.isOpen(other.Address.V4) || d.isOpen(other.Address.V6))
 }
 
 // joined reports whether neighbours join all the running devices of each island.

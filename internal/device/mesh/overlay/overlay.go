@@ -8,6 +8,7 @@
 package overlay
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"net/netip"
@@ -87,11 +88,20 @@ type Overlay struct {
 	unreached  []failure
 	pace       *pace.Controller
 
+	ways   map[discovery.Address]way
+	uses   map[netip.Addr]use
+	turn   turn
+	delays delays
+
 	announceAt    time.Duration
 	announcements int
 	knocked       map[netip.Addr]time.Duration
-	ways          map[discovery.Address]way
+	awaited       awaited
+	yielded       contact // the last lower announcer that was new
+	yieldedAt     time.Duration
+	islanders     int // as the last chooser has counted them
 	rivals        map[choice.ID]rival
+	spell         spell
 	remembered    []memory
 	droppedAt     time.Duration
 	partialUntil  time.Duration // a device of the island has been seen to be no neighbour
@@ -108,7 +118,10 @@ type following struct {
 }
 
 // rival is another chooser that is being heard.
-type rival struct{ since, heardAt time.Duration }
+type rival struct {
+	since, heardAt time.Duration
+	stamp          uint64 // of its last announcement
+}
 
 // New returns a device that is alone.
 func New(c Config, now time.Duration) *Overlay {
@@ -117,6 +130,7 @@ func New(c Config, now time.Duration) *Overlay {
 		self: contact{id: choice.IDOf(c.Device, c.Rand.Uint32()|2)}, standing: Standing{Key: c.FirstKey},
 		first: discovery.NewSeal(c.FirstKey, purpose+" hints"), present: discovery.NewSeal(c.FirstKey, purpose),
 		knocked: map[netip.Addr]time.Duration{}, ways: map[discovery.Address]way{}, rivals: map[choice.ID]rival{},
+		uses: map[netip.Addr]use{},
 	}
 	o.seat.Cell = uint32(c.Device) | 1
 	o.standAlone()
@@ -128,7 +142,7 @@ func (o *Overlay) chooses() bool { return o.following.chooser.id == o.self.id }
 // standAlone waits a while before announcing, so that few of a whole island that has lost its chooser do.
 func (o *Overlay) standAlone() {
 	o.following = following{chooser: o.self}
-	o.announceAt = o.now + time.Duration(o.config.Rand.Int64N(int64(announceEvery)))
+	o.announceAt = o.now + o.rankIn(announceEvery)
 	o.choosing = choosing{followers: map[choice.ID]*follower{}, chooseAt: o.now + gatherFor}
 }
 
@@ -137,17 +151,20 @@ func (o *Overlay) Step(now time.Duration, s Standing) {
 	if o.now = now; s.Key != o.standing.Key {
 		o.present = discovery.NewSeal(s.Key, purpose)
 	}
-	if s.Address != o.standing.Address { // as at the start, when the core listens for only 2 s before it takes itself to be alone
-		o.following.reportAt, o.announceAt = now, now
+	if s.Address != o.standing.Address { // as at the start
+		o.following.reportAt, o.announceAt = now, now+o.rankIn(startWithin)
 	} else if !slices.Equal(s.Crew, o.standing.Crew) {
 		o.following.reportAt = now
 	}
 	o.standing, o.self.Address = s, s.Address
 	o.forget()
+	o.knockAgain()
 	o.reviewNeighbours()
 	f := &o.following
-	if !o.chooses() && now > f.answeredAt+goneAfter {
-		o.standAlone()
+	if !o.chooses() && now > f.answeredAt+goneAfter+o.patience() {
+		if o.standAlone(); now < o.yieldedAt+goneAfter {
+			o.knock(o.yielded) // it has given the last chooser up a moment sooner
+		}
 	}
 	if o.chooses() {
 		f.chooser = o.self
@@ -156,7 +173,9 @@ func (o *Overlay) Step(now time.Duration, s Standing) {
 		f.reportAt = now + repeatEvery
 		o.ask(talk, f.chooser.Address, message{kind: report, echo: f.stamp, card: o.card()})
 	}
-	if now >= o.announceAt {
+	if o.yields() {
+		o.announceAt = max(o.announceAt, now+o.rankIn(announceEvery))
+	} else if now >= o.announceAt {
 		o.announceAt = now + announceEvery*time.Duration(o.roundsApart(len(o.choosing.followers)))
 		o.announce()
 	}
@@ -164,6 +183,8 @@ func (o *Overlay) Step(now time.Duration, s Standing) {
 
 func (o *Overlay) forget() {
 	o.forgetWays()
+	o.delays.lateness -= o.delays.lateness / latenessFades
+	o.forgetAddresses()
 	maps.DeleteFunc(o.knocked, func(_ netip.Addr, at time.Duration) bool { return o.now >= at+knockEvery })
 	maps.DeleteFunc(o.rivals, func(_ choice.ID, r rival) bool { return o.now > r.heardAt+freshFor })
 }
@@ -204,9 +225,12 @@ func (o *Overlay) Hear(now time.Duration, packet []byte) {
 		return
 	}
 	age := time.Duration(uint64(o.now) + o.offset - m.echo)
-	switch {
-	case m.from.id == o.self.id:
+	if m.from.id == o.self.id {
 		return
+	} else if m.kind != announce {
+		o.heardFrom(o.toward(m.from.Address, m.ipv6))
+	}
+	switch {
 	case m.kind.isHint() && m.check != o.present.Check:
 		o.hearOtherKey(&m)
 		return
@@ -218,9 +242,14 @@ func (o *Overlay) Hear(now time.Duration, packet []byte) {
 		o.hearProbe(&m)
 	case age >= 0 && age <= freshFor:
 		o.noteWay(&m)
+		if m.isReply() {
+			o.noteDelay(age)
+		}
 		o.hearFresh(&m, age)
+	case age > freshFor && age < jamCounts && m.isReply():
+		o.noteUnproven(age)
 	}
-	if o.prefers(m.chooser) {
+	if o.prefers(m.chooser) && (m.kind != announce || o.answersFor(m.chooser)) {
 		o.knock(m.chooser)
 	}
 }
@@ -246,6 +275,7 @@ func (o *Overlay) hearFresh(m *message, age time.Duration) {
 		}
 		// The next report is due from the last that the chooser has had, since it also sends seats unasked.
 		*f = following{m.from, m.stamp, o.now, o.now - age + reportEvery, min(f.roundTrip, age)}
+		o.islanders = cmp.Or(m.islanders, o.islanders)
 		for _, other := range m.others {
 			o.remember(other)
 			o.noteIslander(other)

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -17,6 +18,12 @@ const (
 	// Every device repeats a flood, so an island announces itself less often for each crowd in it. A device that starts,
 	// or a crew that arrives, finds it by its own announcements. Only two large islands take longer to meet.
 	crowd, mostCrowds = 16, 3
+	// About so many of an island's followers answer another's announcement.
+	followersAnswering = 2
+	// A device that starts announces itself within startWithin. The core listens for only 2 s before it takes itself to be alone.
+	startWithin = 400 * time.Millisecond
+	// A device keeps quiet for a better chooser until that one's next announcement, or longer if the network shows no sign of being clear.
+	shortestYield, longestYield = announceEvery - 2*promptWithin, 20 * time.Second
 )
 
 // memory is an address at which a device has been.
@@ -50,7 +57,7 @@ func (o *Overlay) roundsApart(devices int) int {
 // does, in case its chooser's multicast does not go as far as its own. With seeds, each device also
 // knocks at those, and where devices have been. A follower tries only a few, for those that its chooser has never met.
 func (o *Overlay) announce() {
-	known := len(o.remembered) + 1
+	known := o.known()
 	if o.announcements++; o.chooses() || o.config.Rand.IntN(followersPart*known*o.roundsApart(known)) == 0 {
 		from := o.self.Address
 		if from.V6.IsValid() && o.announcements%2 == 0 {
@@ -73,12 +80,29 @@ func (o *Overlay) announce() {
 	}
 }
 
-func (o *Overlay) knock(at contact) {
-	to := o.self.Toward(at.Address)
-	if _, lately := o.knocked[to]; !lately && len(o.knocked) < maxKnocks {
-		o.knocked[to] = o.now
-		o.ask(talk, at.Address, message{kind: knock})
-	}
+// rankIn returns a wait of up to a span, which is shorter for a lower ID. Of many that begin to wait together, the lowest
+// is well ahead of the rest, so they hear their chooser before they have flooded anything themselves.
+func (o *Overlay) rankIn(span time.Duration) time.Duration {
+	return time.Duration(float64(span) * max(1+math.Log(float64(o.self.id)/math.MaxUint64)/math.Log(MaxDevices), 0))
+}
+
+// yields reports whether the device keeps quiet, since it has heard a better chooser and has yet to join it. If that takes long on
+// a network that is clear, the chooser is out of reach. On any other the knock is stuck in a queue, which announcements would lengthen.
+func (o *Overlay) yields() bool {
+	ends := o.yieldedAt + shortestYield
+	return o.yielded != (contact{}) && o.prefers(o.yielded) && o.delays.clearAt < ends && o.now < ends+o.rankIn(longestYield)
+}
+
+// invites reports whether the device tells higher choosers of itself.
+func (o *Overlay) invites() bool { return o.chooses() && !o.yields() }
+
+// known is about how many devices there are.
+func (o *Overlay) known() int { return max(len(o.remembered)+1, o.islanders) }
+
+// answersFor reports whether the device is to answer an announcement for its island. All hear that at once, and most
+// would flood a question for its address. The rest get word from those who do.
+func (o *Overlay) answersFor(c contact) bool {
+	return o.chooses() || o.isOpen(o.self.Toward(c.Address)) || o.config.Rand.IntN(o.known()) < followersAnswering
 }
 
 // hearAnnouncer tells a higher chooser of this one. If another chooser stays all the same, the network does not
@@ -86,27 +110,44 @@ func (o *Overlay) knock(at contact) {
 func (o *Overlay) hearAnnouncer(m *message) {
 	if m.chooser.id == o.following.chooser.id {
 		return
-	} else if m.chooser != m.from {
-		o.ask(talk, m.from.Address, message{kind: visit, echo: m.stamp}) // it may be long before it is heard again
-		return
 	}
-	if o.chooses() {
-		o.knock(m.from)
+	o.spell.note(o.now)
+	visits := true // it may be long before a follower is heard again
+	if m.chooser == m.from {
+		if visits = o.now > o.noteRival(m)+rivalAfter+o.patience(); o.invites() {
+			o.knock(m.from)
+		}
 	}
-	r, known := o.rivals[m.from.id]
-	if !known && len(o.rivals) == maxRivals {
-		return
-	} else if !known {
-		r.since = o.now
-	}
-	if o.rivals[m.from.id] = (rival{r.since, o.now}); o.now > r.since+rivalAfter {
+	if visits && o.answersFor(m.from) {
 		o.ask(talk, m.from.Address, message{kind: visit, echo: m.stamp})
 	}
 }
 
+// noteRival returns since when a chooser has been heard.
+func (o *Overlay) noteRival(m *message) (since time.Duration) {
+	r, known := o.rivals[m.from.id]
+	if !known {
+		if r.since = o.now; m.from.id < o.self.id {
+			o.yielded, o.yieldedAt = m.from, o.now
+		}
+	} else if apart := time.Duration(m.stamp - r.stamp); apart > 0 {
+		// All that a device which is alone can see of the network is whether announcements come as far apart as they left.
+		o.noteUnproven((o.now - r.heardAt - apart).Abs())
+	}
+	if known || len(o.rivals) < maxRivals {
+		o.rivals[m.from.id] = rival{r.since, o.now, m.stamp}
+	}
+	return r.since
+}
+
 // hearOtherKey lets frames pass between two devices of which one lacks a revocation, so that their cores can hand it over.
 func (o *Overlay) hearOtherKey(m *message) {
-	if (m.kind == knock || o.chooses() || len(o.standing.Seeds) > 0) && o.entertain(m.from) && m.kind == knock {
+	if m.kind != knock && !o.chooses() && len(o.standing.Seeds) == 0 || !o.entertain(m.from) {
+		return
+	}
+	o.open(m.from.V4, guestFor) // it cannot answer
+	o.open(m.from.V6, guestFor)
+	if m.kind == knock {
 		o.reply(talk, m, message{kind: announce})
 	}
 }

@@ -33,9 +33,9 @@ type observations struct {
 	unresolved map[string]error
 
 	overlay.State
-	refusal                 error
-	refusedAt               time.Duration
-	aloneSince, silentSince time.Duration // or 0
+	refusal                              error
+	refusedAt                            time.Duration
+	aloneSince, silentSince, jammedSince time.Duration // or 0
 }
 
 func (s *observations) note(now time.Duration, state overlay.State) {
@@ -46,6 +46,7 @@ func (s *observations) note(now time.Duration, state overlay.State) {
 		return cmp.Or(began, now)
 	}
 	s.State, s.aloneSince, s.silentSince = state, since(s.aloneSince, state.Neighbours == 0), since(s.silentSince, state.Silent > 0)
+	s.jammedSince = since(s.jammedSince, state.Jammed)
 }
 
 // noteSend passes over what only means that one host has gone.
@@ -78,6 +79,8 @@ func (s *observations) problems(now time.Duration) (problems []string) {
 		say("cannot send, as a firewall refuses its packets. Let UDP port %d out.", discovery.Port)
 	case refused && lasting(s.aloneSince):
 		say("cannot send: %v.", s.refusal)
+	case s.Apart || s.Jammed && (s.Rival || lasting(s.jammedSince) || lasting(s.aloneSince) || lasting(s.silentSince)):
+		say("is on a network that is jammed: its packets wait for seconds, so devices cannot find each other, and reads are refused if that lasts. Switch some devices off, and start them one at a time.")
 	case lasting(s.aloneSince) && s.Strangers && !s.Rival: // the node reports a wrong key
 	case lasting(s.aloneSince) && s.Rival:
 		say("hears another device's announcements, but cannot exchange packets with it. Switch off client isolation on the access point, give both addresses in one network, and let UDP port %d in.", discovery.Port)

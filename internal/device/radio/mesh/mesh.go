@@ -127,7 +127,9 @@ func (r *Radio) run(ctx context.Context) {
 		state := r.step(r.config.Standing())
 		if r.overlay.IsNews(state, told) {
 			told = state
-			r.Update(func(in *radio.Input) { in.Rate, in.Group, in.HearsPart = state.Rate, state.Cell, state.HearsPart })
+			r.Update(func(in *radio.Input) {
+				in.Rate, in.Group, in.HearsPart, in.Apart = state.Rate, state.Cell, state.HearsPart, state.Apart
+			})
 		}
 	}
 	r.mu.Lock()

@@ -1,5 +1,3 @@
-// Package field is how a release adds to what an earlier one reads: with fields that each have a tag and a length.
-// A device skips those that it does not know, and a field that is missing means "unknown".
 package field
 
 import (

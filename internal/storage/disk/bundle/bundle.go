@@ -1,10 +1,3 @@
-// Package bundle lets small files share one, since each would otherwise take a whole block of the disk, and a sync.
-//
-// A file is first written on its own, or "loose", or else waits in memory. Later Tidy moves many into a bundle, unless Create has put them in one at once. Members still read,
-// rename and remove by their own names. A bundle is synced before it takes its name, and its content never changes.
-// Its name says which members are gone, so a removal is one rename, and needs no room.
-//
-// The old place of a file is given up only once the new one is durable. So a crash may leave two, but never none.
 package bundle
 
 import (
