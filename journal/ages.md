@@ -38,8 +38,10 @@ nine years at every other start is believed each time it recovers. So beyond 50 
 - **Guesses that agree are left alone.** Otherwise a district that is switched on together would settle on its lowest guess, and every device rewrite its catalog several times for nothing.
 - **Clocks that stand still.** Many boards resume from the time of their shutdown. After a night off, their guess of a few seconds would have beaten a laptop's true eight hours.
   No exchange of ages can tell that from a laptop whose clock jumped, so a machine without a real-time clock adds five years to its guess.
+- **Small differences.** One guess means one error only if no remainder is left in some ages and not in others. So a lower bound takes any longer age, and a sample that disagrees vouches only for itself ([bug 2401](bugs/2401-sample-passes-on-its-own-error.md)).
 
 ## What is left
 
+Many steps of a clock, each of under a second, can [still add up](bugs/2402-small-clock-steps-set-ages-apart.md).
 If a neighbour has measured only a few ages in the middle of a large guess, the samples find them by chance, about 15 tries a minute.
 Format 1 did not note which ages a wrong clock had bent. Those of over ten years are corrected one by one; smaller errors from before the upgrade can stay.

@@ -49,3 +49,26 @@ Nothing here has run on OpenWrt. `TestOpenWrtsServiceAndFirewallRuleLetADeviceWo
 | `TestLinkMakesNoNeighbourAndNoBackup`, now `...BesideOne` | Demanded that a lone van with a link cannot save, which was bug 1627. It now demands that with the link down, and that a van with neighbours makes no backup over it |
 | `TestABaseShowsItsLinks...` | Its status now has no neighbours, as a real base's has none. It runs for a van too |
 | `timeline.MayBackUp` | Stricter: the checker also expects repairs over a link from a device with no radio within 1.5 times the range |
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Beneath a mesh
+
+An open mesh router runs batman-adv over an 802.11s radio, with a bridge on top. Give `--interface` the radio itself, as `iw dev` names it. The mesh goes on carrying voice beside Cairn, which does its own relaying. Through `bat0` or the bridge, every device would repeat every frame.
+
+| Setting on each router | Why |
+| --- | --- |
+| `mesh_fwding` is 0 | Otherwise 802.11s repeats every frame too |
+| `mesh_max_peer_links` exceeds the routers that gather in one place | A radio hears only its peers |
+| The radio has a link-local address, and UDP port 7440 is let in | It often has no address, and is in no firewall zone |
+| `--bit-rate` is the radio's `mcast_rate` | Cairn sends no faster |
+
+Status names a wrong interface and the first three settings, with the remedy. It cannot see into a mesh radio at the end of a cable. Such a radio repeats every frame, so it needs `--mesh`.
+
+On OpenWrt 22.03 to 24.10, the package adds firewall rules, gives the radio its address and runs the node:
+
+The rules let in frames and, for `--lan`, port 7441 from private addresses on any interface. `/etc/config/cairn` also takes more flags, and the data folder. That is `/srv/cairn`, which a firmware upgrade erases, so hand over first or choose another disk.
+
+**The package has been built, but never installed on OpenWrt.** Its firewall rules and its service's script are tested on Debian, with stand-ins for OpenWrt's own functions. The mesh has run only on Linux's simulated radios, so try voice beside Cairn before you rely on both.

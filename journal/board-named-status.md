@@ -66,3 +66,16 @@ Of the smaller faults, two are left: a list's row still shows a record's path an
 | `board.txtar`, and three tests of the page that count unread or deleted records | They demand "1 or more" and `≥` in place of a bare count |
 | `TestAHazardHasItsBannerWhileItIsOpenAndAnewWhenItIsActiveAgain` | It taps "Hazard gas" in place of the path |
 | `TestALargePhotoShowsItsPreviewUntilItHasCome` | It also demands that an arriving photo is not called unreadable |
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Victims, hazards and worksites
+
+- A status for another device's record that gives no `about=` keeps that of the one which it overwrites, or else gets the version that its device lists. An edit of a status's note replaces no more than that status did, unless it gives another `saw=`. One that was put without `saw=` is said anew by putting it again unchanged. Nobody has seen the new note, so it can dispute a later step.
+- A record with a displaced version may hide another, since a device that has lost its disk uses its IDs again. Until somebody discards that version, the record stays on the board, even if it is deleted, is never closed, and counts as one that could not be read.
+- A `?` on the map or in the counts means that a status is disputed, or may not hold: the record was edited after it was dealt with, perhaps to add people, or there has been no news of its owner for 30 minutes. An urgent record has its banner only while it is open, and again when a follow-up opens it anew.
+- The board, `GET /v1/board`, counts by status and sector, and includes the device's outbox. It takes a selection, `wait` and floors as `/v1/features` does. If you have seen a follow-up with a status that the device lacks, the record is marked as outdated, and is `unknown` in place of any status that leaves nothing to do. That holds for a deleted record too, which a program finds under `ended`. A record that cannot be read is still listed, with no sector. Its follow-ups still give its status, since names reach everyone; without one that is `unknown`. A victim's record that gives no `people` counts as one. So does one that cannot be read or is deleted, but its count is then shown as a lower bound, and has `uncounted`. Two crews' records of one victim count twice, until one is `cancelled`.
+- Floors from release b5f928ba or before hold only hashes of names. While one matches nothing in the device's catalog, no record shows as closed, and each names the file that lists those floors.
+- In the CSV, `doubts` has the disputes, any record or status from a lost device, and what could not be read, and `INCOMPLETE` in every row if the catalog may lack news, or in a row of its own if there is no record. Text that a spreadsheet could take for a formula gets a `'` in front.

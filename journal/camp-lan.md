@@ -59,3 +59,15 @@ The simulator charges nothing for the processor, and its LAN has one queue. With
 - A network that passes no multicast needs `--link`, which is not stocked in this way.
 - A finder who changes the program can announce 64 better bases, and so hide the true one.
 - `lab run` does not play a LAN.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### At camp
+
+With `--lan`, a device finds the base on a cable or an access point, over IPv4 or IPv6. It hands over its work, and is stocked at that network's speed. Its radio fetches only what the base lacks, and what a read waits for.
+
+A device with `--lan` announces itself as a base if it has no radio, or a budget of 1 GB or more. All link to the one with the largest budget, and to the next within 5 s of losing it.
+The network must pass multicast, and UDP and TCP port 7441; with `--link-listen`, a base takes its links at that address. Do not use a metered network, since `--link-rate` does not apply.
+Beside a radio the interface may come and go, and being away from camp is no risk. The `lan` line of `cairn status` names the base, or says why there is none.

@@ -76,3 +76,29 @@ A state could also name the owners of its late news.
 
 A gap over a poor link whose tallies and heads do not cross still casts doubt on all owners, and so does a link that has yet to compare catalogs.
 Among 64 devices in doubt, states were seen to take 90 KB a second, and to halve the backlog's stream.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Doubt
+
+**A device doubts an owner's items once it has evidence that, for 40 s, its island has had news of that owner which it lacks.** It answers `catching-up` for them until it has that news, or the news has left.
+The evidence is a gap, or another device's **claim** about one. The other 20 s of the promised minute are for that word to travel.
+
+| Part | How |
+| --- | --- |
+| Which gaps count | Either end hears the other well, or they stand within three quarters of the radio's range. Without positions, or any good link, a fifth of the frames is enough. A gap is left to neighbours with better links while they get on with it. |
+| The clock | It runs from the first state that differed, or from when either end first heard the other. Once it is 12 s old, it moves up to the last state that the catalog has since come to include. The mass of such a state says among which of the last 4,096 changes to look. A late notice says how long it has been in the island, and beacons name one such version, so the delays of many hops add up. Whoever lacks that one asks for it by name |
+| Which owners | Owners fall into 32 **lots**. After 20 s both ends send a **tally**, with a short check of each lot. For the lots that differ they then trade **heads**, which are a sum for each owner. A lot or an owner that is as it has once been here hides no news |
+| Claims | A gap of 20 s gets a claim for each 8 s: that neighbour, its *subject*, then had news of these owners. One subject stands for all that it hears. Whoever lacks some of it passes it on, with a **quote** of the subject's state. It names up to 48 owners, and else their lots |
+| Answers | A claim only shrinks: to what the subject has beyond this catalog, and to what a teller lacks or has beyond it. So those who have the news stop it. If a teller gets the news and keeps it, the teller stands for the subject, and the same claim runs on |
+| The end | Only a device with a gap to the subject renews a claim. It casts doubt once it is renewed at an age of 40 s, and lapses 24 s after the last renewal. It ends sooner if the subject has left, also if it was never renewed. Silence does not show that: the device **calls** it in each hush, and gives up after 7 unanswered calls, or 21 if it has been drowned, or stood close and was seldom heard. A call counts only while the hushes are kept |
+| A link that works one way | If that neighbour hears nobody, it recites what it holds, and those who hear it doubt its own items. Otherwise it gets claims, which anybody who hears it renews. Every third beacon has a tally unasked, so they are only for some lots, and below its highest version |
+
+A neighbour that is close from the start and yet hardly heard may have been there before its first frame. A device allows 32 s for that, but makes no claim on such a guess. A device that is called, or asked for a tally, also tells its state of 12 s before, so that fresh news is not taken to be so old.
+
+Devices in doubt still serve reads with `older=ok`, versions that running clocks show to be under 55 s old, and what an owner has vouched for within that time. That includes the own items that they vouch for or have saved since their start, unless a write of one has been unconfirmed for longer.
+No owner's word covers a version whose age is only a lower bound. A version in doubt is placed on another device only if it has no second holder. Any other transfer of one ends before its next piece.
+
+An owner **vouches** for the new writes of its present disk; a copy of its folder counts as another disk. Its word is a sum of all its versions, and the number from which on they are such writes. It counts only on a device whose catalog has had that very sum, so it rests on no clock. It gives none while a write has been unconfirmed for over a second. After a start, the word covers only that run's writes until the owner has had the news of all its holders, or for 30 minutes. It covers no more on a device that knows of a disk that the owner has lost, or of a version that it has forgotten. Whoever has one names it in beacons while news is stuck, and a link that is behind sends it first. Nor does it cover more in doubt at a linked site.

@@ -52,3 +52,42 @@ The page shrank photos to 262,144 bytes, which lost the detail that a structures
 In one `lab demo`, saving that photo took 21 s on busy air. The page promised 70, 39 and 54 s more during its slow first 9 s, and from then on 16, 11, 7, 4 and 3 s where 10, 8, 6, 4 and 2 were left.
 
 A draft's file moved to IndexedDB, since `localStorage` has room for one original at most. Pictures have blob URLs, or a data URL of megabytes would be built at each key. A request's time limit now grows with its body.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### The map
+
+The map draws every GeoJSON, KML, KMZ and GPX item in view, and TAK's markers, shapes and routes. A feature has its own colours (`fill`, `stroke`, `marker-color`), or else that of its damage grade. Tap one for its properties, owner and age. The label of several records gives the people who still need help. A status has no marker of its own where the board has no record. "Layers and records" hides notes and files, unless they are urgent. Devices beyond the group, and those that have lost their fix, stand where they were last heard.
+
+| Ground that is | Means |
+| --- | --- |
+| cross-hatched | Its layer is out of reach, still coming, broken, or changed in the outbox. Or the device has yet to tell of that ground. |
+| striped | Its layer is outdated, in conflict or from a lost device, or there has been no news of its owner for 30 minutes. |
+
+The map fetches the 200 nearest layers by itself, each of up to 2 MB. Open or `keep` a larger one.
+
+**A basemap** is a PMTiles item of version 3, compressed with gzip or zstd. Its tiles are pictures, or vectors whose layers are named as by Protomaps, OpenMapTiles or Shortbread. Only Protomaps' vectors have been tried with a real file. `pmtiles extract --bbox` cuts one to size.
+
+**USNG**, which is MGRS, is shown for the cross, for items and for the device. The page, `--place`, `--near` and the API take it wherever they take degrees, with its zone and square: `32U NE 6494 3279`. It stands for the middle of that square. The polar regions have none.
+
+### One layer for GIS
+
+`GET /v1/features` gives a selection as one GeoJSON layer. It is tested with GDAL, through which QGIS opens the URL as a vector layer.
+
+It has the features of each GeoJSON, KML, KMZ, GPX or Cursor on Target item, and a point for any other item with a place. A note's text is its `description`. A follow-up whose record has moved or left the board is left out. So is what waits in the outbox, and what it will change has `cairn_waiting`.
+
+| Property | Holds |
+| --- | --- |
+| `cairn_item`, `cairn_version`, `cairn_age_ms`, `cairn_checked_ms` | the item, as in a read |
+| `cairn_problem` | why the item could not be read, or `broken`. A layer that is out of reach is a point with this and `cairn_extent` |
+| `cairn_grade` | `destroyed`, `major`, `moderate`, `minor`, `possible` or `none`, from the words in `damage_gra`, `grading`, `damage`, `damage_level` or `grade` |
+| `cairn_kind`, `cairn_status`, `cairn_before_edit`, `cairn_outdated`, `cairn_disputed` | a record's state; the last also marks TAK events that disagree |
+| `stroke`, `stroke-width`, `fill`, `fill-opacity`, `marker-color` | the styles of KML, GPX and Cursor on Target. An event also has `name`, `description` and `cot_type` |
+
+The collection ends with what it lacks: `cairn_missing` counts the items that are not held, `cairn_broken` the layers that cannot be drawn whole and the broken records, and `cairn_unplaced` the items with no place. `cairn_problems` names the first 100 with their reasons.
+
+Layers that are not on the device are fetched for up to `wait`, 5 s in all by default. `older=ok` works as in a read. Floors are `min=VERSION,OWNER/NAME`, once for each item. A device that has started alone needs at least `min=0`.
+
+A layer may have 250,000 positions and 100,000 features, in WGS 84. Its text is in UTF-8, in UTF-16 with a byte order mark, or in the encoding that its XML declares. UTF-8 that declares another counts as broken. KML's network links and the pictures of its overlays are not read, so a layer with an overlay, or with nothing but links, counts as broken. So does a file that is named as a layer and is none.

@@ -52,3 +52,18 @@ An absent member's portion gets only the room that the others have left. Dealing
 ## Selections that match nothing
 
 Refusing them all would end "keep this prefix, now and later", which outside programs rely on. So the API still takes a keep of a bare prefix, and answers `ready: false`. Any other empty plan needs `empty=ok`. The command exits 3 for the bare prefix too, except on a device that knows no item at all, where loading starts with just that.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Before a crew leaves
+
+Tell any one of the devices that go, here or on the page's Ready tab.
+
+- **The crew** lasts across restarts. Without one, only this device counts, and plans stay on it.
+- **Changes.** Name the crew again: those named leave their former crews, and the rest stay together. Plans go with a crew that grows, shrinks or splits, but not with one who joins a larger crew.
+- **Plans.** Any member can `--stop` one, for this crew only. `next` holds what the crew has room for, and goes ahead of other copies while somebody waits or asks `ready`. `keep` is refused if the items cannot fit on this device. Kept items give way to backups and to a lowered budget, and `cairn status` then says so.
+- **`ready`** counts a member's copies only if it has answered, directly, in the last 3 s. `--near` leaves out items that have no place, and says how many.
+- **The whole incident.** `ready` also says how much of everything those members have between them. That goes by their beacons, so it can lag by a minute. To be sure, give `ready` no selection.
+- **Nothing matches** is exit code 3. `--empty-ok` is for items still to come.

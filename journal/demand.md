@@ -78,3 +78,16 @@ better in each of three pairs of `jumps` (by 0.15, 1.4 and 2.4, which is noisy).
 With enough air the blend is 2 points from an ideal cache on harbor, and 1 on flat. Going from 25 to 80 KB/s is worth 5 or more.
 What limits the product is the bytes that reach a device.
 Handing every device its true rates, in a throwaway build, gave 16.0 and 17.6 on `harbor` with 15 crews, against 15.9 and 17.6 without.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Demand
+
+A node sees its own reads and, through beacons, its neighbours'. It blends several predictors, each weighed by how well it has foretold its own reads:
+an item's recent reads, and its share of those of its folder or its 64 m patch of ground. So **give related items a common folder or a place**.
+
+A steady course and `cairn next` add the places ahead. A device that reads far more than its neighbours counts for at most four usual readers.
+
+    go test ./internal/core/cache/demand -run '^$' -bench Miss -benchtime 1x       # each estimate's miss

@@ -2,7 +2,7 @@
 
 This was docs/figures.md at 5e93438e, before [one command](one-command-for-figures.md) measured that page on one commit. It mixes builds, and has cases that the command does not play.
 
-Shares are in percent; [reports](../docs/reports.md#the-figures) defines them. The machines were AMD EPYC virtual machines. Nothing here was measured on a real radio.
+Shares are in percent; [reports](../docs/lab.md#reports) defines them. The machines were AMD EPYC virtual machines. Nothing here was measured on a real radio.
 Seeds 101 to 103 were not used to choose settings. Two runs of nearly the same code differ by about 0.3.
 
 Seeds differ by up to 2. The row of seed 8201 is of 5ba9fbe7, and those of seed 8101 are of 84b4d78b or shortly after. Figures marked ‡ are from shortly before e7c6241, and so predate the latest fixes. The others predate the air's present scheduler: they are of ad729c4, and those marked † of 97343e5.

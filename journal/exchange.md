@@ -111,3 +111,44 @@ At a rally a quarter of the pieces that are gathered never become an item, and f
 - That wants alone would do, since a holder knows what it holds. Most wants name items that are nowhere near, and without inventories they crowd out the rest.
 - That halving the worth at each hop, as in the model, would do. It suits crews, for whom little comes from afar, and starves a lone walker.
 - That stale wants could be withdrawn in time. Most transfers are over before an objection gets the air.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### The exchange
+
+The policy ranks each item by the reads that it should save per byte. Each item has a *steward* in the group, who ranks it higher. If each steward's share fits in half a budget, the group keeps a *library*: one copy of everything but large bodies, fetched even into full caches. A further copy of a small item then counts for little, since a member can answer its reads cheaply.
+An item that nobody reads ranks just above nothing, higher if it is new or near, so idle air fills free room.
+
+1. **Inventories.** Beacons carry what their sender holds, in under a byte an item, and changes ride in the next frame. A member that holds much the same as the others names what is rare among them, so any such member's pages stand for the whole group. A device that holds everything says so in three bytes.
+2. **Wants.** A device lists what it lacks, with the worth to each member, to the group and to a waiting read, and leaves out what a member has told within reach of a holder. A want with no known holder is passed on, and each hop earns a part of its worth. Wants lapse after 20 s. On busy air a list waits up to 4.5 s for a frame that leaves anyway. An outdated copy counts for one read beyond those expected, and for eight from its 10th second. Beside a holder, each further minute adds eight. A kept or outdated item that outbids the price is asked for again after 3 s. A kept one that nobody has is asked for about every minute, by radio and link.
+   On idle air a version of the last 10 s is asked for with its notice. Once an item has been missed beside a holder for a minute, and once for every 2 KB, its reader **starves**, and its sender states a need. While backups take the air, an item of up to about 20 KB starves as soon as it is read again after a refusal, within a 32nd of the channel.
+3. **Sending.** A holder sums the wants of all who would hear it, and picks the number of pieces that gains most per byte. A version goes packed or as deltas, in coded pieces of which nearly any full set will do, so several senders add up. Holders of the version before are taken to want an edit, so it follows its notice unasked.
+4. **Riders.** The sender XORs up to two other items into each piece. A listener that holds all but one gets that one for no air.
+5. **Pooling.** Listeners keep unfinished items, within a twentieth of the budget. The member that lacks least asks the others for the pieces that they heard.
+
+Writes and backups are pulled from one device by name, and travel alone. A write of up to four pieces leaves with its offer. In a burst of one-frame writes, the owner begins several at once and their backup stores several at once, so they share frames and syncs.
+
+**Routes.** A far read's want floods, and its item comes back along the way that takes least air. Only the addressed neighbour relays, and it passes each piece on as it comes.
+Its **receipts** have lost pieces sent again, and end its sender's run. The first hop keeps to a third of the air. Others who have overheard the item help only those on the route, until eight times its airtime has passed. On busy air only a read that waits over 6 s gets a route.
+
+**Guided reads.** With home sites, beacons say how far each device is from a link. A read of another site's item names its next hop on that way, if its worth shared among the hops beats the price. Beyond the link it goes towards the owner's last place. Each hop hands a short item on out of turn, with the base's answer.
+
+**Crowds.** Among over 72 neighbours, a read of a note on a device that seldom misses is a **plea**, and goes before other copies. Sixteen pleas in 2 s begin a **rush**, which lasts 12 s.
+Pleas then do not flood. The neighbour with the shortest way to a holder fetches the note and hands it on, and others help only while none is heard to. Fetching ahead and keeps pause while a helper has found a holder, in the first 25 s of each minute of a rush.
+
+**An early no.** A read that waits 5 s or less is refused at once if nobody in reach has the item, or if its worth is under the **price**: the grade of what is waiting for the air. For an item that a member holds, half of the price will do.
+Otherwise it is refused after 0.9 s unless a holder has turned up. Longer waits, and reads on a device that seldom misses, look further. So does a read on spare air beside a neighbour whose inventory has not come. The item stays wanted.
+On busy air a read's want is told once, unless its device seldom misses and has allowance to spare. On spare air each answered read earns the next three tries beyond the allowance, 0.25 s apart.
+
+**Duties** (`core/duty.go`) are reasons to hold what is not read. Each kind can keep a tenth of the budget from eviction.
+
+| Duty | What happens |
+| --- | --- |
+| urgent | sent before all other copies, and not evicted for ten minutes |
+| gone owner | up to three members keep a version whose owner has been revoked, has been unheard for 30 minutes of running, or was a member and dropped out |
+| overheard repair | about five neighbours keep it for 15 s or more, so it is not sent again if its taker fails |
+| small body | a new version that fits one piece is asked for with its notice. At over 8 writes a second, only if its owner has been heard of by radio |
+
+**Crews** are named by people, and are not the radio's groups. Members hold what a forecast covers in portions. Readiness rests on a roll call, in which each says which of the selected versions it holds.

@@ -149,3 +149,28 @@ The aim of 50 s is beyond the air in such plans: 50 s carry 10.2 MB, and on seed
 - Only the owner places abroad, though another member may stand nearer to the strangers. No link over IP carries a third.
 - A transfer abroad travels alone. With riders, or to a crew that would read it, it would cost less.
 - Handover's stocktake is still apart from the loop.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Batteries
+
+A device hands over by itself for its last 15 minutes, or from 10% if no time is known. It then counts as no holder, so every version that it keeps is brought to two devices in reach that have charge, a displaced one too, and gets the room of a repair there. A third holder counts once it has read its bytes and confirmed its pin. The low device takes a new backup only if no other will.
+The node reads Linux's power supply class. A battery that runs down on a weak charger counts as low too, and one that cannot be read is a risk in `cairn status`. Where that class has no battery, another program can tell it. A node that is stopped does the same for up to 5 s, or `--leave-within`.
+
+Devices that were switched on together run down together. So once two have gone missing, all that have run about as long count as low, provided that a third of the devices at hand were switched on at least five minutes later. That begins late and saves only part, the smallest items first. Reads miss more meanwhile.
+
+`cairn status` shows the battery, and under `only here` the most that would be lost with the device, counting no holder that it has not heard of since its start, and under `only in group` with its whole group, which need not be the crew that you named. This covers neither copies nor the outbox, and nothing confirms it, so a crew that goes off shift should still run `handover`.
+
+### Going off shift
+
+With another crew in reach, run `cairn handover` on each device. It exits 0 when that is safe to switch off. Unless `cairn status` shows exactly the crew as the group, name the devices that stay with `--to`.
+
+- It covers the device's items, backups, copies and displaced versions, but no copy of an edit that an owner who stays has saved in its last seconds. The outbox must be empty, of refused writes too.
+- It counts a device that has just shown that it keeps the bytes. One that is low or handing over does not count, nor for 30 minutes after it was called safe, unless it restarts. Without `--to`, neither does one that was of the group or the crew in the last 30 minutes.
+- In those 30 minutes it takes a repair only if no other device will, and no holder is released for its sake.
+- A body that the disk fails to read holds it up until another holder has supplied it. So does a copy that may be outdated, until the news has come. It says how many there are.
+- Only a new backup evicts a copy that is still to go, and the handover then fails and names it.
+- Copies are pinned there, with no second holder, up to half of that device's copy budget. If the rest finds no room, it exits 3 and names some: carry those by `export`.
+- For a day, a device keeps what was handed over to it, unless its owner edits or deletes it.

@@ -54,3 +54,21 @@ The keep gets 100 of 100 among 140,000 notes. No device lists a displaced versio
 
 **At eda84e39,** after the last fix, 182 of the 186 hold. The three above end as they did; their copies and the three ports were not played again.
 `ready_without_the_map` failed, and its output was not kept. It then failed in 1 of 90 further runs, since its set-up's layer was [refused](bugs/1507-no-room-beside-a-device-with-room.md), so that there was none for `ready` to count.
+
+## All 193 at 68afbae6
+
+These are all sets but Networks, after news, sites and holders were redesigned. Each was played once, six at a time on six shared cores, and those of Cost alone on eight quiet ones. None shows a loss or a wrong answer.
+182 exit 0, among them all seven of First. Four of those prove nothing as they stand, and two others still fail.
+
+| Script | As it stands | Changed in the copy | Seen |
+| --- | --- | --- | --- |
+| `repeat_at_start_skips_list` | **Fails**, on quiet cores too | It also reads on for a minute | The resent write is on top for up to 5 s, flagged, and then the edit is again: [bug 2320](bugs/2320-resent-try-on-top-for-seconds.md) |
+| `many_notes_stall_the_node` | **Fails**: 26% of a core, where it allows 5% | no copy | [Bug 1620](bugs/1620-many-notes-stall-the-node.md). Reads take 2 ms at the median, and 89 ms for 99 in 100 |
+| `second_queued_repeat_on_top`, `pause_misdates_repeat`, `clock_at_start_unguards_repeat`, `repeated_deletion_drops_queued_write`, `repeat_undoes_queued_deletion` | Stop at the 428 for a key with no base | They look up the tip before a key's first try, and send it with every try | All hold |
+| `reboot_calls_last_write_superseded`, `long_deltas_jam_write` | Exit 1, since they take that 428 for their bug | The same. The first looks before its pause | Both hold |
+| `abandoned_write_lands_on_top`, `repeat_two_hops`, `half_close_never_saves` | Exit 0, but every keyed write gets 428 | Their keyed writes have a base, and say that they are first tries | All hold, with writes that are saved |
+| `no_room_blames_neighbours` | The same | Its writes have no key | All 80 are saved |
+| `full_list_stalls_writes` | Stops on shared cores, with 56,290 of its 65,600 writes made in time | no copy | It holds on quiet cores |
+| `watch_silent_behind_proxy` | Stops: nginx is not installed | no copy | It holds with Debian's nginx |
+
+The four scripts that are in no set were not played.

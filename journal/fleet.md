@@ -46,7 +46,7 @@ A list in the identity file would have been out of date at the next enrolment.
 | `cairn fleet` with 5,000 devices, whose word came as made-up frames | 173 to 200 ms. The API's answer takes 70 to 78 ms, and has 92 KB packed |
 | The screen with those, in Chromium, from a reload | 325 to 356 ms. It draws 50 rows at a time |
 
-The simulated figures are from before `away` got its limit of 5 minutes, which changes nothing on the air.
+[A later check](two-weeks-checked.md) has `harbor`. The simulated figures are from before `away` got its limit of 5 minutes, which changes nothing on the air.
 
 ## Among real processes
 
@@ -61,3 +61,23 @@ The simulated figures are from before `away` got its limit of 5 minutes, which c
 
 None of that crew was called dead. But five of it were still `well` at 300 s, since their word had always come slowly. Word that a crew has left, from those who saw it go, would be quicker, and is not built.
 With every second of 32 devices on the build before this one, those 16 were `unknown`.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### The whole fleet
+
+- Word of a well device can take several minutes to cross a large island or a link. The first four states, and a write that has waited for 10 s, go ahead of it.
+
+### The tables
+
+Up to three tables follow the lines.
+
+| Table | Lists |
+| --- | --- |
+| `LINK TO` | its own links over IP |
+| `NEIGHBOUR` | the devices that it hears. `QUALITY` is the chance that a frame gets across, `UP` the share of time that they were in contact, and `LASTS 5 MIN` the chance that they stay so. `LAST PLACE` outlasts a lost fix |
+| `OTHER DEVICE` | when and where the rest were last heard of. Devices at another site are heard of only at the ends of links |
+
+A device whose name has not arrived, as one that has written nothing, is shown by its ID: `#766ae678`.

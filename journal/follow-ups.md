@@ -47,3 +47,21 @@ An item saved without a type is read as `application/octet-stream`, so the page'
 
 A test of follow-ups by age failed once, and the new order of requests was suspected. In eight tries the two writes were mostly under 35 ms apart, and on at least one of three
 devices their ages were reversed in six: ages travel in steps of 50 ms. A tolerance would let a deletion and a new record slip inside it, so there is none, and such tests keep their writes 1 s apart.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Follow-ups
+
+To say something about another's `OWNER/NAME`, save `NAME/@OWNER/LABEL`. Put the news in the label: names reach everyone, even where bodies do not.
+
+The page, `get`, `ls` and the API give an item's follow-ups with it. An area that has the item, as for `--near`, has them too.
+
+| Its writer saw | The follow-up |
+| --- | --- |
+| the present version | heads the item |
+| one that the owner has edited since | heads it, marked "before the last edit" |
+| one from before a deletion, a displaced one, or one that has not arrived | is listed apart |
+
+`; about=VERSION` in its content type says which it saw, or else the ages do. The page and `put` name the version that you last read or wrote, but a change of urgency alone keeps the follow-up's own. A version that is restored, signed again or only changed in urgency keeps its follow-ups: its `same_as` names the first, which is the one to put in `about`. A photo's caption is `; caption="..."` in its type.

@@ -119,3 +119,48 @@ All ran under the rule of three holders, or of no new pin in a split.
 | Both stories of `moves_test.go` | A low battery starts the moves, as a lost disk nearby no longer does |
 | `TestALargeReadThatLacksRoomIsToldSo`, `TestARangeOfALargeBodyFetchesOnlyItsChunks`, `TestAKeeperSyncsTheChunksThatItHadAsCopiesBeforeTheWriteIsSaved`, `TestADeviceThatNoNewsReachesWithholdsItsCopies`, `largeBeyondLink`, `TestALargeReadBesideALinkEndsOnceNothingCanCome`, `bringNewsAlone`, `TestNoCopyGivesWayToAReadThatCannotFit`, the riders' `apart` | Each needs a device that lacks a version. Their set-up keeps it from becoming a third, and their checks are as they were |
 | `TestSeedsOfOpenBugs` | Seed 74200841 has gone with its half of bug 1506 |
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Survives
+
+- A copy that a neighbour already has becomes the backup without a transfer.
+- **Most versions have four holders**, so that even several lost disks start no race. That is not promised. Two more members, the *thirds*, pin a write from its own broadcast within seconds. Any holder tops up a version that has fewer: at once where a member has a copy, and otherwise at the pace of copies.
+- A new version is also pinned in the next other crew that its owner meets, so that it outlasts its own. That holds across restarts, and another holder does it for an owner that has dropped out or been unheard for two minutes. That crew keeps the pin until an edit has taken its place, room permitting, or until its holder is asked for a part of a large edit that it does not yet have whole. `cairn status` counts under `only in group` those of its group that are not.
+- A device takes thirds while they and its backups fill under half of its budget, and a version's fourth pin only under a quarter. It gives them up unasked when a write, a repair or a keep needs the room, but only if the version's two partners have both told it in this run that they stay, one of them in the last 10 s, or 2 minutes for a repair. Until then they count as backups. A device does not stay if it is low, hands over, or has its data in memory.
+- Every holder knows the others, and has a third confirm its pin before it counts on it. One that sees any of them lost repairs the version, unless it hears of its partner within 8 s.
+
+### Holders
+
+A version is saved on two devices, its **partners**, and should be on four. The other two are **thirds**. With four, even several lost disks seldom leave one holder, and only such a version races for the air.
+
+**One broadcast makes all four.** The offer of a write, repair or top-up names as many more members as the version lacks. They reserve room and keep what they hear, a large body's chunks too. Once the sender has the version pinned, it offers it to them, and they ask for any pieces that they missed. An edit names the holders of the version before, and then the members that have a copy of it. "Saved" waits for none of this.
+
+One loop looks at every pinned version each second. Among over 2,000, it looks at the safe ones only when word of a holder changes, and at least once a minute. The pure package `holding/aim` says what it needs, given who has it.
+
+| It has | Step | Air |
+| --- | --- | --- |
+| one holder | find a partner | what the promised minute needs |
+| a holder that hands over, or has asked for room | find another in its place | ahead of copies. All that repairs and writes leave if it has no room to read, or for a repair |
+| a revoked owner, and no pin in reach | pin a copy | none |
+| an owner of the crew that still lacks it a minute after losing its disk | pin a copy, until that owner releases it | none |
+| fewer than four holders | **top up**: find a member to be a third | none if a member has its bytes; otherwise as a copy that saves 40 reads, or 400 in the first 15 s after its write, within an eighth of the channel. What was saved before the folder's first start waits for idle air, unless its only other holder has been unheard for two minutes, or at a linked site since the start, or its owner has over 20 s of air with only two holders |
+| only one that is not silent | the same | none if a member has its bytes; otherwise idle air |
+| no holder **abroad**: on a device that has not been of the group for 30 minutes | the owner finds one, at the next meeting. If it has dropped out or been unheard for two minutes, another holder does | none if a stranger has its bytes; otherwise the same 40 reads, within the same eighth. One that a stranger has been seen with waits, like the next. What was saved before the folder's first start waits for two minutes of spare air |
+| only one that has been heard of in 30 minutes, or since the start on a device that is among strangers at a linked site | find another | the same 40 reads |
+| only one that is not low | the same | ahead of copies. All that repairs and writes leave if none is, or in the last minute |
+| only one that is not **missing**: silent for 30 s, while most who stood with it are still heard | the same | all that repairs and writes leave |
+
+Within each class, what costs no air goes first, then the earliest deadline, then the most risk per byte. A pressing one leaves a taker that has walked off. Steps begin in batches that share frames and syncs, and say next to nothing while they wait for the air. New backups go to the member that has least pinned. A write that a client waits for takes a stranger nearby before a member, or its old backup, at the edge of range. A device with room for twice the sender's budget, such as a vehicle, gets the thirds, and the new backups once the others are a quarter full. Beside such a member, a device whose backups take half of its budget has them moved.
+
+Only the two partners count on each other. When one is lost, the other makes a third its partner by a handshake, and the other third stays one. Each holder knows the others from its offer, from what it overhears, and from the owner's answers to audits. The owner finds the next holder; in its absence, the holder in reach with the lowest ID does. A holder that is out of reach still counts, so a split sends nothing for a version that has four. A low holder waits for another only while it overhears that one at work, for 20 s at a time, and not in its last minute.
+
+**Whether a holder counts** has one answer, in `holding/reliance.go`. It *goes* if it is lost, low, leaving, in memory or long silent. It *stays* if it has said so in this run, in a beacon or over a link. Otherwise that is unknown.
+A pin is given up only for holders that stay, and a new one is sought only for a holder that goes. But a low device cannot wait, and counts no unknown holder.
+In a jam no third gets an offer. The owner's beacons then say for 30 s which versions its card has pinned, and a member that was named pins one if it has the news and all of the bytes. It is counted only after its audit or a handshake. An edit that fits one frame then goes whole, unless its base has four holders.
+
+A third gives way untold. So once a partner goes, the others ask each third in reach, and all of them beside a low battery. One that has been asked gives way only on later word from both partners.
+
+A third abroad says nothing through other devices, and is not unsettled by its owner's silence or restarts, so a split starts no storm. Such thirds get a fifth of the budget.

@@ -75,3 +75,20 @@ neighbours outside the group that have a good link now. Members count whether th
 
 Under random waypoint, groups foretell next to nothing: by the time a bond has grown, the two are parting. So the demand estimate
 does not depend on them.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Radio links
+
+Frames carry a counter, so a gap shows loss, and 15 s of silence ends a link. `/v1/status` gives each link's quality, age and share of time up, and its chance to last,
+from a Kaplan-Meier table of the node's earlier links. With a fix it adds distance, relative speed, and spatial dependence: 1 for travelling together, -1 for passing.
+
+### Groups
+
+Each device wears a label, and takes that of the neighbours it has kept closest to over about 7 minutes. Its members are the neighbours
+that wear the same one. So a group spans one hop and has no leader, and two members' lists can differ for some seconds.
+
+A reason to join must hold for 20 s, and one to leave for 30 s, so flapping links change nothing. A squad that walks out of range
+keeps the label, and belongs again when it returns. A crew is another thing: people name it.

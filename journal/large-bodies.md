@@ -54,3 +54,35 @@ All 55 outside samples were saved by command and by the API on real processes, w
 - Seven hops take 4.4 to 5.6 times the airtime (six seeds). Asking for 6, 8 or 12 chunks at once in place of 4 changed nothing.
 - The ledger passes over all of a device's chunks once a second. That was not measured for a base that holds gigabytes.
 - The lab's scenarios and the black-box test have no large bodies. The stories and one field test do.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Using them
+
+| To | Do |
+| --- | --- |
+| wait long enough | Give no `wait`. A write then waits 5 s and twice its airtime, and a read for as long as chunks keep coming: from another site, one a minute is enough. On busy air give a read minutes, or keep repeating it: its worth grows while it gets nothing. |
+| go on after a wait has ended | Repeat the request. A 503 or 504 with `Cairn-Moving: true` says that the body is still under way. Chunks that have come stay for ten minutes or more, while there is room. |
+| see progress | `GET /v1/transfers` |
+| read a part | Send one `Range`, which fetches only its chunks. With `If-Range`, any other version comes whole. So does a small one, or one whose number another body may share, also with a version in `If-Match`. To get the range even then, give `If-Range` the `Cairn-Body-Tag` of an earlier answer. |
+| show a photo at once | `?preview=ok` gives a large body's preview, or 204 if it has none. A smaller body comes as it is. |
+| give a preview | Send `Cairn-Preview`: a JPEG of up to 8,000 bytes, in base64. `put` makes one for a JPEG or PNG. |
+
+An answer is never a blend of two versions. If a chunk is lost while it is being sent, it ends short of its `Content-Length`.
+
+A reader needs room in its copy budget for all that one request asks for. Reads that have ended give way.
+A holder keeps the old version until the new one is whole. So a backup needs room for the chunks that an edit changes, or the write is not saved; a kept copy gives the old one up first if it must. A device saves up to eight large writes at once.
+The chunks that it holds count towards its 4,000,000 entries, at about 11 for each MB.
+Bodies are streamed, so memory hardly grows with their size. A map layer is the exception: it is read whole, to find its place or to draw it.
+
+### How they work
+
+- The version signs a **list** of its chunks, which ends with the preview. Chunks are cut by content, to about 96 KB, so an edit sends only those that it changes.
+- A **chunk** is stored, wanted, relayed and cached like any body, and may come from any holder. Only devices that hold or want it have an entry for it, so it is in no news, listing or count.
+- A backup takes the list only when it has synced every chunk, and read back those that it had already. Chunks are also read back after a start, in audits and for a handover; `ready` counts none before then. A holder that loses one no longer counts, and is repaired.
+- An owner that has got back only the list has not seen the version, so a write over it leaves it displaced.
+- A chunk stays while a list on that device names it, be that current, displaced or queued. Otherwise it is erased: at once on a deletion or a full card, a minute after the last read of a replaced version, and ten minutes after a transfer broke off.
+- Chunks go behind news, urgent notes, small writes and repairs, and share the air with reads. A read that outranks them repeats its want as on idle air.
+- An export has each list followed by its chunks, and unpacks to one file.

@@ -1,6 +1,6 @@
 # The outside check, once more
 
-A model that had written none of the node listed what the brief and the manual promise, and played [the black box](../blackbox/README.md) on new seeds.
+A model that had written none of the node listed what the requirements and the manual promise, and played [the black box](../blackbox/README.md) on new seeds.
 It read the node's code to trace what broke. [The first readings](outside-check.md) tell how the check came about.
 
 ## What holds each promise

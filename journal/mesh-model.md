@@ -6,7 +6,7 @@ No checker had judged the five promises over `--mesh`, and the test bed's 18 dev
 
 ## What was built
 
-The product's own `overlay` and `pace` run between each core and a model of radios that route by themselves ([its rules](../docs/radio.md#a-mesh)). Ranges, fades and losses are the radio's, and so are the checker and its islands. Airtimes are the test bed's.
+The product's own `overlay` and `pace` run between each core and a model of radios that route by themselves ([its rules](../docs/lab.md#the-radio-model)). Ranges, fades and losses are the radio's, and so are the checker and its islands. Airtimes are the test bed's.
 
 | Option | Verdict |
 | --- | --- |

@@ -33,7 +33,7 @@ No rate or peers are given. Saves and far reads are of 200 KB, three each. The r
 
 On a bare radio seven copies of 200 KB take 6 s, so no pace can help. A fall back to broadcast was not built: it would have to tell that network from a slow one that floods, where broadcast is ruin. Status has a sentence for each cause, and both name `--interface`.
 The prototype passed at 6 Mbit/s, with a rate set by hand and no probes. Here probes and reports take a tenth of such a network, whose small packets are dear.
-Of eight crews named at once, two missed the 10 s. Without positions, ties also cross several hops for nothing, since a round trip to the chooser does not tell east from west. That is open: bug 1720.
+Of eight crews named at once, two missed the 10 s. Without positions, ties also cross several hops for nothing, since a round trip to the chooser does not tell east from west. That is open: bug 1720. Starts and merges of so many are in [floods on a mesh](floods-on-a-mesh.md).
 
 ## The pace
 
@@ -112,3 +112,54 @@ So broadcast would do, with fewer probes. What is missing is a rule for when it 
 Its first run broke two rules. One was [bug 2150](bugs/2150-no-holder-beside-a-holder-on-a-mesh.md). The other was a write at 11 s that deserved 412 and got `catching-up`, since an island that starts all at once [waits 13 s](bugs/1760-old-disks-meet-before-the-mesh.md). Over a mesh the load now begins that much later.
 
 No older test was changed, but for the package of one error's name in `udp_test.go`.
+
+## The acceptance runs
+
+These are of 4140a9e6, unless they name c48b41e5, which is 4a36cae7 before a rebase. In the mesh the two differ only by a sentence in status. The machine was busy, and the beds ran on its quieter cores. `CAIRN` names the binary.
+
+| Command | Result |
+| --- | --- |
+| `NODE_FLAGS='--mesh r0' mesh.py flood-once`, `flood-thrice`, `access-point`, `flood-thrice --ipv4-only` | All ten bars hold in each, also at c48b41e5. No rate or peers were given. Under load they take 26 to 33% of the air, and up to 1.5% of voice is late |
+| `mesh.py bare`, with the bed's own `--interface r0` | All ten hold |
+| `NODE_FLAGS='--mesh r0' mesh.py bare`, at c48b41e5 | **Seven fail** |
+| `NODE_FLAGS='--interface r0 --lan e0' BASE_FLAGS='--no-radio --lan e0' camp.py`, at c48b41e5 | All five hold: stocked in 11.9 s, and `curl` in 16.1. The radio sent 19.5 kbit/s, against a bar of 20 |
+| The same with `--devices 120 --megabytes 50` | All five hold: stocked in 179 s, and `curl` in 187. Their work was at the base in 6.3 s |
+| `beneath.py beneath`, `beneath.py settings` | All hold |
+| `faults/run Networks` | 4 of 4 hold |
+| `go test ./blackbox -run OverAMesh -args -mesh -crews 2`, as in CI | Passes |
+| The same with four crews, at c48b41e5 | **Fails:** owners that had lost their disks still lacked 22 items at the end. No other rule broke. With 68afbae6 they lacked 11, and too few small writes were saved besides. It was not traced, but looks like [bug 922](bugs/922-wiped-owners-wait.md) on less air |
+| `harbor --mesh 50M` within 3 points of the radio, at c48b41e5 | **Missed: it is 26 points worse, and breaks Converged.** See [bug 2291](bugs/2291-one-chooser-cannot-serve-a-district.md). `small` was within 2.6 points, and is 4.0 worse since devices refuse in a jam |
+
+The bed calls `bare` its control, and the contracts give `--mesh` only a network that routes by itself or has fast unicast. So we take `--interface` for the right flag there. No one flag holds in all four kinds.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Over a mesh or an access point
+
+A closed mesh radio, an access point or a phone's hotspot routes by itself, and makes broadcasts dear. There, give `--mesh` in place of `--interface`:
+
+For the service, make the same change in `systemctl edit --full cairn@`, and do not enable `cairn-radio@`.
+
+Each device needs an IPv4 or IPv6 address that the others can reach without NAT, and UDP port 7440. It finds the others by itself, and sends each frame to a few of them by unicast: to its named crew, or else to the nearest, and to two devices of other crews. So name the crews. An island is all that IP can reach.
+
+Where multicast does not pass, add `--seed HOST` with another device's address, and repeat it for a second. A seed is needed only until a device has met the others after its start.
+
+The node slows down when it sees a queue grow in the network, which leaves air for voice. It sends at most `--bit-rate`, counting each frame once. Where a tunnel drops packets of over 1,280 bytes, it sends frames in halves.
+**The network must carry about 12 Mbit/s of unicast for crews of six, and about 50 for busy crews of sixteen.** At 6 Mbit/s notes are saved, but photos and some reads fail, and status says that the network is too slow. An island has at most 1,024 devices.
+
+A long mesh needs more: at 20 Mbit/s, eight crews in a row were too slow to read photos from end to end.
+**On a mesh that floods, 30 devices that start at once can jam it, voice too.** Start one a second, or switch IPv6 off on that interface.
+This has run only on emulated networks, so try voice beside Cairn before you rely on both.
+
+### A virtual radio
+
+With `--mesh` the core is the same, but its driver sends each frame by unicast to chosen neighbours, and gives it its group.
+
+| Part | How |
+| --- | --- |
+| Chooser | The lowest device of an island announces itself every 2.5 s. The others report their crew, position and present neighbours to it, and it tells each whom to take. Without one they keep those, and after 5 s the next lowest takes over. Islands are joined within 15 s of meeting |
+| Neighbours | A **cell** is a named crew of up to 16, or else up to 8 who stand together, and it is the core's group. Each device also has up to two **ties**, which join the cells by two separate trees. Devices whose choosers cannot join, as when one lacks a revocation, exchange frames as guests |
+| Pace | Each neighbour is probed. A queue of 50 ms, or the loss of a fifth of the frames, cuts the pace to 70% of what got through. It follows the slowest neighbour down to half of the usual one's, and a slower one misses some pieces |
+| Strangers | All this is sealed under the radio key, and counts only if it echoes the receiver's clock. An announcement is sealed under the incident's first key, so that revocations can spread, and is only a hint. Others are counted as `announcements_dropped` |

@@ -71,6 +71,8 @@ Four stories first passed with their rule taken out, since something else had as
 
 With these fixes, `lab search --sites` passed 400 new seeds, and 80 with `--wide --shift`. The search also found [bug 1840](bugs/1840-torn-copy-drops-a-far-read.md).
 
+A selection of over 4,096 items first brought none. It now comes in instalments ([bug 2342](bugs/2342-too-many-far-markers-are-silent.md)).
+
 ## What is not done
 
 - **Far reads miss as often as before.** Vans push nothing. In the full `region`, a site that knew the other sites' reads could cover a tenth of its far reads with 44 KB, a quarter with 335 KB, and half with 3.9 MB in 5,800 items (E, from the operations of seed 771).
@@ -80,3 +82,27 @@ With these fixes, `lab search --sites` passed 400 new seeds, and 80 with `--wide
 - Word of another site's feed makes a site ask about its own items. If that feed is gone, as with a courier who arrives within a minute, they are refused for the rest of that minute, unless they are young.
   Obeying only the feed that has been here longest would end that, but it is not exact where that feed's way carries words and no news.
 - An earlier release cannot obey the word, so it stops its site. Only the general test of messages that must be understood covers that.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Keep news at its site
+
+By default every site hears of every write, which takes its air. With more than about 10 writes a second in all, give the devices **home sites**.
+Enrol each as `NAME@SITE`, and the base as `NAME@all`. The site is part of the name, so `ada@north` owns `ada@north/hazards/bridge`.
+
+The base then tells a van only of its site's items, of follow-ups and urgent items, of owners with no site, and of what is held or asked for there. It still learns everything itself. All promises hold as before.
+
+| For another site's items | While a link works | With none |
+| --- | --- | --- |
+| A read | It needs the base's answer once for each version, which comes with the body or from any neighbour. Without one it says `catching-up` | From a minute after the link's end, it serves what it has. `unknown-item` says that the item may exist elsewhere |
+| `ls`, the board, the map | They wait up to 4 s for the selected names. If over 4,096 are selected, none comes, so choose an owner, a prefix or an area | They show what is known here |
+| A keep, a watch, TAK | They ask for new names every 10 to 20 s, within the same limit | |
+
+A listing that may lack such items is `behind`, and its `other_sites` is `unreached` or `too-many`.
+
+- **Upgrade every device first.** An earlier release that hears of such a base stops its whole site's reads, since it would serve outdated copies.
+- Give a van the site at which it stands. Where the vans of two sites share one air, or a courier comes within a minute of leaving another linked site, each site's own items need the base's answer too. If the other site's van is out of reach, they are refused for the rest of that minute.
+- Link two bases to each other. If only a site joins them, every item at the other sites needs an answer from both.
+- Catalogs still merge whole on the radio, so a courier brings all its site's names. A van that has such names lists them to the base after a restart of either, at about 15 bytes each.

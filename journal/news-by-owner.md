@@ -161,10 +161,10 @@ Every change is an addition, or a thing that is no longer sent and whose absence
 
 ## The plan
 
-**First, by one hand, in about half an hour:** widen `store.Sum` to 64 bits beside the 32 that an owner's word has, and index a page by owner. Add the kinds and fields. Give `news.go` one field and one call for each part below, and this seam: `Beyond(peer) Owners`, `OnPage(peer, owner)`, `OnCheck(peer, key)`, `Awaits(key)`. Nobody edits `news.go` after that.
+**First:** widen `store.Sum` to 64 bits beside the 32 that an owner's word has, and index a page by owner. Add the kinds and fields. Give `news.go` one field and one call for each part below, and this seam: `Beyond(peer) Owners`, `OnPage(peer, owner)`, `OnCheck(peer, key)`, `Awaits(key)`. The parts then need no change to `news.go`.
 Files are in `core/catalog/news` unless a folder is named. Lines are today's.
 
-| Helper | Steps, each landed | Its files | It deletes |
+| Part | Steps, each landed | Its files | It deletes |
 | --- | --- | --- | --- |
 | **Claims** | 1. `core/catalog/claims`, from the model, whose tests then drive it. 2. Tell claims beside the alarms, with lots for owners, and **count them in `harbor` and `region`**. 3. Doubt goes by claims. 4. Delete | `doubt`, `report`, `gaps`, `late`, `alarm`, `one_way`, `owners`, `too_new`, `core/doubt.go` | `hearsay` 268, `trail` 176, `acquit` 135, `second_look` 109, about 130 of `owners`, 120 of `late`, 90 of `one_way` and 100 of `report` |
 | **Pages** | 1. Heads at a gap, which give `Beyond`. 2. The stream: one level sender for all, in the order of owners and with names, with no question for each part. Askers name lost frames at its end, and do not feed or correct each other meanwhile. 3. The proof. 4. Delete | `compare`, `answer`, `filter`, `flood`, `send`, `order`, `encore`, `filling`, `core/filling.go`, new `heads`, `stream`, `proof` | `parts` 170, `sketch` 125, `backlog` 66, `relay` 44, about 150 of `compare`, 60 of `filter` and 80 of `order` |

@@ -245,3 +245,32 @@ neighbour can stand for it. Yet the link still counts as steady, and a stray fra
 | Do not count a neighbour that was last sighted beyond a good link's reach | no fewer; perhaps the last sighting was a near one |
 
 **It is not mended.** It costs time and no answer is wrong, while every cure that we can see weakens the guard. The next thing to look at is why so poor a link passes for half as good as the best.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### The catalog
+
+Every device knows every item's name, size, place and highest version. A new version is flooded as a **notice** of about 25 bytes. Its first sender sends it three times,
+and others repeat it only for neighbours that no earlier sender reached. Every device floods an urgent one three times more.
+In a row of relays nobody else makes up for a lost frame. So a device with few neighbours passes news on at once, and says notices, questions and claims as often as its worst link needs, up to six times. Notices of edits are unsigned, so they can only retire an older copy. Each has a **hallmark** of 3 bytes that only its owner can make, by which that one knows false news.
+
+Beacons carry a **digest** of the catalog. While writes go on no two are equal, so a device solves for which of its latest changes
+a neighbour's leaves out. One that may lag sends a longer digest. If there is no solution, it has a **gap**. Unless the flood closes that, it asks, in steps that anybody may overhear:
+
+| Step | Finds |
+| --- | --- |
+| a longer digest | about 450 of the neighbour's latest changes |
+| an invertible Bloom table, in 1 to 8 frames | about 110 differences a frame, of any age |
+| Bloom filters, from the highest version down | the news of a split |
+| a **stream**, if a filter lacks 4,000 versions of its range | hours of news; a whole catalog |
+
+Filters that find nothing more begin again at the top, and go further each time. During a merge's backlog both ends state a need, and a lost filter is repeated at once, with the next two. Among 80 neighbours or more, any lost question is repeated sooner, since the others wait for it.
+
+A stream is for all who lack that range, and they ask nothing else meanwhile. It comes in packed blocks of 4,096 notices, in coded pieces. The sender adds enough for those who hear it best, and they add more for those behind them.
+
+No digest explains a catalog that is hours old. So before a long stream, one of a crew **lists** its catalog, in 7 bytes a version, and a richer neighbour says which of them it lacks. Mates list only where theirs differ.
+Once those versions are handed over, a device is a **copier**, like one that began empty: it has nothing of its own, and causes no doubt. That ends if a write of its own goes unconfirmed for 12 s, or it leaves that island.
+
+A device that hears nobody, or is far behind, **recites** the versions that it holds, since it may hear no question. Those who hear a deaf one take the ages as lower bounds.

@@ -68,3 +68,12 @@ We take none for a broken promise, and have left the checker as strict as it is.
 | 89109458, 89114794 | `let-go-early` | The backup's disk was lost without anybody knowing, and the same machine then pinned the version under another name and let it go. In the first seed a trace shows that it was a third, which may give way. The checker counts holders by machine, and so misses the lost one |
 | 89114546 | `unreadable-at-end` | One device of three is gone for good. The reader holds 45,180 bytes of bodies in a budget of 57,287, and the item has 18,349 |
 | 89115011 | `wrong-age` | An image was put back while the clock went from 1970 to the present. An age was 35 s short, which is more than the checker allows for that change, and was right within 25 s of the start |
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### The model of order
+
+`go test ./internal/core/write/order` plays every story of one item over four or five events against the real rules: lost and refused tries, six kinds of client, the outbox, wipes, images, restores and wrong clocks.
+`CAIRN_LONG=1` plays five to seven. Stories of 16 events are drawn at random. A failure prints its shortest story.

@@ -89,3 +89,25 @@ Without tests, `history`, `writing`, `holding`, `outbox`, `order` and `item` tog
 | After | 11.34% | 86.24% | 99.67% |
 
 The second build also has the change to vouching for bugs 142 and 328, and lacks the fetching of witnesses.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Order
+
+In these cases no device can know which write is the later. Both are kept, as a conflict, and readers may get the earlier.
+
+- Every device that knew their order has lost its disk, or was off while only a wall clock ran. That includes a restored version whose writer had a slow clock, and a repeat on a wiped spare beside a finder's edit, unless its key begins with the listing's `key_prefix`, as the Go client's and the device's do.
+- One is new, and the other's holders were off for longer than lay between the two, or have restarted since it was outranked. A lost disk's version then looks like a twin's later one. The new write is on top.
+- One has a key, and its base lacks the other. Its request may have been held up, or two writers may have raced.
+- Both waited out one pause of their device, of over 2 s, on different connections or streams, and one came in several packets or over HTTP/2. The system dates only a connection's last bytes, so that one's age is a lower bound too.
+
+An owner that has lost its disk gets back the names of each item's last 1,000 or so saved writes, and 8 refused ones. An older write that is resent as a first try is saved as a conflict.
+
+Two repeats over one version, saved by two disks of one owner that know nothing of each other, get the same number up to once in 131,072 times, or once in 4,096 after a burst of edits. Readers can get either until the owner meets both. Once a holder of one has had a device with the other in range for a minute, all are told of a conflict, in which `Cairn-Displaced` is the version itself. As seldom, readers are not told of the lower of two displaced versions, since its number passes for an ancestor's.
+Such numbers go to repeats, restores, second signings and writes by a slow clock. So a `Range` of one of those comes whole if it has a version in `If-Range` or `If-Match`, and not `Cairn-Body-Tag`. Releases up to b5f928ba did not mark dated repeats or slow clocks.
+
+### Displaced versions
+
+- A discard erases the body on that device, and readers everywhere are no longer told. Other holders erase theirs only for a discard on the owner or its replacement, which signs it, so that no other device can destroy a saved version. Until then they still list it, and make no new copy of it.

@@ -13,7 +13,7 @@ Four runs of 200 s had 23 pulled cables, 18 stops, 11 pauses, 10 kills, 7 empty 
 | Saved | a refused write that was read | none |
 | Whole | a body that nobody wrote, a number with two bodies, or an unmarked age out by over 2 s + 1% | none |
 | Never backwards | an answer below its floor, or below an earlier one from the same disk | none |
-| Converged | a replaced version that was served 100 s later, or 65 s after the last fault; a deleted body's marker in any folder | none, but for a displaced large version, as [documented](../docs/large.md#how-they-work) |
+| Converged | a replaced version that was served 100 s later, or 65 s after the last fault; a deleted body's marker in any folder | none, but for a displaced large version, as [documented](large-bodies.md#how-they-work) |
 | Survives | at the end, a saved item that a base cannot read, or an edited one that any device cannot | none |
 
 The search for markers sees only bodies that do not pack. The checker was written for these runs, and was not tried on planted faults.

@@ -108,3 +108,26 @@ A photo is sent whole to the device for its place before it is shrunk, which str
 A layer that names no place gets none, or `ready` could not count it as unplaced. A photo without one stays where the device is, and the form says so.
 
 Screenshots again showed what the tests had passed. The draft of an edit looked like its item, and two queued edits of one item looked alike.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### The page
+
+<http://127.0.0.1:7440> lists, maps, reads and writes items, counts victims and hazards, and gets a crew ready. It keeps drafts in the browser, and loads nothing from elsewhere. Another machine needs a token and TLS.
+
+- **Saving.** An edit is saved only over what it showed. While a save is unconfirmed, the form is locked and repeats it, after a reload too, unless you tap "Stop asking".
+- **Finding.** The search covers names, owners, captions and the text of notes. Lists and the map include what waits in the outbox.
+- **Photos** and other files go as they are, with their EXIF data. A photo's date stands above it. A large one shows its preview first, how far it has come, and the time left. HEIC gets a preview only from a browser that can draw it.
+
+### Commands
+
+`put`, `get`, `rm`, `ls` and `watch` handle items, and `outbox` and `status` show the device. Each explains itself with `--help`, and takes `--json`. A `PREFIX` is the start of a name, without the owner.
+
+- **Floors.** The highest version that you have seen of each item is kept under `$XDG_STATE_HOME/cairn`. `get`, `ls`, `watch` and `board` show nothing below it; `ready` tells what the device has.
+- **Others' edits.** `put` and `rm` exit 1 if the item has changed since you last read or wrote it, as on the page. `get` it, or give `--overwrite`. Only a `get` that has delivered the body counts, and a queued write keeps that condition until it is saved. An unseen edit with a lower number, as after a lost disk, is kept as a conflict. So is an item that you have never read or written, under a `put`; `rm` deletes such an item.
+- **Hazards.** `put --urgent` sends up to 10 KB to every device ahead of other items. A new body is urgent only if its `put` says so too.
+- **Nothing matches.** `ls` exits 3 if no item at all has that `PREFIX`, `--owner` and `--near`, unless you give `--empty-ok`.
+- **Files.** `put` refuses a GeoPackage or other SQLite file whose edits still lie beside it, so close it first. Through a pipe or the page, one in WAL mode is always refused. In a folder it skips and names what systems hide, such as dot files and recycle bins. Text that is not UTF-8 gets no charset unless `--type` gives one.
+- **Names.** `put` and `rm` act on the item that looks like `NAME`, in any Unicode form.

@@ -43,3 +43,22 @@ The same line, written by GDAL as KML (two drivers), KMZ, a tiled overlay, a GPX
 ## Bounds
 
 A KMZ may unpack to 16 MB, one at a time, and a layer may have 250,000 positions. The worst of 16 crafted files took 0.9 s and allocated 206 MB in all. Eight minutes of fuzzing, 4.5 million files, found no hang, panic or place off the Earth.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Places
+
+An item may have a place, and an **extent**: the box of ground that it covers. `--near` finds it by either. A write takes each from the first of these that has one:
+
+1. `--place` and `--extent`. `none` removes them, and `--place file` goes back to the file's own.
+2. An earlier correction: a version before that differs from what its own file said.
+3. The file: a photo's EXIF position, or the box around a layer and its middle. A layer is PMTiles, or GeoJSON, KML, GPX or Cursor on Target, bare or in a KMZ, TAK data package, zip or gzip.
+4. The version before.
+
+Positions at 0,0, a mask around the world, and a few markers over 500 km from the rest, are left out. A lone outline with a narrow slit of over 500 km gives no place. `put` says what it has chosen.
+
+### Places, follow-ups and the page
+
+- **A place that an earlier release has corrected** gives way to the file's own if the owner has lost its disk, and the earlier version stays out of reach.

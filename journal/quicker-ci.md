@@ -34,3 +34,5 @@ The long stories had grown to 911 s, and the store's long tests to 640 s. No tes
 
 **Left alone.** The slow stories take 1,120 core-seconds a seed: the holders' review 19%, inspecting disks 9, signatures 6, and resetting zstd for deltas 4. Halving any of those would spare CI under 20 s. The 19 stories that wait for each other take 14 s in all.
 The dearest long story is `TestThreeIslandsRejoinOverOneThinBridge`, with 602 devices for over 12 minutes. On three cores, beside eight others that passed, it had not ended after 13 minutes and 17 GB. Stories get no huge pages, which might spare it a fifth.
+
+With the plans for linked sites and a mesh, the whole took 26 minutes. Those two need few cores, so the races in real time now run beside them and not before. By the steps' times that should save about 170 s.

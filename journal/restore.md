@@ -41,3 +41,29 @@ The driver asks for this, so the simulator does not pay for it. A device that ha
 The command worked the gaps out from a listing, so neither the file nor `/v1/export` had them. They are now counted as the file is written, which also catches a body that
 turns out unreadable, and are its last record. Format 1 has no room for that: its readers take any other record for a damaged version. With `--incident`, `unpack` also
 names enrolled devices that the exporter never heard of, which is all that can be known after a lost disk.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Unpack and restore an export
+
+`unpack` writes each body under `items/OWNER/`, changing names that some disk would refuse. `index.json` and `index.csv` describe each version, and `lacks.txt` says what the export may lack, and if it was damaged.
+
+Restore only an export that you trust, and delete an item's files to leave it out. Of joined exports, only each item's highest version comes back. Restored items keep their age, urgency, place and follow-ups. The time since each export is taken from a version in it that the device still lists, and marked as a guess. Without one, the age at the export is given as a lower bound.
+
+- An item that is lost with all its holders comes back as the very same version.
+- One that is unknown or deleted, even on purpose, is saved again, without any flag. `restore` names those that had one, if `unpack` had `--incident`.
+- An unchanged one is left alone. `--vouch` signs it again, which clears its flag.
+- One at another version, even an earlier one with the same text, or with a write still on its way, is named, and left unless you give `--overwrite`.
+- A file that is cut or changed, or whose signature or entry in the index is, is named and left out, and the exit code is 1. No earlier version takes its place.
+- A deletion comes back too, unless the folder has a file of that item. A spare cannot take it as signed, so it signs it anew if it has no version of the item. An earlier version that stays is named, and the exit code is 1. `cairn rm` deletes that, also above any later edit that is out of reach.
+- If an item or a deletion is back on this device only, the exit code is 4.
+
+A restored version stands just above the exported one, or the deletion that it undoes. Only one that `--overwrite` puts over other content is a new write. A later edit that turns up afterwards goes on top of it, with any flag that it had, and the restored version is then displaced.
+
+`--owner` saves another device's items as this one's, in a new incident too. What is taken over in either way must not pass for a namesake:
+
+- A record never replaces another, even with `--overwrite`. If its ID has been used here, another incident's gets a number, as in `7 (2)`. One of this incident is left out.
+- A follow-up goes to the item that has been restored from its own. One of another incident is left out until that is there, so restore the records' owners first, and repeat the command if it says so.
+- If any such item is left out, it is named and the exit code is 1.

@@ -49,6 +49,9 @@ The same question serves a handheld that is short of room. It is asked only then
 | --- | --- | --- |
 | 4122 `--order` | A recall crossed a link ahead of its order. The van knew that version, then hid it, and a link tells nothing twice | [Bug 2130](bugs/2130-recall-ahead-of-its-order.md) |
 | 6031 `--sites` | A recall used up the base's promise of a successor, so a site served an outdated copy | [Bug 2131](bugs/2131-recall-uses-up-a-promise.md) |
+| 22011, 31167 `--sites`; 32470 | A base waited minutes for a body that its mate had | [Bug 2270](bugs/2270-base-is-repaired-late.md) |
+| 31279 `--sites` | After rival orders, a site never learned of an item again | [Bug 2272](bugs/2272-rival-order-hides-an-item.md) |
+| 32470 `--sites` | A base that took an order which it had not planned went on reporting what it no longer served | It reports all again |
 | 1088 | An owner with an old disk kept an outdated item at rest | It asks again in each run |
 | 1177 | A displaced version turned up after its item was retired, and no reader was told | Its holder has the item recalled. Notices of displaced versions are taken without their names, or a newcomer would never agree on them |
 | the two weeks | A few dropped names were still in the log, came back at a start, and spoilt their owners' sums for the next order. Day 4 had 23,552 names waiting for answers | The log records each drop |
@@ -60,7 +63,7 @@ About 3,500 seeds were played, also with `--sites`, `--wide --holders`, `--order
 
 ## Figures (M)
 
-`go test ./internal/lab/stories -run XXX -bench TwoWeeksWithOrders -benchtime 1x` plays 28 shifts in 66 virtual minutes. A base imports a million names of 5,000 owners, and four handhelds make 1,120 writes. All were saved, nobody was in doubt, and both bases list every name at the end. An order of 110 KB arrived in 3 to 4 s. That was before bugs 2132 and 2170 to 2176 were fixed.
+`go test ./internal/lab/stories -run XXX -bench TwoWeeksWithOrders -benchtime 1x` plays 28 shifts in 66 virtual minutes. A base imports a million names of 5,000 owners, and four handhelds make 1,120 writes. All were saved, nobody was in doubt, and both bases list every name at the end. An order of 110 KB arrived in 3 to 4 s. That was before bugs 2132 and 2170 to 2176 were fixed. [A later run](two-weeks-checked.md) checks more.
 
 | A handheld that starts | Heap | Log | Start, real time |
 | --- | --- | --- | --- |
@@ -88,6 +91,26 @@ On real processes, the pinned earlier release came back after an order. It answe
 - An owner that has lost its disk does not get its retired items back. Each of its writes first has the item recalled ([bug 2171](bugs/2171-empty-disk-creates-a-retired-item.md)). With no base in reach it displaces that, as any disk does that is cut off from its past.
 - The mark of a recall is unsigned, like all news. A finder can bring an old version back with it, until a base corrects that.
 - Two orders with one number, from two copies of the office's folder, are ranked by their plans. What only the loser covered comes back, and an old copy may be served before its news.
-- An answer that settles nothing is followed by a pause of up to a minute. So in seed 22011 of `--retire --sites`, where a base is whole only 12 s before the end, an owner's pin still waits, and the seed fails. With a pause of 8 s it passes.
-- `cairn restore` stops with "condition failed" at an own item that is retired. A third base on an empty disk never becomes whole. An outside check saw both.
 - A device that has missed an order, or lacks some of what it covers, asks about each name: 48 to a question, in a twentieth of the air.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Retire what is over
+
+An order of the office has the handhelds drop old items and deletions. Give it daily, on either of those bases:
+
+`--owner` and `--prefix` narrow it. With `--owner`, `--stand-down` says that those devices have gone home and are not lost. One that falls silent among others still shows as `silent`. If they come back to work and then go out of reach, they show as `stood-down` until the next order, at least an hour after the last. `--out FILE` also writes the order to a new file, which `cairn retire --order FILE` gives to a site with no link.
+
+| | After an order |
+| --- | --- |
+| What stays | Versions that the two bases have not both pinned, later edits, queued writes, items with a displaced version, whatever that base keeps, urgent items, follow-ups, TAK's markers, and the board's records. Closed ones stay too, since any crew may have opened one again |
+| A handheld | It hides the names at once, and drops them from its log. Their memory is free after its next start, so restart a van every few days. It keeps each backup until two bases have answered for it, and keeps its own items for good, to put later writes in order |
+| A read | A base serves the item. Elsewhere a base in reach brings it back into every catalog, until another order selects it. With none, the reason is `archived`, also for a name that may never have existed |
+| `ls`, the map, `keep`, `ready` | They leave out what is retired, except on a base. `ready` says so |
+| An old disk or export | What the order covers stays hidden. A version that the bases never saw becomes news again once a base is in reach |
+
+- **Upgrade every device first.** An earlier release cannot obey an order, and stops the reads around it. A base refuses to draft one while it knows of such a device.
+- A base with an old or empty disk serves nothing retired until the other has filled it. If both lose their disks, only their exports have what was retired, and no further order can be made.
+- Sign one order at a time, from one incident folder.

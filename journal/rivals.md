@@ -11,7 +11,7 @@ a point may be noise.
 | items of one size, which never change | ranks are per byte, and outdated copies are refreshed |
 | known, constant frequencies | reads made or heard of, fading over five minutes |
 | everyone knows the whole network | every 20 s a device plans for its direct neighbours, and follows its own part |
-| link lives follow from positions | they come from [the link table](../docs/groups.md#radio-links) |
+| link lives follow from positions | they come from [the link table](../docs/design.md#what-is-cached-and-why) |
 | relocation is instant and free | it competes for the air |
 
 ## The plain transport collapsed
@@ -77,3 +77,28 @@ Flooding frequencies, as published, would take air that the beacons' lists of re
 plans from those, for its direct neighbours. It is linked to them all, so its biconnected component is simply a part of
 them that stays connected without it. The largest plan, 64 hosts with full logs, takes 12 ms for `dcg` and 21 ms for
 `dafn` (`go test ./internal/policy -bench Plan`).
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Policies
+
+A policy decides what a device holds and fetches. The promises are the same under each. `cairn` is the product's; the others are there to be compared with it.
+
+| `--policy` | Holds |
+| --- | --- |
+| `cairn` | what it expects to be read, per byte, on this device and in its group |
+| `ungrouped` | the same, with every device a group of its own |
+| `saf` | what this device reads most, per byte |
+| `dafn` | the same, but of two neighbours that chose one item, one takes another |
+| `dcg` | its share of a plan that gives its group one copy of each item before a second of any |
+| `dcg-stable` | the same, over links likely to last two minutes |
+| `lru`, `lfu` | what it has read last, or most per byte; fetched on demand |
+| `epidemic` | everything, evicting the oldest |
+
+Rivals get Cairn's exchange, but go by their own counts of reads, and have no duties but for urgent items.
+With `--plain`, only the asker keeps a transfer, there are no inventories, riders, pooling or sums of wants, and copies yield to no other copies.
+
+`saf`, `dafn` and `dcg` are Hara's methods (INFOCOM 2001), `dcg-stable` is Hara, Loh and Nishio's DCG-S1, and `epidemic` follows Serval's Rhizome.
+They were written from summaries, and not checked against the papers. The journal says how they differ, and how their settings were chosen.

@@ -110,3 +110,14 @@ A wrong guess: a device that keeps no backups was first told by what it had pinn
 The simulator records a chunk's damage once more if it outlasts a fetch of its list: [bug 1613](bugs/1613-list-returns-to-a-rotten-chunk.md).
 
 The fault script `long_deltas_jam_write` sends a key with no base, and so now gets 428 until it ends. A copy that also sends `Cairn-Sent-Over` with the item's tip holds, at 1.4 to 1.6 s.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Survives
+
+- **It needs room.** A write is refused as `no-room` if the loss of any one device in reach would then leave the others too little room for its versions. Three devices with equal budgets and items stop near half, and five near 57%. One large budget adds nothing, since it may be the one that is lost. Neither does room that is out of reach, or on a device that is low, hands over, has its data in memory or has a budget of under about 350 KB.
+- A pair has nobody to repair to, so it is not held back. Nor is an urgent note, a deletion, or an edit that adds nothing. Other writes of up to 10 KB are refused later than larger ones, by 1 to 2.5% of the budgets at the usual size, and not by a crew that has shrunk far past that bound.
+- Backups get 75% of the copy budget. If no neighbour has such room, a write may fill 90%, an urgent one nearly all, and a repair the rest. A neighbour that still lacks room has backups moved to the repair's sender, if that frees enough. If no neighbour has room, writes are not saved and a version may stay on one device.
+- `cairn status` lists both. A full budget or disk evicts copies, thirds, and then kept items, before it refuses a write. The share does not hold back a deletion, or an edit that frees room.

@@ -55,3 +55,33 @@ was not tried: a wrong guess would change a run without a sign.
   drives diagonally away.
 - **forks.** harbor's three divisions hold 240, 160 and 240 devices, and their nearest devices can be just a
   fade's reach apart. forks has its own layout, with even islands that no frame can cross for at least 300 s.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Built-in scenarios
+
+**harbor** has 40 crews of 16 devices, 20,000 items, and 3,000 reads and 2.3 writes a second. Crews gather, work a block and gather again
+every 6 to 7 minutes, and 75% of their reads are about that block or one beside it. It lasts 30 minutes, and the second half is scored.
+
+**region** has 200 crews at five sites of uneven size, each of which moves as harbor does. It has 200,000 items, 85% of them under 4 KB, and 3,200 reads and 30 writes a second, with three times the reads and edits in its middle tenth.
+Its devices have home sites. A twentieth of the reads are of another site's items. Every eighth crew's vehicle dials a base with no radio, at 512 kbit/s and 650 ms, and is cut off for 20 s to 3 minutes about every 10 minutes.
+For the middle third every eighth crew is switched off, and a courier leaves each site for the next. `--crews` scales all of it.
+
+The others each vary one thing, and `cairn lab scenario` describes them. `laptop`, `small` and `large` have 3, 8 and 63 crews. In `rota` and `calls` crews never rally: they relieve one another at worksites, or a few gather for a call.
+
+### Failures
+
+These are small harbors in which devices fail together. Figures has the results.
+
+| Scenario | What happens | Read in its report |
+| --- | --- | --- |
+| `relief`, `batteries` | A shift's batteries die over five minutes beside 64 empty devices: unwarned, or told ten minutes ahead | `survival.gone` |
+| `crew-lost` | A crew is lost for good | `survival.settled_gone` |
+| `owner-dead` | One device of each crew dies, two minutes before the end | `survival.one_holder` |
+| `blackout`, `night` | All lose power for 30 s; in `night` their clocks move on by 8 hours | `miss` |
+| `jam` | Half of all frames are lost | `saved_within_5s` |
+| `aftershock` | Everybody saves three photos in 30 s, beside urgent notes | `urgent` |
+| `dies-sending` | Every 10 s a device dies as its crew asks for its new photo | `miss`, against a folder of it without `faults.csv` |
+| `long-incident` | Photos pile up until backups have filled the budgets | `saved_within_5s` |

@@ -35,7 +35,7 @@ They were played on that build, since today's draws other stories from them.
 
 ## Checks from the disks
 
-[`--holders`](../docs/stories.md) has four rules. Each caught a planted fault:
+[`--holders`](../docs/lab.md#stories) has four rules. Each caught a planted fault:
 
 | Planted | Rule | Seeds |
 | --- | --- | --- |

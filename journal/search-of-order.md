@@ -1,6 +1,6 @@
 # Searching the edges of order
 
-Bugs 1020 to 1028 passed 24,000 seeds, since no seed pipelined a write, lost a request's time in a pause, or filled a table. `cairn lab search --order` adds those to any plan, from a random stream of its own. [docs/stories.md](../docs/stories.md#the-search) has its rules.
+Bugs 1020 to 1028 passed 24,000 seeds, since no seed pipelined a write, lost a request's time in a pause, or filled a table. `cairn lab search --order` adds those to any plan, from a random stream of its own. [The manual](../docs/lab.md#stories) has its rules.
 
 `TableRows` caps the receipts, the witnesses and their chains, the notices, the shown commits and the open writes. The outbox's limit and the tables of hints about neighbours are left as they are.
 

@@ -66,3 +66,30 @@ A question for each read is the wrong tool for such air. Once a page has come, o
 
 - A read of a name that nobody has still waits for the whole catalog.
 - A device with a link has no lookups until its far ends are level.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### Never backwards
+
+- While a large catalog is coming, it gets level in each item that is read or written first, and gives the version, conflict and follow-ups that its level neighbours would. If it hears none, starting ones ask for it.
+- It waits up to 10 s for a neighbour that is itself catching up. If all its neighbours are starting too, it waits while they lack a neighbour's news. If none of them leads to a level device, it goes on in doubt after 40 s. It also waits for its neighbours' word of displaced versions, unless they fall silent.
+- A hidden sender can drown the neighbours that have news. So a read without a floor, or with `min=0`, waits until 4.4 s after the start (at 2 Mbit/s), unless the item's owner has answered the greeting. If an answer shows news, the read waits for that too. If its wait ends first, it gets `catching-up`, unless it has `older=ok` or the owner has vouched for the version. A read with a higher floor has only its floor.
+- With `--mesh`, starting devices that have found only each other greet on for 12.5 s, since the rest may be choosing a new announcer.
+- A device with links also waits 5 s for them to connect, or 15 s for a handshake and for a device that has dialled it before. Both count anew from its first connection. It then waits for the news of every far end. After 40 s it goes on in doubt, once it has its own items. It also waits while a far end lacks news since its own start: for 40 s if it has a neighbour, and otherwise until that has come.
+
+### Joining
+
+A large catalog takes half a minute or more to come. Meanwhile a starting device **looks up** each item that is read or written. One neighbour, its **checker**, gives a level device's version. A checker that is starting too passes the question on, by the way that its greetings tell. The others that echoed the greeting say which version they have, any other tells a higher one, and a holder says that it holds it.
+Beside more than six other starts, the others are asked only once the checker's version has come.
+Beside a stream, a level device answers for each neighbour that it **covers**: it is known to have all that the neighbour had when the joiner met it. Level devices tell whose states they include, and starting ones tell their **pedigree**: the disk and the level devices that their versions are from.
+
+A write goes ahead once the device has the highest version and its follow-ups. A read also needs a level device that does not doubt the owner.
+After 40 s the joiner is in doubt itself. It then serves an item for 2 s after each such answer from a neighbour that has been in its island for as long.
+
+Every state has a sum of what its sender knows of displaced versions. A starting device is not level, and answers no read or write, until it has all that the sums of those who vouch for it stand for. It gives up on one that has been silent for 18 s, or after 3 s if that one may be out of reach and it has all of another's.
+
+A starting device that lacks news, and greets three times without asking for any, is taken to be drowned. Its neighbours repeat their echo through two hushes, and reads without a floor wait for that. One that cannot wait so long asks the item's owner for its echo, if that is a neighbour.
+
+After its first 2 s, a starting device's backlog gives way to waiting reads and worthier copies.

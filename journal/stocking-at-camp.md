@@ -55,3 +55,15 @@ The pool gains nothing here. Among 8 crews each device has overheard much of wha
 ## Not measured
 
 The crew, the own counts and the ground were not priced apart in a second shift, nor the crew alone in a first. The pool's weight of 3 is a guess. A full `second-shift` has not been played.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### At camp
+
+A device that finds a base with `--lan` is stocked with no command, also with its radio off. It gets its share of its crew's library, which is one copy of every item, and then what is read most.
+
+- **Its crew** is the named one, or else the group that it has worked with for most of the last minutes. If it has neither, the base takes up to 20 devices that stand together for a crew. So name a new crew if its devices lie on a rack with others.
+- **What is read most** comes from the counts of reads that each device remembers, and that the base pools and hands back. Items count for more if they lie around those that the crew has written, which is all that is known before the first shift.
+- **All this is a hint.** It is written every ten minutes, on arriving at camp and when the node is stopped. If it is lost, more reads miss for a while. Counts fade within hours, except at camp or while the device is off.

@@ -67,3 +67,36 @@ All are in `internal/apps/tak`, but for the last row. Where the name has changed
 | `TestTwoClocksThatErrAlikeEndNoLaterEmergency` in `cot` | The mark is gone |
 
 `TestAcrossSplitsAPhonesWordGoesOnlyForItsLaterOneAndThenStaysGone` is new, and draws splits, wrong clocks, errors of age and guessed ages.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### What stands
+
+Any client may edit or delete any event. What it sends is a *word*, and each device stores its own clients' words. **A word replaces only its client's earlier ones, and those that its client had been sent when it was made.** Any others stay, as a dispute. A client is always last sent what stands, even if that is its own word.
+
+| A word replaces | If |
+| --- | --- |
+| another's | that has reached its client on this connection, and the new word is dated after that, and within 5 s of the device's clock. So an edit that was made offline, or by a wrong clock, is disputed. **Set the clocks of phones and devices** |
+| its client's own, from another connection | the client had reported itself on both, and all clocks give that order. Across devices the items' ages must too, measured and over 4 s apart |
+
+In a dispute, clients get the safer word: an emergency, then a marker, then a deletion or cancellation. Of two alike, they get that with the later `time`. Its callsign is marked as disputed, and a chat message gives all the words. An edit or deletion by a client that has had that message settles it. Sending the event again unchanged does not, and a word whose body has not come stays.
+
+**A program should report itself first, or stay connected.** A report is an `a-f-G-U-C` event with a `<contact>` that has a `callsign` and an `endpoint`, and its point may be 0,0. If the program connects for each event without one, nothing tells it from several programs, so its words dispute each other. The latest is shown, and a deletion takes the marker off the phones, but a cancellation ends no emergency. The chat tells of its updates every 10 minutes. Beyond 8 such words on one event, the oldest of those that differ only in numbers gives way. Beyond 32 differing texts of one kind the device refuses more, and says so in the chat and its log, until a client edits the event.
+
+A client that has reported itself keeps its item, so a device's other clients get further items, such as `tak/UID%0D2`. So do the sides of a dispute, and a word that replaces more than the dozen that its type can name.
+
+| Case | Clients get |
+| --- | --- |
+| A later word is known, but has not come within 3 s | the last one, marked as outdated in its remarks and callsign. For an emergency, also a chat message |
+| A device has written over a word unseen, as after a lost disk | both as a dispute, since the holders of that displaced version save it as further items of their own. Also a chat message, until it is discarded |
+| The device has neighbours, and has lacked news for 30 s | a chat message |
+| `cairn rm` removes a word's item | a deletion, or the other side of a dispute. What the word had replaced stays replaced, and its copies go too. If the event would stand as before, `rm` refuses, and names the item and device that have it |
+| A program puts an event as `tak/UID` | that event in place of the words with an earlier `time` whose bodies its device had, which the device names in the type as `;saw=`. An unchanged one settles no dispute, nor does the repeat of a write that was refused over 2 s before |
+| An item was written by a release up to b5f928ba | that item in place of all words with an earlier `time` |
+| A track is deleted | the deletion, until a report with a later `time` |
+
+Stale times are given by each client's clock, as its own reports or pings show it.
+
+The page's map and `/v1/features` have the events that stand, with their shapes and colours, and no lapsed track. Words that disagree are all there, with `cairn_disputed`.

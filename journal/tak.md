@@ -61,3 +61,65 @@ ATAK gives a route the point 0,0, so it had no place. It now gets that of its co
 ## Not done
 
 Certificates of single phones cannot be revoked.
+
+## The fine print
+
+These details were in the manual until it was [rewritten](manual.md). They describe the build at 68afbae6.
+
+### What becomes of an event
+
+| Event | On this device | Elsewhere |
+| --- | --- | --- |
+| Marker, shape, route, any other | stored in the outbox, and then sent on | the item `tak/UID`. It stands until it is deleted, whatever its stale time |
+| Chat and its receipts | the same | added to a log |
+| Emergency, its updates and its cancellation | the same | an urgent item. A cancellation takes it off the map and the page's banner |
+| Deletion | the same | replaces its target, so a late client deletes it too |
+| A client's own position | sent on at once | goes with the device's beacons. Its callsign and team are an item |
+| A measured track, such as an aircraft's | the same | one item every 10 s, in turn among all tracks, and none while events wait in the outbox. It lapses as its sender said |
+| One that only repeats what stands | not sent on | an item, since a crew beyond a split may have said otherwise |
+| One that comes back from a gateway | dropped | |
+| A broken or cut one, one of over 200,000 bytes, or one that the outbox has no room for | its sender gets a chat message with the cause | |
+
+A track has a type in `a-`, a `how` in `m`, and none of `<archive>`, `<creator>` and a link's `production_time`. The first report of one that holds for a day is stored at once.
+
+An event for named contacts goes only to their clients, whenever they connect. `All Streaming` means everybody. Its item can still be read by every device.
+
+What has reached a device is stored even if its sender hangs up or the device is stopped. Of an event's writes that wait in the outbox, the first and the latest stay. If the outbox refuses one later, all the device's clients get a chat message.
+
+A feed of repeats takes turns as tracks do. Those that wait in memory are stored at a stop, or when another device's earlier word arrives. An emergency's wait at most 10 s.
+
+### Chat
+
+A device adds its clients' messages to one item, `tak-chat/HOUR/ID`, which is a stream of events. It begins another each hour, at 64,000 bytes and at each start.
+A client gets each message once on a connection, and another text under the same uid as a further one. While a log's latest version is out of reach, a new client gets the messages of the version that the device still has, if any.
+
+An earlier release reads no logs. So for a day after word of such a device, messages go as items `tak/UID`, which every release reads. One that turns up later gets the logged chat once it is upgraded.
+
+### Data packages
+
+Photos and files travel as data packages. Clients look for them on the stream's host, at port 8443 with TLS and 8080 without, so give `--tak-packages` that address.
+
+| A client | The device |
+| --- | --- |
+| uploads one: `POST /Marti/sync/missionupload`, or `/Marti/sync/upload` as iTAK does | queues it as the large item `tak-packages/SHA256/FILE` |
+| asks whether it must: `GET /Marti/sync/missionquery` | gives 404 unless the package is its own item |
+| sends it to contacts: the event `b-f-t-r` | makes the package its own item, if it holds only another's. That of each receiver first fetches the package, for as long as that client is connected. It then passes the event on with its own URL, unless the client has already confirmed it. If a try fails once the offer is 30 s old, the client gets a chat message with the cause |
+| lists them: `GET /Marti/sync/search` | gives all that it has heard of, but for those last marked `private` by `PUT /Marti/api/sync/metadata/SHA256/tool` |
+| fetches one: `GET /Marti/sync/content` | waits while it keeps coming, and checks its hash. One that is out of reach gets 503. A second try goes on where the first ended, and takes `offset` or `Range` |
+
+A package of over 16 MiB gets 413. One that is no whole ZIP file, or has another hash than was given, gets 400. Its sender also gets a chat message with the cause.
+
+### Where crews are
+
+Each device passes on where the others last had a position, and their batteries. `cairn status` and `devices` in `/v1/status` list them, with or without TAK. Those of another site reach only the ends of its links. A position is good to 2 m, is not signed, and outlasts a lost fix and a restart.
+
+TAK clients see each other device there: as the clients that are connected to it, or else by its name. After 5 minutes without word it is stale. So is a client that has left, which stays where it was last shown.
+
+A device without gpsd takes its position from its TAK client, or from `PUT /v1/position?at=LAT,LON`. That counts as `here` for 30 s. `cairn node --withhold-position` keeps the position out of all beacons. Items still have the places that their writers give them, and ATAK puts its own in every chat message.
+
+### Limits
+
+- Protobuf and Data Sync missions are not offered. A private package can still be read by every device, and stays until its owner runs `cairn rm`.
+- Two uploads and two downloads run at once. One that stands still for 30 s is ended.
+- A device serves 64 clients at once, and keeps all TAK items that fit a keep. Its keeps stay when `--tak` is taken away.
+- Every uid but a chat message's is an item for good, each track included.

@@ -21,7 +21,7 @@ Without the exception for those whom others hear, 64 devices on a slow radio had
 | And without waiting for its proof of being live (kept) | 1, whose first frame came at 52 s | 61 s |
 
 **Impossible**, for what is left. While no frame crosses, the reader hears exactly what it would if the holders had stayed away. It could then be safe only by refusing all reads for as long as anybody
-writes nearby. And a link that carries nothing joins no island: the checkers count a muted or deaf device as one of its own, and the brief's minute is one in which the network "stays connected".
+writes nearby. And a link that carries nothing joins no island: the checkers count a muted or deaf device as one of its own, and the promised minute is one in which the network "stays connected".
 The test's 55 s without a frame are such a time. Doubt needs the neighbour's position and state, so a first frame after about 50 s is too late. The rule also needs 32 neighbours at most.
 
 **Cost.** Reads beside such a neighbour are refused 32 s sooner. A recording that is played with gaps can pass for one, on the devices that hear it.

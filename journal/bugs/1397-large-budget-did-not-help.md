@@ -6,7 +6,7 @@
 
 **Fix.** Within the backups' share, no room is kept for the loss of the one device whose budget is much the largest (`carrier`).
 
-**Cost.** That device's loss can leave versions on one disk, as it could before. [Bug 1277](1277-no-room-for-a-repair.md#still-open) shows why.
+**Cost.** That device's loss can leave versions on one disk, as it could before. [Bug 1277](1277-no-room-for-a-repair.md#what-stayed-open-until-then) shows why.
 
 **Test.** `TestALargeBudgetOnOneMemberLetsASmallCrewSave` failed before.
 

@@ -12,7 +12,7 @@
 
 **Open.** The guess is signed, and no neighbour can mend it. Once the other word's age is mended, the two have different guesses, and the dispute shows until somebody marks the record. A version that an earlier release made urgent names no guess, and fares as before. In both cases nothing that a device holds tells the order. `TestMakingAnOldWordUrgentAfterARestartReopensNothing` in `internal/board` is marked.
 
-**Why no rule ends it.** Neither word names the other, so only the ages could order them, and here one of those rests on a wall clock. A find that truly came after the evacuation, on a clock that was set meanwhile, leaves the same types, versions and ages. A rule that closes the one victim closes the other, who is still there. So this dispute is the price of not hiding that find. It shows both words, and one mark settles it.
+**Why no rule ends it.** Neither word names the other, so only the ages could order them, and here one of those rests on a wall clock. A find that truly came after the evacuation, on a clock that was set meanwhile, leaves the same types, versions and ages. A rule that closes the one victim closes the other, who is still there. So this dispute is the price of not hiding that find. It shows both words, and one mark settles it. The device that makes the word urgent could name the later word, but only if it has met that. It would make the dispute rarer, and take the type's room from the names that keep a find from being hidden.
 
 **Cost.** About 7 bytes of type, which are left out if they do not fit. The dispute after a mended age is new.
 

@@ -1,6 +1,6 @@
 # 155. The documents disagree in twelve places
 
-**Fixed.** **Found** by a model that listed the promises of the brief and the documents.
+**Fixed.** **Found** by a model that listed the promises of the requirements and the documents.
 
 **Showed** as pairs of passages that could not both be true.
 

@@ -7,3 +7,5 @@ Two islands with different radio keys exchange frames only as guests, and a devi
 The islands then stay apart, as on a jammed channel, until the revocation file is imported on the other side.
 
 Giving the places by turns would not end it: the finder can make up a new device for each turn, and its hints cannot be told from those of a device that only lacks the revocation. It can jam the network just as well.
+
+No simple rule was found. The side that lacks the revocation trusts the finder as a member, so it can be that side's chooser. The signed list would have to travel in answer to any hint, outside the core's frames.

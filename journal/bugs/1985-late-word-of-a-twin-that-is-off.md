@@ -11,4 +11,4 @@ We did not trace where that word had waited, or whether its time had only drifte
 **Not tried.** A word could count as fresh only while its age is near that of the words before it. It must still count when a live twin's path grows longer.
 Letting each word add only the time by which it is later fails that: a live twin would go unreported for longer, which is worse than a needless refusal.
 
-**Test.** The story's last write is marked, and only for a refusal while the twin is reported.
+**Test.** The story has no mark, since it passed at the release. Later changes have redrawn it, and seeds 1 to 18 pass.

@@ -8,4 +8,12 @@
 
 **Left.** A service manager kills a node that stops slowly: systemd after 90 s, and OpenWrt's after 30 s.
 
+**Why no rule ends that.** It takes a sender that is ahead of the card by that long. The stream has no receipt for an event, so such a sender cannot know what was stored, and loses what is still in its own socket at any stop, however patient. A flat battery ends the node in the same way.
+
+| Option, judged on paper | Against |
+| --- | --- |
+| No time limit in the unit | A node that hangs would hold up every restart, upgrade and switching off |
+| Ask systemd for more time with each event (`EXTEND_TIMEOUT_USEC`) | It does nothing for OpenWrt, whose limit is the shorter, and the unit would have to allow local sockets |
+| Write what has arrived to one file, and take it up at the next start | What a word replaces depends on what its connection had been sent, so each edit would come back as a dispute. It is a second outbox, too |
+
 **Test.** `TestAStopLastsForAsLongAsStoringWhatHasArrivedTakes`, with a slow device and a feed that goes on. It fails without either half of the fix. All 90 copies of the first test now pass.

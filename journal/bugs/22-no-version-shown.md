@@ -2,7 +2,7 @@
 
 **Found** by a model that checked the release from outside.
 
-**Showed.** In Chromium. The brief promises a version with every read.
+**Showed.** In Chromium. The requirements ask for a version with every read.
 
 **Cause.** The page left it out.
 

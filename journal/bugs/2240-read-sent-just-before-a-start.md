@@ -8,4 +8,5 @@
 
 **Tests.** Two edges in `TestEdgesOfWhatAnOwnerVouchesFor`. The first fails without the fix, and the second shows that a dying process is still judged.
 
-**Left.** A second reader found that a restart within 2 s of a kill can still raise the false alarm.
+**Left.** A second reader found that a restart within 2 s of a kill can still raise the false alarm. Only the drill restarts so soon; the other plans wait 3 s or more.
+The record has the faults' planned times, and either process may then truly have answered. So no rule on that record can end it without excusing a dying process. The record would need the times at which the lab did play each kill and start.

@@ -51,4 +51,4 @@ The checker is unchanged. It still flags a read that gets such a version, and th
 Two in which nothing was sent or served no longer excuse a breach: `TestAnOwnerVouchesForNoVersionThatItsUnconfirmedWriteMayHaveReplaced` and `TestAnOwnerInDoubtServesNoEarlierItemUntilItHasItsHoldersNews`. Both fail without the fix.
 
 **The whole plan, played again** in virtual time on seed 7, with that fix and before the four holders. It broke `converged/still-serving` not once, in 1,086,557 reads and all reports of copies, where the last such run had 8.
-So those were only the report. The bytes of 33 deletions were still erased late, 97 versions were lost and 10 repairs were late. That build had the second of [the rules tried for bug 1322](1322-holder-hears-only-others.md#the-rule-that-ended-it), and frames of format 13.
+So those were only the report. The bytes of 33 deletions were still erased late, 97 versions were lost and 10 repairs were late. That build had the second of [the rules tried for bug 1322](1322-holder-hears-only-others.md#holding-the-gap), and frames of format 13.
