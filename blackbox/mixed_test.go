@@ -11,7 +11,7 @@ import (
 )
 
 // earlierCommit is the build with which this one must share the air: the last release. Move it only once a release has been made.
-const earlierCommit = "9cfe95252e25f75797b430537ea31fc19e0d8860"
+const earlierCommit = "68afbae6aef296defcd7c34afbfa636788994238"
 
 func TestMixedReleases(t *testing.T) {
 	if os.Getenv("CAIRN_LONG") != "1" {

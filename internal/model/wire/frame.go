@@ -11,7 +11,7 @@ import (
 )
 
 // Release counts Cairn's releases. Devices tell it so that people know which to upgrade.
-const Release = 8
+const Release = 9
 
 // TextRelease is the first that unpacks the text form of a body.
 const TextRelease = 7
