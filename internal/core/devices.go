@@ -106,7 +106,7 @@ func (n *Node) NoteDevices(clock Clock, last bool) {
 			n.lastSighting(id, noted).Write(&w, at)
 			w.Byte(byte(silence))
 			w.Further(vitals.Field(at))
-			_ = n.store.SetNote(note, w) // the notes have room for every device
+			_ = n.store.SetNote(note, w) // it is short
 		}
 		if name != noted.name {
 			n.store.Flush()

@@ -69,7 +69,7 @@ func (s *Store) takeLogWork(whole bool) *logWork {
 		w.frames.change(&s.catalog, i)
 	}
 	for _, key := range w.notes {
-		w.frames.note(key, s.notes[key])
+		w.frames.note(key, s.Note(key))
 	}
 	for _, id := range w.bodies {
 		w.frames.body(s.Entry(id.index).Key, s.expected(id))

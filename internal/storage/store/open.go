@@ -35,7 +35,7 @@ func openSharing(t *Template, folder disk.FS, id *identity.Identity, wall time.T
 	}
 	s := &Store{
 		fs: bundles.Over(names.Watch(folder)), unsynced: names, tidying: tidying{bundles: bundles}, id: id, catalog: newCatalog(), shelf: shelf{slotOf: map[bodyID]slotNumber{}},
-		notebook: notebook{notes: map[string][]byte{}, unloggedNotes: map[string]bool{}},
+		notebook: newNotebook(),
 	}
 	s.hasty, _ = folder.(*disk.Hasty)
 	files, err := s.fs.List()

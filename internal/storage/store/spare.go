@@ -47,7 +47,7 @@ func (n *notebook) spareCount() uint64 {
 func (s *Store) loadSpare() {
 	s.spared = map[string]bool{spareCountNote: true}
 	data, _ := s.fs.ReadFile(spareName) // the log has the same
-	spare := Store{catalog: newCatalog(), notebook: notebook{notes: map[string][]byte{}}}
+	spare := Store{catalog: newCatalog(), notebook: newNotebook()}
 	if found := spare.replay(data); found.end < len(data) || found.damagedBytes > 0 {
 		clear(spare.notes)
 	}
