@@ -72,6 +72,10 @@ func Follow(c *item.Commit, others ...*item.Commit) {
 	for _, o := range others {
 		lines = append(lines, o.Ancestry...)
 	}
+	followLines(c, lines)
+}
+
+func followLines(c *item.Commit, lines []item.Ancestor) {
 	for _, a := range lines {
 		switch at := slices.IndexFunc(c.Ancestry, func(named item.Ancestor) bool { return named.Line == a.Line }); {
 		case at >= 0:
@@ -85,7 +89,17 @@ func Follow(c *item.Commit, others ...*item.Commit) {
 // FollowPast names in c what another commit has replaced, but not that one. An old disk's version then stays below both.
 func FollowPast(c, beside *item.Commit) {
 	if beside.Parent != 0 {
-		Follow(c, &item.Commit{Line: beside.Line, Version: beside.Parent, Ancestry: beside.Ancestry})
+		Follow(c, &item.Commit{Line: beside.Line, Version: beside.Parent})
+	}
+	followLines(c, beside.Ancestry)
+}
+
+// PassPast does the same for writes, so that their repeats are still known. Like Pass, it comes last.
+func PassPast(c, beside *item.Commit) {
+	for _, low := range beside.Passed {
+		if low != uint32(c.Mark) {
+			c.Pass(item.Mark(low))
+		}
 	}
 }
 

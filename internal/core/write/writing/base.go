@@ -36,7 +36,7 @@ func (known *receipt) noteBase(r Request, isFirstMet bool) {
 // keepSeenAsBase is for a write whose condition ends as it is queued. It is no overwrite from then on, and erases no more than that has named.
 func (wr *Writer) keepSeenAsBase(w *write) {
 	over := wr.tipAhead(w)
-	if w.missed = !wr.mayErase(w, over); !w.hasBase {
+	if w.missed = !wr.mayErase(w, over); !w.hasBase || !w.missed {
 		if w.hasBase, w.base = true, over.Version; over.Version == 0 && over.Ticket != nil {
 			w.base = over.Ticket.Ceiling()
 		}

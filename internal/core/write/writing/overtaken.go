@@ -12,8 +12,9 @@ import (
 // A write that was refused keeps its place only on its owner's disk. So the commits that overtake it name it,
 // and its repeat stays below them after that disk is lost.
 
-// nameOvertaken names in c the unsaved writes that were sent before its own, then those that its parents name.
-func (wr *Writer) nameOvertaken(t turn, c *item.Commit, parents []*item.Commit) {
+// nameOvertaken names in c the unsaved writes that were sent before its own, and those of the conflicts that it settles.
+// Then come those that its parents name, and the commit beside it, which may be nil.
+func (wr *Writer) nameOvertaken(t turn, c *item.Commit, parents []*item.Commit, beside *item.Commit) {
 	// A repeat that names the version which overtook it is made anew. It says so by naming itself.
 	if t.namesTip && !t.ticket.IsNewIn(wr.run) && t.tip.Commit == nil || slices.ContainsFunc(parents, func(p *item.Commit) bool { return p.Overtakes(c.Mark) }) {
 		c.Overtake(c.Mark)
@@ -21,6 +22,16 @@ func (wr *Writer) nameOvertaken(t turn, c *item.Commit, parents []*item.Commit) 
 	for _, r := range slices.Backward(wr.receipts.recent) {
 		if r.key == t.key && r.version == 0 && r.ending != found && wr.byName[r.name] == nil && r.ticket.Before(t.ticket) {
 			c.Overtake(r.mark())
+		}
+	}
+	if beside != nil {
+		parents = append(slices.Clip(parents), beside)
+	}
+	for _, version := range t.settles {
+		if b := wr.shelf.Find(holding.VersionID{Key: t.key, Version: version}); b.Version != 0 && t.verdict == order.Over && !t.ticket.Restore {
+			if settled := wr.shelf.Commit(b); settled != nil && settled.Mark != c.Mark {
+				c.Overtake(settled.Mark)
+			}
 		}
 	}
 	for _, p := range parents {

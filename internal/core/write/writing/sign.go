@@ -95,6 +95,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		s.Highest = max(s.Highest, wr.Host.RetiredUpTo(w.Name))
 	}
 	var parents, restored []*item.Commit
+	var beside *item.Commit                       // the held version, if it stays. What that one has replaced is still in the past
 	for _, p := range slices.Backward(t.passed) { // a disk that is gone may have saved those too
 		if s.Highest = max(s.Highest, p.version, p.ticket.Ceiling()); p.sealed != nil {
 			parents = append(parents, &p.sealed.Commit)
@@ -107,20 +108,22 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		head := wr.head(w.key)
 		if head != nil && t.verdict == order.Over && wr.hasSeen(wr.HeldOf(w.key)) {
 			parents = append(parents, head)
+		} else if head != nil && !wr.Host.Flags(head) {
+			beside = head
 		}
 		c = order.Compose(wr.run, w.forOrder(), s, wr.trusted(parents)...)
 		if len(parents) > 0 {
 			c.Parent = parents[0].Version
 		}
-		if head != nil && t.verdict == order.Beside && !wr.Host.Flags(head) {
-			order.FollowPast(&c, head)
+		if beside != nil {
+			order.FollowPast(&c, beside)
 		}
 		at, replaces := wr.tookOver()
 		c.Supplants = replaces && (w.timing.At >= at || strings.HasPrefix(w.IdempotencyKey, wr.Identity.KeyPrefix()) ||
 			t.verdict == order.Over && t.tip.Commit != nil && t.tip.Commit.Supplants && wr.Identity.Signed(t.tip.Commit))
 		restored = wr.markRestored(w, &c, s.Highest)
 		c.Name = w.Name
-		wr.nameOvertaken(t, &c, parents)
+		wr.nameOvertaken(t, &c, parents, beside)
 		if t := w.ticket; t.IsNewIn(t.Run) && t.Run.ID != 0 && !t.Restore || slices.ContainsFunc(parents, wr.isAfterUnmarked) {
 			c.Extra = c.Extra.With(item.TagAfterUnmarked, "")
 		}
@@ -152,6 +155,9 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		wr.passFlagged(&c, slices.Concat(parents, restored))
 	} else {
 		wr.passParents(&c, parents) // it keeps their flag
+	}
+	if beside != nil {
+		order.PassPast(&c, beside)
 	}
 	return c
 }
