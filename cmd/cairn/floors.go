@@ -26,6 +26,7 @@ func stateFolder(name string) (string, error) {
 type userFloors struct{}
 
 func (userFloors) folder() (client.FolderFloors, error) {
+	_, _ = shownVersions{}.folder() // if that fails, early floors only pass for unread
 	folder, err := stateFolder("floors")
 	return client.FolderFloors(folder), err
 }
@@ -33,13 +34,6 @@ func (userFloors) folder() (client.FolderFloors, error) {
 func (u userFloors) Raise(id client.ItemID, version uint64) (uint64, error) {
 	folder, err := u.folder()
 	if err != nil {
-		return 0, err
-	}
-	floor, err := folder.Raise(id, 0)
-	if err != nil || version <= floor {
-		return floor, err
-	}
-	if err := (shownVersions{}).keep(id, floor); err != nil {
 		return 0, err
 	}
 	return folder.Raise(id, version)

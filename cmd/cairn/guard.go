@@ -20,7 +20,7 @@ func (w *writeFlags) writeOverSeen(s *session, name string, next content, option
 	if err != nil {
 		return client.Written{}, err
 	}
-	if options.Seen = w.condition(id); options.Seen == nil && !w.saysWhatItReplaces() && !next.deleted && !w.isRepeat() {
+	if options.Seen = w.condition(id, next.deleted); options.Seen == nil && !w.saysWhatItReplaces() && !next.deleted && !w.isRepeat() {
 		options.Seen, options.OverNothing = &client.Seen{Versions: []uint64{0}, OnlyNow: true}, true
 	}
 	for tries := 1; ; tries++ {
@@ -44,7 +44,7 @@ func (w *writeFlags) writeOverSeen(s *session, name string, next content, option
 		switch {
 		case tries < maxGuardedTries && widen(options.Seen, id, last, repeats(last) || w.startsAfresh && len(last.body) == 0 || isFirst && last.deleted):
 			options.OverNothing = false
-		case isFirst:
+		case isFirst && !hasChangedSinceLook(id, last):
 			options.Seen, options.OverNothing = nil, true
 		case inDoubt:
 			return written, refusal
@@ -57,6 +57,12 @@ func (w *writeFlags) writeOverSeen(s *session, name string, next content, option
 	}
 }
 
+// hasChangedSinceLook reports whether an item has a later write than the one that its user's commands have met, if they have met any.
+func hasChangedSinceLook(id client.ItemID, last change) bool {
+	floor, _ := userFloors{}.Raise(id, 0)
+	return floor != 0 && !last.isIn(client.Seen{Versions: []uint64{floor}})
+}
+
 func (w *writeFlags) saysWhatItReplaces() bool { return w.overwrite || w.IfVersion != 0 || w.IfAbsent }
 
 // fallsWith reports whether a new write would be refused for an unseen edit whenever a queued one is.
@@ -66,18 +72,13 @@ func (w *writeFlags) fallsWith(s *session, q *client.QueuedWrite) bool {
 }
 
 // condition returns nil for a write that has its own, or whose user has had nothing to do with the item.
-func (w *writeFlags) condition(id client.ItemID) *client.Seen {
-	keys := ownKeys{id}.list()
-	if w.saysWhatItReplaces() {
-		return nil
+func (w *writeFlags) condition(id client.ItemID, deletes bool) *client.Seen {
+	version, keys := shownVersions{}.of(id), ownKeys{id}.list()
+	if version == 0 && deletes { // which would otherwise go over anything, so a mere look can only hold it back
+		version, _ = userFloors{}.Raise(id, 0)
 	}
-	version := shownVersions{}.of(id)
-	if version == 0 && len(keys) > 0 { // what the user's first write went over
-		version = schema.ClientKeys.Over(keys[0])
-	} else if version == 0 { // an earlier release had only the floor, and the board raises no more
-		if version, _ = (userFloors{}).Raise(id, 0); version == 0 && !w.startsAfresh {
-			return nil
-		}
+	if w.saysWhatItReplaces() || version == 0 && len(keys) == 0 && !w.startsAfresh {
+		return nil
 	}
 	seen := &client.Seen{Versions: []uint64{version}, Keys: keys}
 	if first, _ := (userFloors{}).Raise(firstOfVersion(id, version), 0); first != 0 {

@@ -49,11 +49,12 @@ func TestAPutGoesOverItsUsersUnconfirmedWriteFromBeforeTheUpgrade(t *testing.T) 
 	s := &session{Client: device, unseen: device, ctx: t.Context(), in: strings.NewReader("still leaking"), out: io.Discard, log: io.Discard, rawLog: io.Discard}
 	id, idErr := s.itemID(s.ctx, client.Me, "hazard")
 	_, floorErr := userFloors{}.Raise(id, 10)
+	_, shownErr := shownVersions{}.raise(id, 10)            // as the upgrade makes of that floor
 	_, noteErr := userFloors{}.Raise(sentOver(id, own), 10) // which is all that b5f928ba noted
 	var put putOptions
 	flags := pflag.NewFlagSet("put", pflag.ContinueOnError)
 	put.add(flags)
-	if err := errors.Join(err, newErr, idErr, floorErr, noteErr, flags.Parse([]string{"--queue", "--wait", "200ms"})); err != nil {
+	if err := errors.Join(err, newErr, idErr, floorErr, shownErr, noteErr, flags.Parse([]string{"--queue", "--wait", "200ms"})); err != nil {
 		t.Fatal(err)
 	}
 	if err := put.run(s, []string{"hazard"}); err != nil {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,20 +30,37 @@ func (v shownVersions) of(id client.ItemID) uint64 {
 	return version
 }
 
-func (shownVersions) raise(id client.ItemID, version uint64) (uint64, error) {
-	folder, err := stateFolder("shown")
+func (v shownVersions) raise(id client.ItemID, version uint64) (uint64, error) {
+	folder, err := v.folder()
 	if err != nil {
 		return 0, err
 	}
-	return client.FolderFloors(folder).Raise(id, version)
+	return folder.Raise(id, version)
 }
 
-// keep must come before a floor rises. That stands for what was shown while the user has no other past with the item.
-func (v shownVersions) keep(id client.ItemID, floor uint64) (err error) {
-	if isNote := strings.Contains(id.Name, "\n"); floor != 0 && !isNote && v.of(id) == 0 && len(ownKeys{id}.files()) == 0 {
-		_, err = v.raise(id, floor)
+// folder must first be called before any floor rises. Releases up to b5f928ba kept only floors, which then stand for what was shown.
+func (shownVersions) folder() (client.FolderFloors, error) {
+	folder, err := stateFolder("shown")
+	if _, missing := os.Stat(folder); err != nil || missing == nil {
+		return client.FolderFloors(folder), err
 	}
-	return err
+	state := filepath.Dir(folder)
+	floors := os.DirFS(filepath.Join(state, "floors"))
+	all, _ := fs.Glob(floors, "*")
+	later, _ := fs.Glob(floors, "*/"+shortHash("/\nnoted")) // the client's note that it has met them
+	if len(all) == 0 || len(later) > 0 {
+		return client.FolderFloors(folder), os.MkdirAll(folder, 0o700)
+	}
+	draft, err := os.MkdirTemp(state, "shown-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(draft)
+	if err := os.CopyFS(draft, floors); err != nil {
+		return "", err
+	}
+	_ = os.Rename(draft, folder) // another command may have been quicker
+	return client.FolderFloors(folder), nil
 }
 
 // ownKeys are those of the user's last writes of one item, but for the refused. Each is a file whose name

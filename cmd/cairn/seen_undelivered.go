@@ -63,12 +63,24 @@ func (s *session) noteDeliveredOn(b client.Board) {
 	for _, r := range b.Records {
 		if r.Fields != nil || r.Item != nil && r.Item.Deleted {
 			note(r.Item)
+			s.noteFirstSight(r.Item)
 		} else if id, err := s.itemID(s.ctx, r.Owner, r.Name); err == nil && r.Item != nil && !isDeleted(r) {
 			_, _ = userFloors{}.Raise(shownAsRow(id), r.Item.Version)
 		}
 		for _, f := range r.FollowUps() {
 			note(f.Item)
 		}
+	}
+}
+
+// noteFirstSight lets a user with no other past with a record of this device write over the body that a board has shown.
+func (s *session) noteFirstSight(record *client.Item) {
+	if record == nil {
+		return
+	}
+	id, err := s.itemID(s.ctx, client.Me, record.Name)
+	if err == nil && id.Owner == record.Owner && (shownVersions{}).of(id) == 0 && len(ownKeys{id}.files()) == 0 {
+		_, _ = shownVersions{}.raise(id, record.Version)
 	}
 }
 
