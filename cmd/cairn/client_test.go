@@ -24,9 +24,11 @@ import (
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"cairn": main}) }
 
 // TestClientCommands plays each script against devices of its own.
-func TestClientCommands(t *testing.T) {
+func TestClientCommands(t *testing.T) { playScripts(t, "testdata/client") }
+
+func playScripts(t *testing.T, folder string) {
 	testscript.Run(t, testscript.Params{
-		Dir: "testdata/client",
+		Dir: folder,
 		Condition: func(name string) (bool, error) {
 			if name != "slow" {
 				return false, fmt.Errorf("no such condition: %s", name)

@@ -29,6 +29,8 @@ const (
 	unreachable  = "unreachable" // it has another version, which cannot
 	nameTaken    = "name-taken"  // it is another device's, and this one has or had something else of that name
 	noSubject    = "no-subject"  // it is another incident's follow-up, and its item has not been restored
+	noName       = "no-name"     // the name that says where it is from cannot be made
+	outdated     = "outdated"    // it is taken over, and so is a later version or deletion of it
 	noFile       = "no-file"
 	badFile      = "bad-file"    // it, or its entry in the index, is not as it was unpacked
 	deleted      = "deleted"     // as in the export, and the device had an earlier version or has signed it anew
@@ -42,11 +44,12 @@ type restored struct {
 	client.Written
 	Outcome string `json:"outcome"`
 	Vouched bool   `json:"vouched,omitempty"` // a revoked key had signed it, and its new version is not flagged
-	Was     string `json:"was,omitempty"`     // its name in the export, if that was taken here
+	Was     string `json:"was,omitempty"`     // its name in the export, if it has another here
 
 	exported    uint64 // its version in the index
 	indexAt     int
-	hasFile     bool // of any version
+	origin      origin // if it is taken over
+	hasFile     bool   // of any version
 	deletion    bool
 	takenOver   bool // it was another device's, or is of another incident
 	needsBackup bool // it was given back as its owner signed it, now or earlier
@@ -67,9 +70,11 @@ a file or its entry in the index is cut or changed, and leaves that one out. It 
 brings back the export's deletions, and exits 1 if an item stays that one of them
 had deleted.
 
-Another incident's record whose ID is taken gets a number, as in "7 (2)". Its
-follow-ups go with it, so restore its owner's items before theirs. It exits 1 if
-it has to leave out an item of another device or incident.`,
+Another incident's record gets its owner and incident added to its ID, as in
+"7 (ada 3f9a1c20)", and a follow-up that is taken over gets a number. Later
+exports edit and delete those. Restore the owner of a record before those who
+followed it up. It exits 1 if it has to leave out an item of another device or
+incident.`,
 		Example: "  cairn restore shift1\n  cairn restore shift1 --owner crew1-ada --prefix victims/ --overwrite",
 		Args:    cobra.ExactArgs(1),
 	}, o.run)
@@ -103,7 +108,7 @@ func (o *restoreOptions) run(s *session, args []string) error {
 	for _, it := range folder.items {
 		it.Owner = status.Device
 	}
-	failure := (&restorer{restoreOptions: o, session: s, folder: folder, device: status, chosen: map[string]bool{}}).restore()
+	failure := (&restorer{restoreOptions: o, session: s, folder: folder, device: status}).restore()
 	failure = cmp.Or(failure, reportRestored(s, folder))
 	if s.asJSON {
 		return errors.Join(failure, printJSON(s.out, map[string]any{"items": folder.items, "other_owners": folder.others}))
@@ -125,7 +130,7 @@ func reportRestored(s *session, folder *unpacked) error {
 		if it.Was != "" && it.Outcome == restoreSaved {
 			renamed = append(renamed, it.Name)
 		}
-		if it.Outcome == nameTaken || it.Outcome == exists && it.takenOver {
+		if it.Outcome == nameTaken || it.Outcome == exists && it.takenOver && it.Was == "" {
 			namesakes = append(namesakes, it.Name)
 		}
 		if it.Vouched {
@@ -133,7 +138,7 @@ func reportRestored(s *session, folder *unpacked) error {
 		}
 	}
 	fmt.Fprintf(s.log, "%s: %d saved, %d unchanged, %d without a file, %d left.\n", formatCount(len(folder.items), "item"),
-		len(names[restoreSaved]), len(names[unchanged])+len(names[retired]), len(names[noFile]), len(names[restoreFails])+len(names[notTried])+len(names[unreachable])+len(names[exists])+len(names[badFile])+len(names[notDeleted])+len(names[nameTaken])+len(names[noSubject]))
+		len(names[restoreSaved]), len(names[unchanged])+len(names[retired])+len(names[outdated]), len(names[noFile]), len(names[restoreFails])+len(names[notTried])+len(names[unreachable])+len(names[exists])+len(names[badFile])+len(names[notDeleted])+len(names[nameTaken])+len(names[noSubject])+len(names[noName]))
 	say := func(names []string, format string) {
 		if len(names) > 0 {
 			fmt.Fprintf(s.log, format+"\n", formatCount(len(names), "item"), firstFew(names))
@@ -142,7 +147,9 @@ func reportRestored(s *session, folder *unpacked) error {
 	say(deletedHere, "Deleted, but perhaps on this device only: %s, %s.")
 	say(slices.DeleteFunc(names[oneHolder], func(name string) bool { return slices.Contains(deletedHere, name) }), "Back, but perhaps on this device only: %s, %s.")
 	say(names[retired], "Retired by the office, and left so: %s, %s. --overwrite saves them anew.")
-	say(renamed, "Numbered, since the name was taken: %s, %s.")
+	say(renamed, "Named after where they are from: %s, %s.")
+	say(names[outdated], "Left out for a later version or deletion: %s, %s. --overwrite saves them anew.")
+	say(names[noName], "NOT restored: %s whose new name would be too long, or needs the export to be unpacked again by this release: %s.")
 	say(slices.DeleteFunc(names[exists], func(name string) bool { return slices.Contains(namesakes, name) }), "NOT restored: %s with another version, which --overwrite writes over: %s.")
 	say(namesakes, "NOT restored: %s whose name this device has used, perhaps for something else: %s. Restore those on another device.")
 	say(names[noSubject], "NOT restored: %s from another incident, following up what has not been restored here: %s. Restore what they follow, and repeat this.")
@@ -167,8 +174,11 @@ func reportRestored(s *session, folder *unpacked) error {
 	if len(names[badFile]) > 0 {
 		return errors.New("not every file is as the export had it: unpack it again, or save an edited one with \"cairn put\"")
 	}
-	if left := len(namesakes) + len(names[noSubject]); left > 0 {
+	if left := len(namesakes) + len(names[noSubject]) + len(names[noName]); left > 0 {
 		return fmt.Errorf("%s of another device or incident could not be taken over", formatCount(left, "item"))
+	}
+	if slices.ContainsFunc(folder.items, func(it *restored) bool { return it.Outcome == exists && it.takenOver }) {
+		return errors.New("not all that is taken over is as the export has it: repeat the command once \"cairn status\" lists no unconfirmed write, or compare the items")
 	}
 	if len(names[restoreSaved])+len(names[deleted]) > 0 {
 		return s.floors.unkept()

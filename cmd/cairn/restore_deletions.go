@@ -18,8 +18,7 @@ import (
 func (r *restorer) deleteAgain() error {
 	var deletions []archive.Entry
 	for _, name := range slices.Sorted(maps.Keys(r.folder.deletions)) {
-		// A file that the folder has is meant to come back.
-		if it := r.folder.byName[name]; it == nil || it.Outcome == noFile && !it.hasFile && it.exported < r.folder.deletions[name].Version {
+		if it := r.folder.byName[name]; it == nil || !it.isMeantBack(r.folder.deletions[name]) {
 			deletions = append(deletions, r.folder.deletions[name])
 		}
 	}
@@ -35,8 +34,7 @@ func (r *restorer) deleteAgain() error {
 	}
 	absent := slices.DeleteFunc(slices.Clone(deletions), func(e archive.Entry) bool { return before[e.Name].Name == e.Name })
 	deletions = slices.DeleteFunc(deletions, func(e archive.Entry) bool {
-		isNamesake := before[e.Name].SameAs == nil && (e.Owner != r.device.Device || r.isForeign(e)) // which was never restored from anything
-		return isNamesake || !isBefore(before[e.Name], e)
+		return !isBefore(before[e.Name], e) || r.mayBeNamesake(before[e.Name], e)
 	})
 	// A deletion that the disk has refused is in force too, until the next start.
 	taken, err := r.offer(slices.DeleteFunc(slices.Clone(deletions), func(e archive.Entry) bool { return r.catalog[e.Name].Name == e.Name }))
@@ -56,6 +54,22 @@ func (r *restorer) deleteAgain() error {
 		return err
 	}
 	return r.signAnew(absent)
+}
+
+// isMeantBack reports whether an item has a file in the folder, or is later than a deletion of it.
+func (it *restored) isMeantBack(deletion archive.Entry) bool {
+	return it.Outcome != noFile || it.hasFile || it.exported >= deletion.Version
+}
+
+// mayBeNamesake reports whether nothing shows that an item is the one that a deletion by another device is of. It names one that was restored from something.
+func (r *restorer) mayBeNamesake(listed client.Item, e archive.Entry) bool {
+	if o, err := r.originOf(e); err == nil && !o.foreign && e.Owner == r.device.Device || replaces(e, listed) {
+		return false
+	}
+	if listed.SameAs != nil {
+		r.folder.items = append(r.folder.items, &restored{Written: client.Written{Owner: r.device.Device, Name: e.Name}, Outcome: nameTaken, deletion: true})
+	}
+	return true
 }
 
 // isBefore goes by what a version says, since one that has been restored may have a higher number than the entry.

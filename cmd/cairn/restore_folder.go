@@ -34,7 +34,7 @@ type repeat struct{ version, first uint64 }
 // openUnpacked reads every file before any is saved. Of several versions of an item it takes the highest that is no deletion, from any of its files.
 func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*unpacked, error) {
 	u := &unpacked{root: root, items: []*restored{}, byName: map[string]*restored{}, others: map[string]int{}, deletions: map[string]archive.Entry{}, firsts: map[item.Key]repeat{}}
-	at, changed := 0, map[string]uint64{}
+	at, changed, incident := 0, map[string]uint64{}, ""
 	for e, err := range archive.ReadIndex(root) {
 		u.noteFirst(e)
 		switch at++; {
@@ -52,6 +52,8 @@ func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*un
 					changed[was.Name] = max(changed[was.Name], was.Version)
 				}
 			}
+		case incident != "" && e.Incident != incident:
+			return nil, fmt.Errorf("%s has the exports of two incidents, whose devices may have the same names: unpack each by itself", root.Name())
 		case !strings.HasPrefix(item.Look(e.Name), item.Look(filter.Prefix)):
 		case e.Deleted:
 			if item.Look(e.Owner) == item.Look(filter.Owner) && e.Version > u.deletions[e.Name].Version {
@@ -61,6 +63,9 @@ func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*un
 			u.others[e.Owner]++
 		default:
 			u.choose(e, at)
+		}
+		if incident == "" && !e.IsChanged() {
+			incident = e.Incident
 		}
 	}
 	u.leaveOutBelow(changed)
@@ -79,8 +84,7 @@ func (u *unpacked) choose(e archive.Entry, at int) {
 		it = &restored{Written: client.Written{Name: e.Name}, Outcome: notTried}
 		u.byName[e.Name], u.items = it, append(u.items, it)
 	}
-	_, err := u.root.Stat(e.File)
-	hasFile := !errors.Is(err, fs.ErrNotExist) // reading it reports any other failure
+	_, hasFile := archive.FindFile(u.root, e.File)
 	it.hasFile = it.hasFile || hasFile
 	if it.indexAt == 0 || e.Version > it.exported || e.Version == it.exported && hasFile {
 		it.exported, it.indexAt = e.Version, at

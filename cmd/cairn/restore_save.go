@@ -32,8 +32,11 @@ type restorer struct {
 	listedAt time.Time
 	clocks   map[int]exporterClock // by export, where it can be known
 	ahead    writesAhead
-	repeats  map[uint64][]client.Item // all devices' items, by the version that they repeat; nil until it is needed
-	chosen   map[string]bool          // the looks of the names that items which are taken over have got
+
+	// These are nil until an item is taken over.
+	all          map[string][]client.Item // all devices' items and deletions, by the looks of their names
+	ownFollowUps map[string][]client.Item // by the look of the name that they follow
+	ownRepeats   map[uint64][]string      // names, by the version that they repeat
 }
 
 // restore first gives the device the versions that it lacks as they were signed, which changes nothing about
@@ -62,7 +65,9 @@ func (r *restorer) restore() error {
 	// A follow-up that is taken over goes by where its item has come to stand, and that may be a follow-up too.
 	err = r.giveBack()
 	for depth := 0; depth <= r.folder.deepest() && err == nil; depth++ {
-		err = r.saveAll(depth)
+		if err = r.saveAll(depth); err == nil {
+			err = r.deleteRenamed(depth)
+		}
 	}
 	if err == nil {
 		err = r.deleteAgain()
@@ -174,7 +179,7 @@ func (r *restorer) awaitBackups(failure error) error {
 
 func (r *restorer) saveAll(depth int) error {
 	var done atomic.Int64
-	r.repeats = nil
+	r.all = nil
 	defer showWaiting(r.rawLog, func() string { return fmt.Sprintf("%d of up to %d items", done.Load(), len(r.folder.items)) })()
 	batch := newWriteBatch(r.ctx)
 	err := r.folder.each(batch.failed, func(it *restored, e archive.Entry, body []byte) error {
@@ -214,7 +219,7 @@ func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome str
 	case same:
 		it.needsBackup = listed.Held && listed.OneHolder
 		return unchanged, nil
-	case r.overwrite:
+	case r.overwrite, it.Was != "" && replaces(e, listed):
 	case listed.Reach == schema.OutOfReach:
 		return unreachable, nil
 	default:
@@ -244,7 +249,7 @@ func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome str
 	} else if err != nil {
 		return restoreFails, err
 	}
-	it.Written, it.Vouched = written, e.Revoked != nil && *e.Revoked
+	it.Written, it.Vouched = written, isRevoked(e)
 	return restoreSaved, nil
 }
 

@@ -19,6 +19,7 @@ type versionHead struct {
 	acceptance []byte // see core.Node.Acceptance, or nil
 	witnesses  []byte // see core.Node.Witnesses, or nil
 	summed     bool   // its record has a checksum, without which it passes for intact
+	incident   string // of the file that it was read from
 }
 
 func cutAcceptance(content []byte) (acceptance []byte, found bool) {

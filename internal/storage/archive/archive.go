@@ -63,7 +63,7 @@ func Export(w io.Writer, d Device, order Order) error {
 	for listed := range Catalog(d, query) {
 		if sealed, age, ok := d.Export(listed.Owner, listed.Name); !ok {
 			gaps.lack(listed, listed.Held == listed.Version || d.Misses(item.KeyOf(listed.Owner, listed.Name), listed.Version))
-		} else if err := writeVersion(w, versionHead{headOf(Age{age, listed.AgeAtLeast}, d.Wall()), d.Acceptance(sealed), d.Witnesses(sealed), true}, sealed.Plain().Bytes); err != nil {
+		} else if err := writeVersion(w, versionHead{headOf(Age{age, listed.AgeAtLeast}, d.Wall()), d.Acceptance(sealed), d.Witnesses(sealed), true, ""}, sealed.Plain().Bytes); err != nil {
 			return err
 		} else if whole, err := writeChunks(w, d, sealed); err != nil {
 			return err

@@ -39,10 +39,11 @@ type Entry struct {
 	AgeMs      int64          `json:"age_ms"`       // at the export
 	AgeAtLeast bool           `json:"age_at_least"` // it may have been written earlier
 	ExportedMs int64          `json:"exported_unix_ms"`
-	Commit     []byte         `json:"commit"`            // the owner's signed header, which with the file makes the version again
-	Preview    []byte         `json:"preview,omitempty"` // which a large version signs too
-	Export     int            `json:"export,omitempty"`  // which of the joined files it was in, from 1: each has its own clock
-	Check      uint32         `json:"check,omitempty"`   // of what no signature covers
+	Commit     []byte         `json:"commit"`             // the owner's signed header, which with the file makes the version again
+	Preview    []byte         `json:"preview,omitempty"`  // which a large version signs too
+	Export     int            `json:"export,omitempty"`   // which of the joined files it was in, from 1: each has its own clock
+	Incident   string         `json:"incident,omitempty"` // its ID. 68afbae6 left it out too
+	Check      uint32         `json:"check,omitempty"`    // of what no signature covers
 
 	Body []byte `json:"-"` // see Repack
 }
@@ -120,7 +121,7 @@ func (e Entry) IsChanged() bool {
 		return true
 	}
 	unpacked := entryOf(c, e.Commit, e.head())
-	unpacked.File, unpacked.Revoked, unpacked.Export = e.File, e.Revoked, e.Export
+	unpacked.File, unpacked.Revoked, unpacked.Export, unpacked.Incident = e.File, e.Revoked, e.Export, e.Incident
 	if c.IsLarge() { // its commit has only its list's
 		unpacked.SHA256, unpacked.Preview = e.SHA256, e.Preview
 	}
@@ -131,7 +132,8 @@ func (e Entry) IsChanged() bool {
 }
 
 func (e Entry) checksum() uint32 {
-	return crc32.ChecksumIEEE(fmt.Appendln(nil, e.File, e.Export, e.AgeMs, e.AgeAtLeast, e.ExportedMs, e.Revoked != nil && *e.Revoked))
+	covered := fmt.Appendln(nil, e.File, e.Export, e.AgeMs, e.AgeAtLeast, e.ExportedMs, e.Revoked != nil && *e.Revoked)
+	return crc32.ChecksumIEEE(append(covered, e.Incident...))
 }
 
 // Readings returns what a changed entry may have been: damage to one of its fields leaves the commit right, and the other way round.

@@ -197,7 +197,7 @@ func readVersions(file *bufio.Reader, incidentID string, take versionTaker) (c C
 }
 
 func (c *Contents) readFile(file *bufio.Reader, incidentID string, take versionTaker) error {
-	summed, err := readFirstLine(file, incidentID)
+	incidentID, summed, err := readFirstLine(file, incidentID)
 	if err != nil {
 		return err
 	}
@@ -221,7 +221,7 @@ func (c *Contents) readFile(file *bufio.Reader, incidentID string, take versionT
 			acceptance = word
 		} else if proof, found := bytes.CutPrefix(content, []byte(witnessesStart)); found && intact {
 			witnesses = proof
-		} else if err := take(c.Files, versionHead{head, acceptance, witnesses, summed}, content, intact); err != nil {
+		} else if err := take(c.Files, versionHead{head, acceptance, witnesses, summed, incidentID}, content, intact); err != nil {
 			return err
 		} else if acceptance, witnesses = nil, nil; !isChunk(content) {
 			c.Versions++
@@ -232,23 +232,23 @@ func (c *Contents) readFile(file *bufio.Reader, incidentID string, take versionT
 // Without this, a damaged line end would let the line swallow records, unnoticed by a reader that knows no incident.
 var endOfFirstLine = regexp.MustCompile(`^[0-9a-f]{16}\n$`)
 
-func readFirstLine(r *bufio.Reader, incidentID string) (summed bool, _ error) {
+func readFirstLine(r *bufio.Reader, incidentID string) (incident string, summed bool, _ error) {
 	line, err := r.ReadSlice('\n')
 	rest, isExport := strings.CutPrefix(string(line), magic)
 	number, id, _ := strings.Cut(rest, " ")
 	switch {
 	case err != nil && err != io.EOF && err != bufio.ErrBufferFull:
-		return false, cutShort(err)
+		return "", false, cutShort(err)
 	case err != nil || !isExport:
-		return false, errNoExport
+		return "", false, errNoExport
 	case number != "1" && number+" " != format:
-		return false, fmt.Errorf("%w: it has format %.8q, so it is damaged or from a later release", ErrBadFile, number)
+		return "", false, fmt.Errorf("%w: it has format %.8q, so it is damaged or from a later release", ErrBadFile, number)
 	case strings.HasSuffix(id, "\r\n"):
-		return false, fmt.Errorf("%w: it was copied as text, which changed its line ends", ErrBadFile)
+		return "", false, fmt.Errorf("%w: it was copied as text, which changed its line ends", ErrBadFile)
 	case !endOfFirstLine.MatchString(id):
-		return false, fmt.Errorf("%w: its first line is damaged", ErrBadFile)
+		return "", false, fmt.Errorf("%w: its first line is damaged", ErrBadFile)
 	case incidentID != "" && id != incidentID+"\n":
-		return false, fmt.Errorf("%w: it is from another incident", ErrBadFile)
+		return "", false, fmt.Errorf("%w: it is from another incident", ErrBadFile)
 	}
-	return number != "1", nil
+	return strings.TrimSpace(id), number != "1", nil
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"os"
 	"regexp"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 )
 
 // An unpacked export has its index twice: exactly, and in a form that a spreadsheet may open and save again without harm.
@@ -68,8 +70,19 @@ func decodeIndex(text io.Reader, yield func(Entry, error) bool) (n int, err erro
 	return n, nil
 }
 
-// OpenFile opens a file of an unpacked export. It refuses a pipe or the like, which might never end.
+// FindFile returns the name that a file of an unpacked export has now. A copy by way of a Mac changes its Unicode form.
+func FindFile(folder *os.Root, name string) (_ string, found bool) {
+	for _, form := range []string{name, norm.NFD.String(name), norm.NFC.String(name)} {
+		if _, err := folder.Stat(form); !errors.Is(err, fs.ErrNotExist) { // opening it reports any other failure
+			return form, true
+		}
+	}
+	return name, false
+}
+
+// OpenFile opens such a file. It refuses a pipe or the like, which might never end.
 func OpenFile(folder *os.Root, name string) (*os.File, error) {
+	name, _ = FindFile(folder, name)
 	if info, err := folder.Stat(name); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s is no ordinary file", name)
 	}

@@ -18,7 +18,7 @@ func TestAFindersHigherVersionOnTheStickKeepsNoOtherFromBeingCarried(t *testing.
 	export := func(signer *identity.Identity, version item.Version, acceptance []byte) *bytes.Buffer {
 		var file bytes.Buffer
 		sealed := signer.Seal(item.Commit{Name: "note", Version: version}, []byte("text")).Bytes
-		if err := errors.Join(writeFirstLine(&file, signer.IncidentID), writeVersion(&file, versionHead{headOf(Age{}, time.Now()), acceptance, nil, true}, sealed), writeEnd(&file)); err != nil {
+		if err := errors.Join(writeFirstLine(&file, signer.IncidentID), writeVersion(&file, versionHead{headOf(Age{}, time.Now()), acceptance, nil, true, ""}, sealed), writeEnd(&file)); err != nil {
 			t.Fatal(err)
 		}
 		return &file

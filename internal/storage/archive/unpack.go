@@ -77,7 +77,7 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 		if !s.Deleted {
 			entry.File = names.choose(s.Owner, s.Name, entry.Type)
 		}
-		entry.Export, entry.Preview = file, slices.Clone(s.List().Preview)
+		entry.Export, entry.Incident, entry.Preview = file, head.incident, slices.Clone(s.List().Preview)
 		switch entry.Check = entry.checksum(); {
 		case s.Deleted:
 			result.Deletions++
