@@ -88,6 +88,13 @@ func printDevice(out io.Writer, status client.Status) {
 	if r := status.Retirement; r != nil {
 		row("retired", "order %d; %s kept here, %d of them until two bases answer", r.Order, formatCount(r.Kept, "retired version"), r.Unconfirmed)
 	}
+	if r := status.AtRest; r != nil {
+		checked := fmt.Sprintf("all found sound within the last %s", formatAge(r.ReadWithinMs))
+		if r.Unread > 0 {
+			checked = fmt.Sprintf("%d yet to be read back since the start", r.Unread)
+		}
+		row("at rest", "%s (%s) left to the bases; %s", formatCount(r.Versions, "version"), formatBytes(r.Bytes), checked)
+	}
 	for _, r := range status.Revoked {
 		row("revoked", "%s, up to generation %d", r.Device, r.Generation)
 	}

@@ -16,7 +16,11 @@ func (n *Node) Handover(clock Clock, to []item.DeviceID) HandoverProgress {
 	for _, member := range crew {
 		n.keeper.GoesWith(n.now, item.IDOf(member.Name))
 	}
-	return n.keeper.Handover(n.now, to...)
+	n.keeper.Now = n.now
+	resting := n.retirements.bases.HandOver(to)
+	p := n.keeper.Handover(n.now, to...)
+	p.Items, p.Left, p.BytesLeft = p.Items+resting.Items, p.Left+resting.Items, p.BytesLeft+resting.Bytes
+	return p
 }
 
 // Holdup explains the last HandoverProgress.

@@ -21,6 +21,7 @@ type (
 	Retiring       = bases.Selection
 	RetirePlanning = bases.Planning
 	Draft          = bases.Draft
+	AtRest         = bases.AtRest
 )
 
 // Reasons why an order is not taken, or not yet drafted.
@@ -99,14 +100,15 @@ type Retirement struct {
 	Order       uint32 // the number of the latest, or 0
 	Kept        int    // retired versions that are listed here. A base keeps them all, and an owner its own
 	Unconfirmed int    // those that are pinned until the bases answer for them
+	AtRest      AtRest
 }
 
 func (n *Node) retirement() Retirement {
-	return Retirement{n.retirements.Order().Serial, n.store.Retired(), n.retirements.bases.Unconfirmed()}
+	return Retirement{n.retirements.Order().Serial, n.store.Retired(), n.retirements.bases.Unconfirmed(), n.retirements.bases.AtRest(n.now)}
 }
 
-func (n *Node) retirementRisks() []string {
-	risks := n.retirements.bases.Risks()
+func (n *Node) retirementRisks(r Retirement) []string {
+	risks := n.retirements.bases.Risks(r.AtRest, n.config.BudgetBytes)
 	if n.lacksOrder() {
 		risks = append(risks, "A neighbour has a later order of the office. Until that has arrived, this device may refuse reads.")
 	}

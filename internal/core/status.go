@@ -44,7 +44,7 @@ func (n *Node) Status(clock Clock) Status {
 	if !s.Place.Known && now < n.beacons.toldAt+toldPlaceHolds {
 		s.Place = n.beacons.told
 	}
-	s.OnlyHere, s.OnlyInGroup = custody.OnlyHere, custody.OnlyInGroup
+	s.OnlyHere, s.OnlyInGroup = custody.OnlyHere.Plus(n.retirements.bases.OnlyHere()), custody.OnlyInGroup
 	n.describePower(&s)
 	maps.Copy(s.Counters, custody.Counters)
 	s.Unsettled = n.keeper.Writer.Unsettled()
@@ -54,7 +54,8 @@ func (n *Node) Status(clock Clock) Status {
 	}
 	s.Risks = append(s.Risks, n.newsRisks()...)
 	s.Releases, s.Strangers = n.releases(), n.radio.strangers.count(now)
-	s.Retirement, s.Risks = n.retirement(), append(s.Risks, n.retirementRisks()...)
+	s.Retirement = n.retirement()
+	s.Risks = append(s.Risks, n.retirementRisks(s.Retirement)...)
 	s.Uplinks = n.uplinks.Statuses(now)
 	s.Base, s.BaseLacks = n.uplinks.Base(n.holdsWhole)
 	for _, id := range n.members() {

@@ -41,7 +41,7 @@ func (n *Node) takeVitals() {
 	v, was := &n.presence.OwnVitals, n.presence.OwnVitals
 	if n.now >= n.vitals.countDue || !v.Known() {
 		onlyHere, room := n.keeper.Vitals()
-		v.OnlyHere, n.vitals.countDue = uint32(onlyHere), n.now+countPinsEvery
+		v.OnlyHere, n.vitals.countDue = uint32(onlyHere+n.retirements.bases.OnlyHere().Items), n.now+countPinsEvery
 		v.SetRoom(room)
 	}
 	v.At, v.Release, v.Queued = n.now, wire.Release, uint32(n.vitals.queued)

@@ -1205,6 +1205,11 @@ components:
           description: Names whose keys are revoked, up to a generation.
           items: {type: object, required: [device, generation], properties: {device: *text, generation: *count}}
         retirement: {$ref: "#/components/schemas/Retirement"}
+        at_rest:
+          type: object
+          description: On a base, the versions that handhelds have left to it and the other base, how many of them its disk has yet to read back since the start, and how lately it has found the rest sound.
+          required: [versions, bytes, unread, read_within_ms]
+          properties: {versions: *count, bytes: *count, unread: *count, read_within_ms: *count}
         releases:
           type: object
           description: The releases of Cairn on this device and on those heard of in the last 10 minutes.

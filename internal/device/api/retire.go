@@ -95,3 +95,11 @@ func retirementJSON(r core.Retirement) *schema.Retirement {
 	}
 	return &schema.Retirement{Order: r.Order, Kept: r.Kept, Unconfirmed: r.Unconfirmed}
 }
+
+// atRestJSON is nil while nothing is.
+func atRestJSON(r core.AtRest) *schema.AtRest {
+	if r.Items == 0 {
+		return nil
+	}
+	return &schema.AtRest{Versions: r.Items, Bytes: r.Bytes, Unread: r.Unread, ReadWithinMs: r.ReadWithin.Milliseconds()}
+}

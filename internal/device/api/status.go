@@ -56,8 +56,8 @@ func (s *Server) describeDevice() schema.Status {
 		Battery: batteryJSON(device.Battery, device.BatteryLow), AtRisk: schema.AtRisk{Device: schema.Amount(device.OnlyHere), Group: schema.Amount(device.OnlyInGroup)},
 		Unsettled: append([]string{}, device.Unsettled...),
 		Risks:     append([]string{}, device.Risks...), Displaced: each(device.Displaced, itemJSON), Revoked: each(device.Revoked, revokedJSON),
-		Retirement: retirementJSON(device.Retirement),
-		Releases:   schema.Releases{Own: device.Releases.Own, Latest: device.Releases.Latest, Behind: append([]string{}, device.Releases.Behind...)},
+		Retirement: retirementJSON(device.Retirement), AtRest: atRestJSON(device.Retirement.AtRest),
+		Releases: schema.Releases{Own: device.Releases.Own, Latest: device.Releases.Latest, Behind: append([]string{}, device.Releases.Behind...)},
 	}
 	for purpose, airtime := range device.Airtime {
 		status.Airtime[purpose] = airtime.Seconds()

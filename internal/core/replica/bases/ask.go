@@ -176,10 +176,10 @@ func (b *Bases) obey(i store.Index, c claim, v verdict) bool {
 	case v == unseen && b.asking.sent.order == b.Book.Order().ID:
 		b.recall(i)
 		return retired
-	case v != kept && v != spent, b.Holder.IsBusy(i), !retired && (v == spent || !current):
+	case !v.holds(), b.Holder.IsBusy(i), !retired && (v == spent || !current):
 		return false
 	case v == kept && current && c.stake == aBody && b.Holder.Owns(i):
-		b.asking.rested.Put(int(i), b.Holder.Rest(i) != nil && retired)
+		b.asking.rested.Put(int(i), b.Holder.Rest(i) && retired)
 	case !retired:
 		b.Holder.LeaveToBases(held)
 		b.Count("backups_left_to_bases", 1)

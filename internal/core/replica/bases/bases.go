@@ -2,7 +2,7 @@
 //
 // A handheld asks the nearest base about some versions (ask.go). That one pins them, has its *mate* do the same, and signs an answer
 // for both (confirm.go). Only such an answer releases a backup, whether the handheld is short of room or the office has retired it.
-// The mates then repair each other (mirror.go), and draft the office's orders (plan.go). word.go finds the way to them.
+// The mates then repair each other (mirror.go), read back what they keep (sweep.go), and draft the office's orders (plan.go). word.go finds the way to them.
 package bases
 
 import (
@@ -12,6 +12,7 @@ import (
 	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/model/identity"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -61,13 +62,20 @@ type Bases struct {
 	calls   map[uint64]call // that the mate has yet to answer
 	mirrors map[item.DeviceID]*mirror
 	plan    *planning
+	sweep   sweep
+
+	woken      sparse.Set // pins that were at rest, and have lost their mate
+	lastMate   item.DeviceID
+	mateLostAt time.Duration // unless one is linked by then
 }
 
 // New takes the Holder's messages of this package.
 func New(c Config, now time.Duration) *Bases {
 	b := &Bases{Config: c, isBase: item.IsBase(c.Identity.Device), now: now, calls: map[uint64]call{}, mirrors: map[item.DeviceID]*mirror{}}
 	b.way.saidAt, b.reads.sought, b.reads.sendAt = wire.LongAgo, map[item.Key]*sought{}, wire.Never
+	b.mateLostAt, b.sweep = now+holding.PresumedLost, newSweep(now)
 	c.Holder.OnBases = b.hear
+	c.Holder.OnRestLost(b.lose)
 	return b
 }
 
@@ -108,11 +116,9 @@ func (b *Bases) hear(m *holding.Heard, direct bool, reply func([]byte)) {
 func (b *Bases) Step(now time.Duration) time.Duration {
 	if b.now = now; b.isBase {
 		b.forgetOldCalls()
-		for mate, session := range b.Host.Mates {
-			b.stepMirror(mate, session)
-		}
+		b.stepMates()
 		b.stepPlan()
-		return wire.Never
+		return b.stepSweep()
 	}
 	return min(b.stepAsking(), b.stepReads())
 }

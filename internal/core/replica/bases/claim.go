@@ -1,6 +1,8 @@
 package bases
 
 import (
+	"slices"
+
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/retirement"
 	"example.com/cairn/internal/model/wire"
@@ -21,7 +23,7 @@ type claim struct {
 type stake byte
 
 const (
-	aListing stake = iota // nothing: it only asks whether the version is listed
+	aListing stake = iota // nothing: it only asks what is there, and pins nothing
 	aName                 // the asker's memory of it, so the bases must have it or a higher one
 	aBody                 // a pin, so they must have that very one, or one that descends from it
 )
@@ -31,17 +33,30 @@ type verdict byte
 
 const (
 	notYet   verdict = iota // ask again
-	kept                    // it is pinned and synced
+	kept                    // it is here, and pinned and synced if anything is at stake
 	spent                   // so is a successor
 	lacking                 // it is listed, and its body is not here
 	unlisted                // the base lists nothing so high
 	unseen                  // the same, and it lists all that the asker's order retires
 )
 
+func (v verdict) holds() bool { return v == kept || v == spent }
+
 // question is some claims, by a device with an order.
 type question struct {
 	order  retirement.ID
 	claims []claim
+}
+
+// stakedWhere returns the question with nothing at stake in the other claims.
+func (q question) stakedWhere(stays func(at int) bool) question {
+	q.claims = slices.Clone(q.claims)
+	for at := range q.claims {
+		if !stays(at) {
+			q.claims[at].stake = aListing
+		}
+	}
+	return q
 }
 
 func (q question) write(w *wire.Writer) {

@@ -4,10 +4,12 @@ import (
 	"maps"
 	"time"
 
+	"example.com/cairn/internal/core/replica/chunks"
 	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/retirement"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/store"
 )
 
 // maxCalls bounds the questions that a base has under way. Those beyond are asked again.
@@ -62,7 +64,7 @@ func (b *Bases) hearMate(op byte, m *holding.Heard, reply func([]byte)) {
 		}
 	case opConfirm:
 		if q := readQuestion(&m.Reader); m.OK() {
-			b.judge(q, m.From, func(verdicts []verdict) {
+			b.judge(q, m.From, false, func(verdicts []verdict) {
 				writeVerdicts(&w, verdicts)
 				reply(w)
 			})
@@ -100,19 +102,26 @@ func (b *Bases) hearSettle(m *holding.Heard, reply func([]byte)) {
 	})
 }
 
-// confirm has both bases judge a question, and gives the verdicts that hold for the two together.
+// confirm gives the verdicts that hold for both bases together. A stake tells the mate that this base has the body,
+// and this base pins only what the mate has, so neither ends the repair of a version that the other lacks.
 func (b *Bases) confirm(q question, then func([]verdict)) {
-	b.judge(q, b.mate(), func(own []verdict) {
-		finish := func(theirs []verdict) {
+	mate := b.mate()
+	own := b.lookAll(q, mate)
+	finish := func(theirs []verdict) {
+		agreed := q.stakedWhere(func(at int) bool { return own[at].holds() && own[at] == theirs[at] })
+		b.judge(agreed, mate, true, func(pinned []verdict) {
 			for at, c := range q.claims {
+				if agreed.claims[at].stake != aListing {
+					own[at] = pinned[at]
+				}
 				own[at] = b.combine(c, own[at], theirs[at])
 			}
 			then(own)
-		}
-		if !b.askMate(b.mate(), q, finish) {
-			finish(make([]verdict, len(own)))
-		}
-	})
+		})
+	}
+	if !b.askMate(mate, q.stakedWhere(func(at int) bool { return own[at].holds() }), finish) {
+		finish(make([]verdict, len(own)))
+	}
 }
 
 func (b *Bases) askMate(mate item.DeviceID, q question, then func([]verdict)) bool {
@@ -127,7 +136,7 @@ func (b *Bases) combine(c claim, own, theirs verdict) verdict {
 	switch i, _ := b.Store.Find(c.key); {
 	case own == unseen || theirs == unseen && own == unlisted:
 		return unseen
-	case own == theirs && (own == kept || own == spent):
+	case own == theirs && own.holds():
 		return own
 	case own == lacking && theirs == lacking && c.stake == aBody && b.Book.IsWhole():
 		b.recall(i) // so that they can fetch the asker's
@@ -137,18 +146,26 @@ func (b *Bases) combine(c claim, own, theirs verdict) verdict {
 	return notYet
 }
 
-// judge pins what a question asks about, and gives this base's verdicts once that is durable.
-func (b *Bases) judge(q question, mate item.DeviceID, then func([]verdict)) {
-	verdicts, pinned := make([]verdict, len(q.claims)), make([]item.Version, len(q.claims))
+// judge pins what is at stake in a question, and gives this base's verdicts once that is durable.
+// The mate has those bodies, and has either pinned them already or only said that it will.
+func (b *Bases) judge(q question, mate item.DeviceID, matePinned bool, then func([]verdict)) {
+	verdicts, pinned := b.lookAll(q, mate), make([]item.Version, len(q.claims))
 	for at, c := range q.claims {
-		verdicts[at] = b.judgeClaim(c, q.order, mate)
+		i, _ := b.Store.Find(c.key)
+		if c.stake == aListing || !verdicts[at].holds() {
+			continue
+		}
+		// The mate's word is of the claimed version. A successor that is pinned for a partner stays in that one's care.
+		if held, _ := b.Store.Held(i); !b.Holder.Shelf.AtBases(held) && (verdicts[at] == kept || held.Role == store.Copy) {
+			if b.rest(i) && !(matePinned && verdicts[at] == kept) {
+				b.mirrorOf(mate).askSoon(b.now, i)
+			}
+		}
 		pinned[at] = b.Holder.Highest(c.key)
 	}
 	b.Holder.AfterFlush(func(err error) {
 		for at, c := range q.claims {
-			held := b.Holder.HeldOf(c.key)
-			counted := c.stake != aListing && (verdicts[at] == kept || verdicts[at] == spent)
-			if err != nil || counted && (held.Version != pinned[at] || !b.Holder.Shelf.AtBases(held) || !b.Host.Durable(held)) {
+			if err != nil || pinned[at] != 0 && !b.vouchesFor(c, pinned[at]) {
 				verdicts[at] = notYet
 			}
 		}
@@ -156,7 +173,28 @@ func (b *Bases) judge(q question, mate item.DeviceID, then func([]verdict)) {
 	})
 }
 
-func (b *Bases) judgeClaim(c claim, order retirement.ID, mate item.DeviceID) verdict {
+// vouchesFor reports whether a version that answers a claim is pinned durably, and has been found sound in this run.
+func (b *Bases) vouchesFor(c claim, version item.Version) bool {
+	held := b.Holder.HeldOf(c.key)
+	if held.Version != version || version == c.version && !b.Holder.Shelf.AtBases(held) || !b.Host.Durable(held) {
+		return false
+	}
+	if b.Store.IsNews(held.Index) { // somebody may be waiting. The millions that are retired wait for the sweep
+		return b.Holder.ReadBack(held.Index, chunks.ThisRun)
+	}
+	return b.Holder.IsSound(held.Index, chunks.ThisRun)
+}
+
+func (b *Bases) lookAll(q question, mate item.DeviceID) []verdict {
+	verdicts := make([]verdict, len(q.claims))
+	for at, c := range q.claims {
+		verdicts[at] = b.look(c, q.order, mate)
+	}
+	return verdicts
+}
+
+// look judges a claim by what is here, pinned or not.
+func (b *Bases) look(c claim, order retirement.ID, mate item.DeviceID) verdict {
 	i, _ := b.Store.Find(c.key)
 	highest, isWhole := b.Holder.Highest(c.key), b.Book.IsWhole()
 	switch {
@@ -164,26 +202,28 @@ func (b *Bases) judgeClaim(c claim, order retirement.ID, mate item.DeviceID) ver
 		return unseen
 	case highest < c.version:
 		return unlisted
-	case c.stake == aListing:
-		return kept
-	}
-	if held, _ := b.Store.Held(i); c.stake == aName && b.Holder.Shelf.AtBases(held) { // which needs no reading
-		return keptOrSpent(c, highest)
-	}
-	head := b.Holder.Rest(i)
-	switch {
-	case head == nil && b.Holder.LacksHighest(c.key):
-		if mate != 0 && (c.stake == aName || b.Store.IsRetired(i)) { // no handheld may have it. Any other is on its way already
+	case b.lacks(i):
+		if mate != 0 && c.stake != aListing && (c.stake == aName || b.Store.IsRetired(i)) { // no handheld may have it. Any other is on its way already
 			b.Host.WantRetired(i, mate)
 		}
 		return lacking
+	case c.stake != aBody:
+		return keptOrSpent(c, highest)
+	}
+	switch head := b.Holder.Shelf.BodyOf(holding.VersionID{Key: c.key, Version: highest}); {
 	case head == nil:
-	case c.stake == aName, highest == c.version && head.Line == c.line, highest > c.version && b.Holder.Replaces(head, c.version, c.line):
+	case highest == c.version && head.Line == c.line, highest > c.version && b.Holder.Replaces(&head.Commit, c.version, c.line):
 		return keptOrSpent(c, highest)
 	case isWhole:
 		b.recall(i) // the item's history may have forked, and only its holders and its owner can settle that
 	}
 	return notYet
+}
+
+// lacks reports whether an item's highest version is not here whole. Of a deletion the catalog has all there is.
+func (b *Bases) lacks(i store.Index) bool {
+	e := b.Store.Entry(i)
+	return !e.Deleted && b.Holder.LacksHighest(e.Key)
 }
 
 func keptOrSpent(c claim, highest item.Version) verdict {

@@ -1,11 +1,13 @@
 package bases
 
 import (
-	"fmt"
+	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/retirement"
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -37,6 +39,57 @@ func (b *Bases) mirrorOf(mate item.DeviceID) *mirror {
 	return b.mirrors[mate]
 }
 
+// askSoon has the next round ask about an item.
+func (m *mirror) askSoon(now time.Duration, i store.Index) {
+	m.again, m.nextAt = append(m.again, i), min(m.nextAt, now+shortestRest/2)
+}
+
+// stepMates gives up a mate that is revoked or has long been away, as any holder does its partner.
+func (b *Bases) stepMates() {
+	for mate, session := range b.Host.Mates {
+		b.stepMirror(mate, session)
+		b.mateLostAt, b.lastMate = b.now+holding.PresumedLost, item.IDOf(mate)
+	}
+	if b.now >= b.mateLostAt || b.mateLostAt != wire.Never && b.mate() == 0 && b.Holder.Host.RevokedAt(b.lastMate) > wire.LongAgo {
+		b.mateLostAt = wire.Never
+		for _, pin := range slices.Collect(b.resting) {
+			b.wakeNews(pin.Index)
+		}
+	}
+}
+
+// resting yields the pins that are at rest.
+func (b *Bases) resting(yield func(store.Body) bool) {
+	for pin := range b.Store.Bodies() {
+		if b.Holder.Shelf.AtBases(pin) && !yield(pin) {
+			return
+		}
+	}
+}
+
+// rest reports whether an item's current version is now pinned for the bases.
+func (b *Bases) rest(i store.Index) bool {
+	rests := b.Holder.Rest(i)
+	if rests {
+		b.woken.Put(int(i), false)
+	}
+	return rests
+}
+
+// wake has a pin at rest repaired like any other, until a mate shows that it keeps it again.
+func (b *Bases) wake(i store.Index) {
+	if b.Holder.Wake(i) {
+		b.woken.Put(int(i), true)
+	}
+}
+
+// wakeNews leaves what is retired at rest, since the office has ordered the handhelds to drop that.
+func (b *Bases) wakeNews(i store.Index) {
+	if b.Store.IsNews(i) {
+		b.wake(i)
+	}
+}
+
 func (b *Bases) stepMirror(mate string, session uint32) {
 	to := item.IDOf(mate)
 	m := b.mirrorOf(to)
@@ -49,7 +102,7 @@ func (b *Bases) stepMirror(mate string, session uint32) {
 		m.round = &round{
 			left: m.again, claim: b.mirrorClaim,
 			ask:  func(q question, then func([]verdict)) { b.askMate(to, q, then) },
-			take: func(i store.Index, _ claim, v verdict) { b.takeMirrored(to, i, v) },
+			take: func(i store.Index, c claim, v verdict) { b.takeMirrored(to, i, c, v) },
 		}
 		m.again, m.unlisted = nil, 0
 	}
@@ -68,11 +121,11 @@ func (b *Bases) stepMirror(mate string, session uint32) {
 	}
 }
 
-// shared returns the items that are at rest, and all of which an earlier version may be retired.
+// shared returns the items that are or were at rest, and all of which an earlier version may be retired.
 func (b *Bases) shared() (items []store.Index) {
 	for i := range store.Index(b.Store.Len()) {
 		e := b.Store.Entry(i)
-		if held, _ := b.Store.Held(i); b.Holder.Shelf.AtBases(held) || e.Version > 0 && b.Book.Order().UpTo(e.OwnerID, b.Store.Name(i)) > 0 {
+		if held, _ := b.Store.Held(i); b.Holder.Shelf.AtBases(held) || b.woken.Has(int(i)) || e.Version > 0 && b.Book.Order().UpTo(e.OwnerID, b.Store.Name(i)) > 0 {
 			items = append(items, i)
 		}
 	}
@@ -92,16 +145,23 @@ func (b *Bases) tellAges(mate item.DeviceID, shared []store.Index) {
 func (b *Bases) mirrorClaim(i store.Index) (claim, bool) {
 	e := b.Store.Entry(i)
 	c := claim{key: e.Key, version: e.Version}
-	if held, _ := b.Store.Held(i); b.Holder.Shelf.AtBases(held) || b.Store.IsRetired(i) {
+	if held, _ := b.Store.Held(i); (b.Holder.Shelf.AtBases(held) || b.Store.IsRetired(i) || b.woken.Has(int(i))) && !b.lacks(i) {
 		c.stake = aName
 	}
 	return c, true
 }
 
-func (b *Bases) takeMirrored(mate item.DeviceID, i store.Index, v verdict) {
+func (b *Bases) takeMirrored(mate item.DeviceID, i store.Index, c claim, v verdict) {
 	m := b.mirrorOf(mate)
-	if v == kept || v == spent {
+	held, _ := b.Store.Held(i)
+	switch {
+	case v == kept && c.stake != aListing && c.version == b.Store.Entry(i).Version && !b.Holder.Shelf.AtBases(held):
+		b.rest(i)
 		return
+	case v.holds(), v == lacking && c.stake == aListing:
+		return
+	case v != notYet:
+		b.wakeNews(i)
 	}
 	if m.again = append(m.again, i); v != lacking {
 		m.unlisted++
@@ -111,39 +171,19 @@ func (b *Bases) takeMirrored(mate item.DeviceID, i store.Index, v verdict) {
 	}
 }
 
-// Risks returns a sentence for each way in which what the bases have taken over is in danger, or out of reach.
-func (b *Bases) Risks() (risks []string) {
-	if !b.isBase {
-		return nil
-	}
-	if !b.Book.IsWhole() {
-		risks = append(risks, "This base is not known to have all that is retired, so it serves none of that. Link it to a base that has.")
-	}
-	atRest := 0
-	for pin := range b.Store.Bodies() {
-		if b.Holder.Shelf.AtBases(pin) {
-			atRest++
-		}
-	}
-	if atRest > 0 && b.mate() == 0 {
-		risks = append(risks, fmt.Sprintf("Versions that handhelds have left to the bases, while no second base is linked: %d. "+
-			"If the other is lost, start a new one and link it to this.", atRest))
-	}
-	for mate := range b.Host.Mates {
-		if unsure := b.mirrorOf(item.IDOf(mate)).unsure(); unsure > 0 {
-			risks = append(risks, fmt.Sprintf("Versions that %s has yet to show that it keeps: %d.", mate, unsure))
-		}
-	}
-	return risks
-}
-
-func (m *mirror) unsure() int {
-	count := len(m.again)
+// unsure returns the items of which the mate has yet to show what it should have.
+func (m *mirror) unsure() (items sparse.Set) {
+	lists := [][]store.Index{m.again}
 	if m.round != nil {
-		count += len(m.round.left)
+		lists = append(lists, m.round.left)
 		for _, f := range m.round.flying {
-			count += len(f.items)
+			lists = append(lists, f.items)
 		}
 	}
-	return count
+	for _, list := range lists {
+		for _, i := range list {
+			items.Put(int(i), true)
+		}
+	}
+	return items
 }

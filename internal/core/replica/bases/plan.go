@@ -147,7 +147,11 @@ func (b *Bases) stepPlan() {
 
 func (b *Bases) planClaim(p *planning, i store.Index) (claim, bool) {
 	e := b.Store.Entry(i)
-	return claim{key: e.Key, version: e.Version, stake: aName}, b.selects(p.Selection, i) && e.SavedAt <= p.beganAt // it may have been edited
+	c := claim{key: e.Key, version: e.Version}
+	if p.Final {
+		c.stake = aName
+	}
+	return c, b.selects(p.Selection, i) && e.SavedAt <= p.beganAt // it may have been edited
 }
 
 func (p *planning) take(i store.Index, c claim, v verdict) {

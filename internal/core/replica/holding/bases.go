@@ -3,7 +3,9 @@ package holding
 import (
 	"math"
 	"slices"
+	"time"
 
+	"example.com/cairn/internal/core/replica/chunks"
 	"example.com/cairn/internal/core/replica/holding/life"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
@@ -15,6 +17,9 @@ import (
 // OpBases is the op of that package's messages.
 const OpBases Op = 60
 
+// PresumedLost is how long a mate, like any partner, may go unheard.
+const PresumedLost = presumedLost
+
 // theBases is the partner of a body that is at rest.
 const theBases item.DeviceID = math.MaxUint32
 
@@ -23,6 +28,9 @@ func (h *Holder) hearOfBases(m *Heard) {
 		h.OnBases(m, m.via == m.From, m.reply)
 	}
 }
+
+// OnRestLost has a function told of each pin at rest that is damaged, since no partner will bring that again unasked.
+func (h *Holder) OnRestLost(tell func(store.Index)) { h.mending.onRestLost = tell }
 
 // AtBases reports whether a body is at rest.
 func (s *Shelf) AtBases(b store.Body) bool { return b.Partner == theBases && s.current(b) }
@@ -33,8 +41,9 @@ func (s *Shelf) resting(i store.Index) (pin store.Body, rests bool) {
 	return pin, pin.Role == store.Pinned && pin.Partner == theBases
 }
 
-// Rest pins an item's current version for the bases. It returns its commit, or nil if it is not here whole, or the disk is busy.
-func (h *Holder) Rest(i store.Index) *item.Commit {
+// Rest pins an item's current version for the bases. That ends its repair, so another base must have said that it has it.
+// It reports false if the version is not here whole, or the disk is busy.
+func (h *Holder) Rest(i store.Index) bool {
 	s := h.Shelf
 	b := s.Find(VersionID{h.KeyOf(i), h.Store.Entry(i).Version})
 	sealed := h.Store.Tombstone(i)
@@ -43,10 +52,10 @@ func (h *Holder) Rest(i store.Index) *item.Commit {
 	}
 	switch rested := (store.Body{Index: i, Version: b.Version, Role: store.Pinned, Partner: theBases, Since: h.Now}); {
 	case sealed == nil, b.Role != store.Copy && b.Role != store.Pinned:
-		return nil
+		return false
 	case b.Role == store.Copy:
 		if s.Install(rested, life.Place, sealed) != nil {
-			return nil
+			return false
 		}
 	case b.Partner != theBases:
 		h.spread.endAll(h.KeyOf(i))
@@ -57,8 +66,40 @@ func (h *Holder) Rest(i store.Index) *item.Commit {
 	if len(s.Records[i]) == 1 && s.Records[i][0].version == sealed.Version && !h.Owns(i) {
 		delete(s.Records, i)
 	}
-	return &sealed.Commit
+	return true
 }
+
+// Wake has a pin that is at rest looked after again, as one that has lost its partner. It reports whether there was one.
+func (h *Holder) Wake(i store.Index) bool {
+	pin, _ := h.Store.Held(i)
+	if !h.Shelf.AtBases(pin) {
+		return false
+	}
+	h.Shelf.record(pin)
+	h.Partners.Orphan(pin)
+	return true
+}
+
+// IsSound reports whether all of an item's held body has been written or read since a time.
+func (h *Holder) IsSound(i store.Index, since time.Duration) bool {
+	held, _ := h.Store.Held(i)
+	return h.Store.SoundSince(i, since) && h.Chunks.State(held, since) == chunks.Verified
+}
+
+// ReadBack is IsSound, and has the disk read what is not known to be.
+func (h *Holder) ReadBack(i store.Index, since time.Duration) bool {
+	if !h.Store.SoundSince(i, since) {
+		h.Store.ReadBack(i, store.AtLeisure)
+	}
+	held, _ := h.Store.Held(i)
+	return h.Chunks.Verify(held, since, store.AtLeisure) == chunks.Verified && h.Store.SoundSince(i, since)
+}
+
+// Plus adds two amounts.
+func (a Amount) Plus(b Amount) Amount { return Amount{a.Items + b.Items, a.Bytes + b.Bytes} }
+
+// Lasts reports whether there is no word that a device is low, leaving or lost.
+func (h *Holder) Lasts(id item.DeviceID) bool { return h.Shelf.lasts(h.Shelf.fellowNow(id)) }
 
 // Replaces reports whether a commit, or a witness here, proves that an earlier version of its item is spent.
 func (h *Holder) Replaces(head *item.Commit, version item.Version, line uint32) bool {

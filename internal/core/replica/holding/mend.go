@@ -15,9 +15,14 @@ type mending struct {
 	shelf    *Shelf
 	partners *Partners
 	damaged  map[store.Index]store.Body // each Since the damage was found
+
+	onRestLost func(store.Index)
 }
 
 func (m *mending) seek(b store.Body) {
+	if m.shelf.AtBases(b) && m.onRestLost != nil {
+		m.onRestLost(b.Index)
+	}
 	here, back := m.Store.Body(b.Index, b.Version)
 	if m.Owns(b.Index) || !m.shelf.current(b) || b.Partner == 0 || back && here.Role != store.Copy {
 		return

@@ -28,3 +28,11 @@ type Retirement struct {
 	Kept        int    `json:"kept"`        // retired versions that it still lists. A base keeps them all, and an owner its own
 	Unconfirmed int    `json:"unconfirmed"` // those that stay pinned until two bases answer for them
 }
+
+// AtRest describes the versions that a base keeps with the other base, in place of the handhelds.
+type AtRest struct {
+	Versions     int   `json:"versions"`
+	Bytes        int64 `json:"bytes"`
+	Unread       int   `json:"unread"`         // those that the disk has yet to read back since the start
+	ReadWithinMs int64 `json:"read_within_ms"` // the others have been found sound so lately
+}

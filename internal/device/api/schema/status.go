@@ -106,6 +106,7 @@ type Status struct {
 	Revoked       []Revoked          `json:"revoked"`
 	Releases      Releases           `json:"releases"`
 	Retirement    *Retirement        `json:"retirement,omitempty"` // once there is an order
+	AtRest        *AtRest            `json:"at_rest,omitempty"`    // on a base that has taken over from the handhelds
 }
 
 // Releases says which releases of Cairn are in use, among the devices that have lately been heard of.
