@@ -8,6 +8,6 @@
 
 **Fix.** After such an error the member's own bytes are read.
 
-**Left.** A bad sector in a bundle's table still costs all its members until a start can read it, and keeps its deleted ones on the card. That was not yet tried.
+**A bad sector in the table** cost all members, and kept deleted ones on the card. A start now reads such a bundle block by block, and copies out the pinned members that it finds by their signatures. The sector may be readable another time, so the bundle goes only at a start that lacks no pinned body. Until then deleted bytes can stay in it. That was shown in a test, and not on a real card.
 
-**Test.** `TestABadSectorCostsOnlyItsOwnMember`.
+**Tests.** `TestABadSectorCostsOnlyItsOwnMember` and `TestABadSectorInABundlesTableCostsOnlyTheMemberInIt`.

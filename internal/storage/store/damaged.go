@@ -1,6 +1,7 @@
 package store
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -14,33 +15,61 @@ import (
 // salvageBundles takes the sound pinned bodies out of the bundles whose tables are damaged, and gives those up.
 // It returns the folder's files as they are then.
 func (s *Store) salvageBundles(files []disk.File, logged map[versionID]Body) ([]disk.File, error) {
-	for _, name := range s.bundles.Unreadable {
-		s.report("the disk could not read %s, so its small bodies count as lost; the next start tries again", name)
-	}
-	if len(s.bundles.Damaged) == 0 {
+	if len(s.bundles.Damaged)+len(s.bundles.Unreadable) == 0 {
 		return files, nil
 	}
-	for _, b := range s.bundles.Damaged {
-		if saved, err := s.salvageBundle(b, logged); err != nil {
+	var holed []string
+	for _, b := range slices.Concat(s.bundles.Damaged, s.bundles.Unreadable) {
+		data, whole := s.readAroundBadSectors(b)
+		if data == nil {
+			s.report("the disk could not read %s, so its small bodies count as lost; the next start tries again", b.File)
+		} else if saved, err := s.salvageBundle(b, data, logged); err != nil {
 			s.report("%s is damaged, and its small bodies count as lost until a start can copy them out: %v", b.File, err)
 		} else {
 			s.report("a bundle of small bodies was damaged; %d pinned ones were saved from it", saved)
-			s.litter = append(s.litter, b.File)
+			if whole {
+				s.litter = append(s.litter, b.File)
+			} else {
+				holed = append(holed, b.File)
+			}
 		}
 	}
-	return s.fs.List()
+	files, err := s.fs.List()
+	if !s.log.mustRewrite && hasAllPinned(files, logged) { // until then a later start may yet read the sector
+		s.litter = append(s.litter, holed...)
+	}
+	return files, err
 }
 
-func (s *Store) salvageBundle(b bundle.Damaged, logged map[versionID]Body) (saved int, err error) {
+// readAroundBadSectors gives zeros for the blocks that the disk cannot read, and nil if that is all of them.
+func (s *Store) readAroundBadSectors(b bundle.Damaged) (data []byte, whole bool) {
+	all, whole := make([]byte, max(b.Size, 0)), true
+	for at := 0; at < len(all); at += smallBytes {
+		block, err := s.fs.ReadPart(b.File, at, smallBytes)
+		if whole = whole && err == nil; copy(all[at:], block) > 0 {
+			data = all
+		}
+	}
+	return data, whole
+}
+
+func hasAllPinned(files []disk.File, logged map[versionID]Body) bool {
+	lacking := maps.Clone(logged)
+	maps.DeleteFunc(lacking, func(_ versionID, b Body) bool { return b.Role != Pinned })
+	for _, file := range files {
+		if body, ok := parseBodyName(file.Name); ok {
+			delete(lacking, versionID{body.Key, body.Version})
+		}
+	}
+	return len(lacking) == 0
+}
+
+func (s *Store) salvageBundle(b bundle.Damaged, data []byte, logged map[versionID]Body) (saved int, err error) {
 	if b.Kind.Suffix != "."+Pinned.String() {
 		return 0, nil
 	}
-	data, err := s.fs.ReadFile(b.File)
-	if err != nil {
-		return 0, err
-	}
 	for len(data) > 0 {
-		sealed := s.versionAt(data)
+		sealed := s.versionAt(data, logged)
 		if sealed == nil {
 			data = data[1:]
 			continue
@@ -63,12 +92,18 @@ func (s *Store) salvageBundle(b bundle.Damaged, logged map[versionID]Body) (save
 }
 
 // versionAt returns the sound version that data starts with, or nil. Only its digest tells where a packed body ends.
-func (s *Store) versionAt(data []byte) *item.Sealed {
+// Each try unpacks it, so only the ends are tried that the log, its true size or the next member suggests.
+func (s *Store) versionAt(data []byte, logged map[versionID]Body) *item.Sealed {
 	commit, rest, err := item.ParseHead(data)
 	if err != nil || s.id.VerifyCommit(commit) != nil {
 		return nil
 	}
-	for end := len(data) - len(rest); end <= min(len(data), smallBytes); end++ {
+	head := len(data) - len(rest)
+	likely := []int{logged[versionID{commit.Key(), commit.Version}].Bytes, head + commit.Size, len(data)}
+	for end := head; end <= min(len(data), bundle.MaxMemberBytes); end++ {
+		if _, _, err := item.ParseHead(data[end:]); err != nil && !slices.Contains(likely, end) {
+			continue
+		}
 		if sealed, err := item.Parse(data[:end]); err == nil && sealed.MatchesDigest() {
 			return sealed
 		}

@@ -3,11 +3,15 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/disk"
+	"example.com/cairn/internal/storage/disk/fake"
+	"example.com/cairn/internal/testing/noise"
 )
 
 func TestADeletionErasesBytesInABundleThatWasSetAside(t *testing.T) { // bug 686
@@ -79,5 +83,63 @@ func TestPinnedBodiesOutliveTheirBundlesTable(t *testing.T) {
 				t.Errorf("for %d notes it has %v and %v", len(notes), files, bundleFiles(d))
 			}
 		})
+	}
+}
+
+// bundledOnASlowCard returns a folder whose one bundle has pinned members of every size that may share one, packed and not.
+func bundledOnASlowCard(t *testing.T) (*fake.Disk, []*item.Sealed) {
+	d, rules := newDisk(1), eagerRules
+	rules.Small = func(name string) bool { return true }
+	s := must(openWith(d, self, noon, 7, rules))
+	var members []*item.Sealed
+	for n, body := range [][]byte{noise.Bytes(6000), slices.Concat(make([]byte, 50_000), noise.Bytes(9000)), noise.Bytes(5000), noise.Bytes(31_000)} {
+		members = append(members, other.Seal(item.Commit{Name: fmt.Sprint("victims/", n), Version: 1}, body))
+		put(t, s, members[n], Pinned)
+	}
+	if pass(s, flushEvery); len(bundleFiles(d)) != 1 || len(must(Unbundled(d)).Locate(must(BodyFiles(d))[0].Name).File) == 0 {
+		t.Fatalf("the bundles are %v", bundleFiles(d))
+	}
+	ok(t, s.Close())
+	return d, members
+}
+
+func TestMembersOfEverySizeOutliveTheirBundlesTable(t *testing.T) { // bug 3024
+	for _, losesLog := range []bool{false, true} {
+		d, members := bundledOnASlowCard(t)
+		if flipByte(t, d, bundleFiles(d)[0], 10); losesLog {
+			ok(t, d.Remove(logName))
+		}
+		s := open(t, d)
+		for _, sealed := range members {
+			wantRole(t, s, sealed, Pinned)
+		}
+	}
+}
+
+// badFirstSectors cannot read the first block of any bundle.
+type badFirstSectors struct{ disk.FS }
+
+func (d badFirstSectors) ReadPart(name string, at, size int) ([]byte, error) {
+	if at < smallBytes && strings.HasSuffix(name, ".bundle") {
+		return nil, syscall.EIO
+	}
+	return d.FS.ReadPart(name, at, size)
+}
+
+func TestABadSectorInABundlesTableCostsOnlyTheMemberInIt(t *testing.T) { // bug 1237
+	d, members := bundledOnASlowCard(t)
+	s := open(t, badFirstSectors{d})
+	lost := s.Lost()
+	if len(lost) != 1 || len(bundleFiles(d)) != 1 {
+		t.Fatalf("it has lost %v, and has the bundles %v", lost, bundleFiles(d))
+	}
+	put(t, s, members[lost[0].Index], Pinned)
+	ok(t, s.Close())
+	s = open(t, badFirstSectors{d})
+	for _, sealed := range members {
+		wantRole(t, s, sealed, Pinned)
+	}
+	if pass(s, flushEvery); len(bundleFiles(d)) > 0 {
+		t.Error("the bundle stays though all its members are elsewhere, so a deletion would not erase them")
 	}
 }

@@ -77,8 +77,10 @@
 //     is sound after all.
 //   - a bundle whose lines are damaged: finds its pinned members by their signatures, gives each a file, and removes
 //     it. Copies in it are dropped.
-//   - such a bundle on a full disk, or an unreadable one: counts its members as lost, fetches the pinned ones again,
-//     and tries it at the next start.
+//   - a bundle with a bad sector in its lines: does the same with the rest, but removes it only at a start that lacks
+//     no pinned body.
+//   - such a bundle on a full disk, or a wholly unreadable one: counts its members as lost, fetches the pinned ones
+//     again, and tries it at the next start.
 //   - a missing or unreadable body: counts it as lost, but tries the file again, every 2 s at first and then at least
 //     once a minute.
 //   - a bad or missing format: restores it from the log, or takes a new disk ID.

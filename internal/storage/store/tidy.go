@@ -161,8 +161,8 @@ func (s *Store) noteWritten(c *change) {
 			s.tidyDue |= bundle.Crowds
 		}
 	}
-	s.mayErase = s.mayErase || slices.ContainsFunc(c.was, func(old slot) bool { return old.Bytes <= smallCopyBytes && s.isDeleted(c.index, old.Version) })
+	s.mayErase = s.mayErase || slices.ContainsFunc(c.was, func(old slot) bool { return old.MayBeBundled() && s.isDeleted(c.index, old.Version) })
 }
 
 // MayBeBundled is false for a body that always has a file of its own.
-func (b Body) MayBeBundled() bool { return b.Bytes <= smallCopyBytes }
+func (b Body) MayBeBundled() bool { return b.Bytes <= bundle.MaxMemberBytes }

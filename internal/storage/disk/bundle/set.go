@@ -29,14 +29,14 @@ type Rules struct {
 type Damaged struct {
 	File       string
 	Kind       *Kind
+	Size       int
 	HasRemoved bool // some of its members are gone
 }
 
 // Set is what is known of one folder's bundles. Any number of callers may read through it beside one that does all else.
 type Set struct {
 	// Damaged and Unreadable are the bundles whose tables Load could not use. It has left them alone.
-	Damaged    []Damaged
-	Unreadable []string
+	Damaged, Unreadable []Damaged
 
 	rules   Rules
 	names   *disk.Names
@@ -107,9 +107,9 @@ func (s *Set) load(folder disk.FS, b *bundle, size int, byID map[id]*bundle) err
 	case b.readTable(start) == nil:
 		s.bundles, byID[b.id] = append(s.bundles, b), b
 	case err == nil:
-		s.Damaged = append(s.Damaged, Damaged{b.file, b.kind, b.dead != 0})
+		s.Damaged = append(s.Damaged, Damaged{b.file, b.kind, size, b.dead != 0})
 	case disk.IsGone(err):
-		s.Unreadable = append(s.Unreadable, b.file)
+		s.Unreadable = append(s.Unreadable, Damaged{b.file, b.kind, size, b.dead != 0})
 		s.names.Haunt() // it may be readable at a later start, with members that would have been removed by then
 	default:
 		return err
