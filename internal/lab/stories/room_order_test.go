@@ -7,6 +7,7 @@ import (
 
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/testing/noise"
 )
 
 func TestKeptCopiesGiveWayToBackups(t *testing.T) {
@@ -43,7 +44,9 @@ func TestACrewPastItsShareCanDeleteAndShrinkItsWayBack(t *testing.T) {
 	sc := addNotes(crew(2), photos, 50_000)
 	sc.CopyBudgetBytes = 2_000_000
 	s := begin(t, sc)
-	s.Expect(s.Write(owner, owner, 0, 50_000), record.NotSaved)
+	longer := noise.Bytes(50_001)
+	s.Expect(s.put(0, longer), record.NotSaved)
+	s.Expect(s.Write(owner, owner, 0, 50_000), record.Saved) // it adds nothing
 	caption := s.Edit(owner, 1)
 	caption.WriteRequest.Body = []byte("the photo is with base")
 	caption.Digest = record.DigestOf(caption.WriteRequest.Body)
@@ -51,6 +54,6 @@ func TestACrewPastItsShareCanDeleteAndShrinkItsWayBack(t *testing.T) {
 	for n := 1; n < photos/2; n++ {
 		s.Expect(s.Delete(owner, owner, n), record.Saved)
 	}
-	s.Expect(s.Write(owner, owner, 0, 50_000), record.Saved)
+	s.Expect(s.put(0, longer), record.Saved)
 	s.End()
 }

@@ -53,12 +53,13 @@ func TestAVersionOutlivesTwoDisksThatAreLostTogether(t *testing.T) {
 	}
 }
 
-// The owner of the thirds is out of reach, so it cannot release them.
+// The thirds' partners answer for them, and have no room themselves. Their owner hears no claim or plea, so it cannot release them.
 func TestThirdsGiveWayToWritesAndRepairs(t *testing.T) {
 	t.Parallel()
-	const writer, itsBackup, bytes = 3, 4, 20_000
+	const writer, itsBackup, bytes, opMove = 3, 4, 20_000, 9
 	sc := crew(3)
 	sc.CopyBudgetBytes = 1_000_000
+	sc.Specials = []scenario.Special{{Device: owner, CopyBudgetBytes: bytes}, {Device: backup, CopyBudgetBytes: 11 * bytes}}
 	addCrew(sc, 2, hill)
 	addItems(sc, owner, "notes/", 10, bytes)
 	reports := addItems(sc, writer, "reports/", 46, bytes)
@@ -69,12 +70,18 @@ func TestThirdsGiveWayToWritesAndRepairs(t *testing.T) {
 	s := begin(t, sc)
 	s.Within(2*time.Minute, "the colleague is the third holder", func() bool { return s.Status(colleague).Backups == 10 })
 
-	s.walk(harbour, colleague, writer)
+	hearsNoClaim := func(frame medium.Delivery, to int) bool {
+		return to == owner && s.carries(frame.Bytes, opClaim, opMove)
+	}
+	s.Drop = hearsNoClaim
+	s.walk(camp, writer)
 	for _, n := range fresh {
 		s.Expect(s.Write(writer, writer, n, bytes), record.Saved)
 	}
-	s.Drop = func(frame medium.Delivery, to int) bool { return to == itsBackup && s.carries(frame.Bytes, opAsk) }
-	s.Place(itsBackup, beside(harbour, itsBackup))
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return hearsNoClaim(frame, to) || to == itsBackup && s.carries(frame.Bytes, opAsk)
+	}
+	s.Place(itsBackup, beside(camp, itsBackup))
 	s.Play(itsBackup, scenario.Kill, scenario.Wipe, scenario.Start)
 	s.Within(time.Minute, "every report is repaired", func() bool { return s.singles(writer) == 0 && s.Status(colleague).Backups >= len(reports) })
 	s.End()

@@ -97,11 +97,16 @@ type Identity struct {
 // It fills in Owner, Size, Digest and the keys. The rest must pass Commit.Check.
 // A commit that is large keeps its size, and the body is then its list.
 func (id *Identity) Seal(c item.Commit, body []byte) *item.Sealed {
+	return id.SealStored(c, body, c.Store(body))
+}
+
+// SealStored is Seal for a caller that has the body's stored form already.
+func (id *Identity) SealStored(c item.Commit, body, stored []byte) *item.Sealed {
 	if c.Digest = sha256.Sum256(body); !c.IsLarge() {
 		c.Size = len(body)
 	}
 	c = *id.Sign(c)
-	head, stored := c.Append(nil), c.Store(body)
+	head := c.Append(nil)
 	bytes := append(append(make([]byte, 0, len(head)+len(stored)), head...), stored...)
 	return &item.Sealed{Commit: c, Stored: bytes[len(head):], Bytes: bytes}
 }

@@ -14,8 +14,9 @@ import (
 // A large version is in custody as one body, its list. Package chunks pins the chunks with that. This file has the
 // rest: a list is taken only once all its chunks are synced and verified, counts only while they are, and weighs what they do.
 
-// pulledAtOnce chunks keep the air full while the next is asked for.
-const pulledAtOnce = 3
+// pulledAtOnce chunks keep the air full while the next is asked for. Of those that pack well it takes as many more, up to
+// mostPulledAtOnce, or each lost request or piece would leave the air idle until its repeat.
+const pulledAtOnce, mostPulledAtOnce = 3, 48
 
 // CollectChunk pulls a chunk of what was pulled under Of, until it ends in Holder.TakeChunk or is abandoned.
 type CollectChunk struct {
@@ -81,8 +82,9 @@ func (in *intake) stepGatherings() {
 // pull asks for the last few chunks that are lacking, or for none. A read here may be asking for the first.
 func (in *intake) pull(g *gathering, goes bool) {
 	var next []item.Key
+	window := min(max(pulledAtOnce*int64(g.list.Size)/int64(max(g.size, 1)), pulledAtOnce), mostPulledAtOnce)
 	for _, p := range slices.Backward(g.claim.Parts) {
-		if _, here := in.Chunks.Held(p); goes && !here && len(next) < pulledAtOnce && !slices.Contains(next, p.Key) {
+		if _, here := in.Chunks.Held(p); goes && !here && len(next) < int(window) && !slices.Contains(next, p.Key) {
 			next = append(next, p.Key)
 		}
 	}
@@ -120,7 +122,7 @@ func (h *Holder) TakeChunk(now time.Duration, i store.Index, s *item.Sealed) boo
 	for _, g := range in.gatherings {
 		g.pulled = Without(g.pulled, s.Key())
 	}
-	if !h.Owns(i) && !h.Shelf.makeRoom(len(s.Bytes)) {
+	if !h.Owns(i) && !h.Host.MakeRoom(len(s.Bytes)) {
 		in.refuseGatherings(of)
 		return false
 	}

@@ -103,7 +103,7 @@ func (in *intake) hearAsk(m *Heard) {
 			return
 		}
 		if why := in.refusalOf(v, id.Version); why != 0 {
-			if m.To != Anyone {
+			if m.To != Anyone && why != awaitThirds {
 				in.refuse(v, why)
 			}
 			return

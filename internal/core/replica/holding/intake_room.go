@@ -39,9 +39,13 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 	if held := in.HeldOf(v.key); held.Role == store.Pinned && in.shelf.isFirm(held) && v.motive != forDisplaced {
 		total -= int64(held.Bytes) // which the new version replaces
 	}
-	// A crew that is past its share must be able to delete or edit its way back. An unsigned write is counted with the largest commit.
-	frees := v.motive == ForWrite && (total <= before || v.size <= item.MaxHeadBytes && version == 0)
-	fits := (frees || in.hasRoom(v, version != 0, total+in.reservedBeside(v))) && in.makeRoom(v, in.roomFor(v))
+	// A crew that is past its share must be able to delete or edit its way back.
+	frees := v.motive == ForWrite && (total <= before || version == 0 && in.shelf.addsNothing(v.key, v.size))
+	fits := frees || in.hasRoom(v, version != 0, total+in.reservedBeside(v))
+	if fits && in.shelf.askThirdsAway(int64(in.roomFor(v))+in.reservedBeside(v)-in.Host.SpareRoom()) {
+		return awaitThirds
+	}
+	fits = fits && in.makeRoom(v, in.roomFor(v))
 	if in.shelf.noteAnswer(v, version, fits); !fits {
 		if v.motive != forRelief {
 			in.fullUntil = in.Now + TurnedAwayFor
@@ -75,10 +79,7 @@ func (in *intake) reservedBeside(v *reservation) (bytes int64) {
 
 // makeRoom lets a version fit the budget, if evictions can. The deletion of a backup is taken even if not, since it frees room.
 func (in *intake) makeRoom(v *reservation, bytes int) bool {
-	if v.motive.isRepair() || v.terms&termNeeded != 0 { // it is at more risk than a third whose partners have just left
-		in.shelf.dropThirds(int64(bytes)-in.Host.SpareRoom(), confirmedInNeedFor)
-	}
-	return in.shelf.makeRoom(bytes) || v.motive == ForWrite && bytes <= item.MaxHeadBytes && in.HeldOf(v.key).Role == store.Pinned
+	return in.Host.MakeRoom(bytes) || v.motive == ForWrite && bytes <= item.MaxHeadBytes && in.HeldOf(v.key).Role == store.Pinned
 }
 
 // hasRoom reports whether backups may take so much in all.

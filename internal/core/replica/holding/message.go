@@ -103,7 +103,9 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 	case opSurvey:
 		h.spread.surveys.hearSurvey(&m)
 	case opCopies:
-		h.spread.surveys.hearCopies(&m)
+		if !h.Shelf.hearOfThirds(&m) {
+			h.spread.surveys.hearCopies(&m)
+		}
 	case opStock:
 		h.spread.handover.hearStock(&m)
 	case opInStock:

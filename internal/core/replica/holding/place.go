@@ -58,6 +58,7 @@ const (
 	refuseUnknownTicket
 	refuseNotNow  // as a third it would take a transfer, or a slow card's time
 	refuseLeaving // it was called safe or hears a twin, so it may soon be switched off
+	awaitThirds   // is never sent: the request is answered when it is repeated
 )
 
 // Placer gets versions onto other devices.

@@ -35,7 +35,17 @@ func (s *Shelf) firmThirds() int64 {
 	return min(t.firm, t.thirds)
 }
 
-// growth is what a write adds to its item.
+// addsNothing reports whether an unsigned write deletes an item, or edits it into a body that is stored in no more bytes.
+// Its size has the largest commit, so both are weighed without theirs.
+func (s *Shelf) addsNothing(key item.Key, size int) bool {
+	had := 0
+	if held := s.HeldOf(key); held.Role == store.Pinned && s.isFirm(held) && s.Commit(held) != nil {
+		had = held.Bytes - len(s.Commit(held).Append(nil))
+	}
+	return s.Highest(key) != 0 && size-item.MaxHeadBytes <= had
+}
+
+// growth is the most that a write adds to its item.
 func (pl *Placer) growth(p *Placement) int64 { return int64(p.Size - pl.HeldOf(p.Key).Bytes) }
 
 // mayTakeLastRoom reports whether a write may go past the backups' share.
@@ -51,7 +61,7 @@ func (pl *Placer) takesRoomOfRepairs(p *Placement, peers []Peer) bool {
 // losesTo counts some of the writes under way. An urgent note may take the room of repairs, and a deletion or an edit that adds nothing takes none.
 func (pl *Placer) losesTo(counts func(booking) bool, p *Placement, peers []Peer) bool {
 	grows := pl.growth(p)
-	if p.Motive != ForWrite || p.Staged != nil || p.StandsFor != 0 || p.Urgent || grows <= item.MaxHeadBytes {
+	if p.Motive != ForWrite || p.Staged != nil || p.StandsFor != 0 || p.Urgent || pl.shelf.addsNothing(p.Key, p.Size) {
 		return false
 	}
 	c := pl.crewBeside(p, peers, counts)

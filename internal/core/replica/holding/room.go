@@ -60,11 +60,5 @@ func (s *Shelf) roomForThirds(abroad bool) int64 {
 	return min(share-thirds, s.Host.SpareRoom(), s.Store.Room())
 }
 
-// makeRoom lets saved data of this size fit the budget, at the cost of copies, and then of thirds.
-func (s *Shelf) makeRoom(bytes int) bool {
-	s.dropThirds(int64(bytes)-s.Host.SpareRoom(), confirmedFor)
-	return s.Host.MakeRoom(bytes)
-}
-
 // FreeDisk reports whether a body is worth another try after an error, since the disk was full and is less so now.
 func (s *Shelf) FreeDisk(err error, bytes int) bool { return disk.IsFull(err) && s.Host.Evict(bytes) }

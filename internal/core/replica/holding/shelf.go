@@ -35,6 +35,7 @@ type Shelf struct {
 	tally           tally
 	swap            swap
 	watch           watch
+	thirdsAsked     thirdsAsked
 	undone          uint64 // the store's count, when the records were made
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.
@@ -61,13 +62,15 @@ type record struct {
 	heldBack  []item.DeviceID // see memory.go
 	named     naming
 	askedAt   time.Duration // when a holder that was short of others last asked for it
+
+	answerBy, askAgainAt time.Duration // see thirds_ask.go
 }
 
 func newShelf(d *Device, notices *notices) *Shelf {
 	s := &Shelf{Device: d, Notices: notices, witnesses: loadWitnesses(d.Store, d.Host.Flags, d.Rows(maxWitnesses)), Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
 	s.inquiries, s.fellows, s.neighbours = map[item.Key]inquiry{}, loadFellows(d), newNeighbours(s)
 	s.watch.whole, s.fellows.changed = true, s.watch.add
-	s.receipts, s.swap.offeredUntil = loadReceipts(d), d.Now
+	s.receipts, s.swap.offeredUntil, s.thirdsAsked = loadReceipts(d), d.Now, thirdsAsked{}
 	s.loadHandedOver()
 	for _, b := range slices.Concat(s.Bodies(), s.replaced) {
 		// The store knows more of a version's age while it is the highest.

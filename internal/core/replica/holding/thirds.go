@@ -88,7 +88,8 @@ func (s *Shelf) standFast(b store.Body) {
 func (s *Shelf) maySpare(b store.Body, within time.Duration) bool {
 	asked, lately := s.record(b).askedAt, s.Now-within
 	staying := slices.DeleteFunc(s.others(b), func(f fellow) bool { return !f.firm || s.relianceOn(f, asked) != stays })
-	return len(staying) >= 2 && !s.fast.has[s.idOf(b)] && slices.ContainsFunc(staying, func(f fellow) bool { return s.relianceOn(f, lately) == stays })
+	return len(staying) >= 2 && !s.fast.has[s.idOf(b)] && !s.askedInVain(b) &&
+		slices.ContainsFunc(staying, func(f fellow) bool { return s.relianceOn(f, lately) == stays })
 }
 
 // losePartner orphans a body, unless it is a third whose other partner is at hand to find the next. Otherwise all thirds would
@@ -108,21 +109,20 @@ func (ps *Partners) losePartner(b store.Body) {
 	ps.AskToCompare(other.id)
 }
 
-// isFirm reports whether a body could not give way just now, even to a repair.
+// isFirm reports whether a body counts against the backups' share. A third whose partners have only just left may soon be able to give way again.
 func (s *Shelf) isFirm(b store.Body) bool { return !s.isThird(b) || !s.maySpare(b, confirmedInNeedFor) }
 
-// dropThirds has at least so many bytes of thirds give way, on word that is no older than a time, and reports whether there were any.
-func (s *Shelf) dropThirds(bytes int64, within time.Duration) (some bool) {
+// spareThirds returns the largest that may give way, until they have so many bytes.
+func (s *Shelf) spareThirds(bytes int64) (thirds []store.Body) {
 	if bytes <= 0 { // as for most backups, each of which would have all bodies listed anew
-		return false
+		return nil
 	}
 	for _, b := range slices.Backward(s.Bodies()) {
-		if bytes > 0 && s.isThird(b) && s.maySpare(b, within) {
-			s.giveWay(b)
-			bytes, some = bytes-int64(b.Bytes), true
+		if bytes > 0 && s.isThird(b) && s.maySpare(b, confirmedFor) {
+			bytes, thirds = bytes-int64(b.Bytes), append(thirds, b)
 		}
 	}
-	return some
+	return thirds
 }
 
 // giveWay leaves a copy, unless the disk is full and it may be a bundle's member, which would need a file of its own for that. A handover still covers it.
@@ -138,7 +138,7 @@ func (s *Shelf) giveWay(b store.Body) {
 // trimThirds drops those that take the room of reads, of kept items or of the log.
 func (s *Shelf) trimThirds() {
 	if backups, thirds := s.pinnedBytes(); thirds > 0 {
-		s.dropThirds(max(backups+thirds-s.uncrowdedBytes(), -s.Host.SpareRoom(), s.Store.Shortfall()), confirmedFor)
+		s.askThirdsAway(max(backups+thirds-s.uncrowdedBytes(), -s.Host.SpareRoom(), s.Store.Shortfall()))
 	}
 }
 
@@ -149,4 +149,11 @@ func (h *Holder) IsThird(i store.Index) bool {
 }
 
 // DropThirds lets a full disk evict so many bytes of thirds, and reports whether there were any.
-func (h *Holder) DropThirds(bytes int64) bool { return h.Shelf.dropThirds(bytes, confirmedFor) }
+// That goes by the partners' beacons, since the write or read that has met the full disk cannot wait for an answer.
+func (h *Holder) DropThirds(bytes int64) bool {
+	thirds := h.Shelf.spareThirds(bytes)
+	for _, b := range thirds {
+		h.Shelf.giveWay(b)
+	}
+	return len(thirds) > 0
+}

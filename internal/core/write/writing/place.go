@@ -9,7 +9,6 @@ import (
 	"example.com/cairn/internal/core/replica/holding/life"
 	"example.com/cairn/internal/core/transport/delta"
 	"example.com/cairn/internal/model/item"
-	"example.com/cairn/internal/storage/pack"
 )
 
 // A write that may go ahead is taken from here to its second device.
@@ -51,7 +50,7 @@ func (wr *Writer) awaitsCompany(w *write) bool {
 
 // startPlacing refuses a new write that the air could not carry in time, unless it is urgent.
 func (wr *Writer) startPlacing(w *write) (started bool) {
-	whole := item.MaxHeadBytes + len(pack.Zstd(w.Body)) // at most; the text form is too slow to make twice
+	whole := item.MaxHeadBytes + len(w.storedBody())
 	sends := wr.bytesToSend(w, whole)
 	if len(w.waiters) > 0 && !w.escaped && !item.IsUrgent(w.Type) && !wr.Host.Carries(wr.Now, sends, w.waiters[0].deadline-wr.Now) {
 		refusal := Result{Outcome: NotSaved, Reason: ChannelBusy}
@@ -77,6 +76,14 @@ func (wr *Writer) startPlacing(w *write) (started bool) {
 		wr.stage(w)
 	}
 	return true
+}
+
+// storedBody returns the body as every holder will store it, so that room is never refused on a guess.
+func (w *write) storedBody() []byte {
+	if w.stored == nil {
+		w.stored = (&item.Commit{Size: w.LargeBytes}).Store(w.Body)
+	}
+	return w.stored
 }
 
 // bytesToSend is about what a write takes of the air. An edit goes as a delta if its backup is in reach.

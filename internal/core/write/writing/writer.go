@@ -67,6 +67,7 @@ type write struct {
 	hopedAt   time.Duration // when it last had a prospect of a neighbour
 
 	claim     *chunks.Claim // nil unless it is large
+	stored    []byte        // see storedBody
 	placement *holding.Placement
 	sealed    *item.Sealed // nil until signed
 	body      store.Body   // set with sealed

@@ -1,0 +1,79 @@
+package holding
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/store"
+)
+
+// Whatever wants a third's room may have killed its partners, as a collapse does that starts repairs. So it gives way only
+// when one of them answers that it has the version pinned and sound. The question is a survey, which any release answers.
+
+// partnersAnswerIn spans a few repeats of a request for room. A third that has no answer by then is firm for confirmedFor.
+const partnersAnswerIn = askLapse
+
+// thirdsAsked is the questions that are open, by token.
+type thirdsAsked map[uint64]thirdsQuestion
+
+type thirdsQuestion struct {
+	thirds []store.Body
+	at     time.Duration
+}
+
+// askedInVain reports whether a third's partners have just failed to answer for it.
+func (s *Shelf) askedInVain(b store.Body) bool {
+	by := s.record(b).answerBy
+	return by != 0 && s.Now > by && s.Now < by+confirmedFor
+}
+
+// askThirdsAway asks for the word on which at least so many bytes of thirds will give way, and reports whether any may.
+func (s *Shelf) askThirdsAway(bytes int64) (some bool) {
+	maps.DeleteFunc(s.thirdsAsked, func(_ uint64, q thirdsQuestion) bool { return s.Now > q.at+partnersAnswerIn })
+	thirds, byPartner := s.spareThirds(bytes), map[item.DeviceID][]store.Body{}
+	for _, b := range thirds[:min(len(thirds), maxSurveys*bodiesPerSurvey)] {
+		r := s.record(b)
+		if r.answerBy == 0 || s.Now > r.answerBy {
+			r.answerBy = s.Now + partnersAnswerIn
+		} else if s.Now < r.askAgainAt { // a burst of requests needs the same room
+			continue
+		}
+		r.askAgainAt = s.Now + UrgentRetry/2
+		for _, f := range s.others(b) {
+			if f.firm && s.relianceOn(f, s.Now-confirmedFor) == stays {
+				byPartner[f.id] = append(byPartner[f.id], b)
+			}
+		}
+	}
+	for _, partner := range slices.Sorted(maps.Keys(byPartner)) {
+		for batch := range slices.Chunk(byPartner[partner], bodiesPerSurvey) {
+			token := s.NewToken()
+			w := Message(opSurvey, partner, token)
+			for _, b := range batch {
+				s.idOf(b).Write(&w)
+				w.Byte(termProve)
+			}
+			s.thirdsAsked[token] = thirdsQuestion{batch, s.Now}
+			s.broadcast(w)
+		}
+	}
+	return len(thirds) > 0
+}
+
+// hearOfThirds takes an answer to a survey, and reports whether it was to such a question.
+func (s *Shelf) hearOfThirds(m *Heard) bool {
+	q, asked := s.thirdsAsked[m.Token]
+	if !asked {
+		return false
+	}
+	delete(s.thirdsAsked, m.Token)
+	_, _, firm := m.Fixed(8), m.Fixed(8), m.Fixed(8)
+	for n, was := range q.thirds {
+		if b := s.afresh(was); m.OK() && s.Now <= q.at+partnersAnswerIn && firm>>n&1 != 0 && s.isThird(b) && s.maySpare(b, confirmedFor) {
+			s.giveWay(b)
+		}
+	}
+	return true
+}
