@@ -42,7 +42,7 @@ func (c *Client) Watch(ctx context.Context, filter Filter, cursor string) iter.S
 	return func(yield func(Event, error) bool) {
 		w := watcher{cursor: cursor, yield: yield, floors: c.config.Floors}
 		if cursor == "" {
-			for page, err := range c.List(ctx, Query{Limit: 1, BelowFloors: true}) {
+			for page, err := range c.List(ctx, Query{Filter: filter, Limit: 1, BelowFloors: true}) {
 				if w.cursor = page.Cursor; err != nil {
 					yield(Event{}, err)
 					return

@@ -71,7 +71,7 @@ func (s *session) awaitPlan(verb string, given client.Plan, o planFlags, list fu
 			plans, err := list(s.ctx)
 			for _, p := range plans {
 				if p.Group == given.Group && describeSelection(p) == describeSelection(given) { // its ID changes with the crew
-					return p, done(p.Readiness) && !(p.Behind && (time.Now().Before(listened) || s.hearsOthers())), nil
+					return p, done(p.Readiness) && (p.Ready || !(p.Behind && (time.Now().Before(listened) || s.hearsOthers()))), nil
 				}
 			}
 			return given, false, cmp.Or[error](err, exitError{exitUnreachable, errors.New("it has ended, or somebody has stopped it")})
@@ -114,7 +114,7 @@ func (s *session) qualify(r client.Readiness, ofCrew bool) {
 		fmt.Fprintln(s.out, describeHolders(r.Crew))
 	}
 	if r.Behind {
-		fmt.Fprintln(s.log, behindWarning)
+		fmt.Fprintln(s.log, describeBehind(r.OtherSites))
 	}
 	if r.Retired {
 		fmt.Fprintln(s.log, `Items that the office has retired are not counted. A base lists them, and "cairn get" brings one back.`)

@@ -139,6 +139,7 @@ type Query struct {
 	WithinM                 float64
 	InGroupOnly, UrgentOnly bool
 	NotHeld, NotUrgent      bool
+	PictureOnly             bool // see item.InPicture
 	NearestFirst            bool // with Near; a later page also needs AfterM
 	AfterM                  float64
 	AnyDisk                 bool // Checked counts from when the owner's present disk was last matched, even for versions from before it
@@ -155,11 +156,9 @@ type Cursor struct {
 
 // Page is a part of the catalog.
 type Page struct {
+	Coverage
 	Items    []Listed
 	More     bool
-	Behind   bool // the catalog is known to lack news, or has not been compared with any other
-	Retired  bool // an order may have retired more, which only a base that has everything lists
-	Abroad   bool // other sites may have more, whose news has not been asked for or has not come
 	Cursor   Cursor
 	Unplaced int // with Near: the items that were left out only for having no place
 }

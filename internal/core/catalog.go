@@ -30,8 +30,6 @@ func (n *Node) listed(i store.Index) Listed {
 	return l
 }
 
-func (n *Node) behind() bool { return !n.news.Level() || n.news.Behind() || n.uplinks.Behind() }
-
 // selects reports whether a canonical selection picks an item.
 func (n *Node) selects(s Selection, i store.Index) bool {
 	return s.Covers(n.store.Owner(i), n.store.Name(i), n.placeFor(s, i))
@@ -43,9 +41,9 @@ func (n *Node) List(clock Clock, q Query) Page { return n.ListPausing(clock, q, 
 // ListPausing is List for a driver that has reads to answer. It calls pause every few hundred items, and until that returns the node may be used for anything else.
 func (n *Node) ListPausing(clock Clock, q Query, pause func()) Page {
 	n.at(clock)
-	page, limit := Page{Behind: n.behind(), Cursor: n.cursor()}, min(cmp.Or(q.Limit, MaxPage), MaxPage)
-	selection := Selection{Prefix: q.Prefix, Owner: q.Owner, Near: q.Near, WithinM: q.WithinM}.Canonical()
-	page.Retired, page.Abroad = n.mayBeRetired(selection), n.mayLackAbroad(selection)
+	scope := q.scope()
+	page, limit := Page{Coverage: n.coverage(scope), Cursor: n.cursor()}, min(cmp.Or(q.Limit, MaxPage), MaxPage)
+	selection := scope.Selection.Selection
 	walk := &stride{pause: pause}
 	n.followUpIndex(walk) // which areas need, and so do the page's threads
 	index, words := n.withPrefix(selection.Prefix, walk), search(strings.Fields(item.Fold(q.Contains)))
@@ -69,6 +67,9 @@ func (n *Node) ListPausing(clock Clock, q Query, pause func()) Page {
 		if page.More = len(page.Items) == limit; page.More {
 			break
 		}
+		if scope.Unasked {
+			n.vouchFor(&page.Coverage, i)
+		}
 		l := n.listed(i)
 		if at := n.presence.CheckedAt(n.store.Entry(i).OwnerID); q.AnyDisk && at >= n.now-l.Checked {
 			l.Checked, l.CheckedAtLeast = n.now-at, false
@@ -81,7 +82,7 @@ func (n *Node) ListPausing(clock Clock, q Query, pause func()) Page {
 		}
 		page.Items = append(page.Items, l)
 	}
-	page.Behind = page.Behind || n.behind()
+	page.Level = page.Level && !n.behind()
 	return page
 }
 
@@ -109,7 +110,7 @@ func (n *Node) matches(q *Query, words search, i store.Index) bool {
 	switch {
 	case e.Version == 0, n.isHidden(i) && !(q.WithRetired && (held || e.Deleted)), e.Deleted && !q.WithDeleted:
 	case q.HeldOnly && !held && !e.Deleted, q.NotHeld && held, q.UrgentOnly && !urgent, q.NotUrgent && urgent:
-	case q.InGroupOnly && !held && !n.inGroup(i):
+	case q.InGroupOnly && !held && !n.inGroup(i), q.PictureOnly && !item.InPicture(n.store.Name(i)):
 	default:
 		return len(words) == 0 || words.finds(n.store.Owner(i), n.store.Name(i))
 	}

@@ -10,8 +10,8 @@ import (
 
 // Library says how much of the whole incident the crew has between its members.
 type Library struct {
+	Coverage
 	All, InCrew Tally
-	Behind      bool // the catalog may lack some of it
 }
 
 // Library counts this device's copies, and those of the members that have just answered CallRoll.
@@ -24,14 +24,14 @@ func (n *Node) Library(clock Clock) Library {
 			told = append(told, of)
 		}
 	}
-	l := Library{Behind: n.behind() || n.mayLackAbroad(Selection{})}
+	l := Library{Coverage: n.coverage(scopeOf(Selection{}))}
 	for i := range store.Index(n.store.Len()) {
 		if !n.exists(i) || n.store.IsChunk(i) {
 			continue
 		}
 		e := n.store.Entry(i)
-		if l.All.add(e.Size); n.doubts(i) {
-			l.Behind = true
+		if l.All.add(e.Size); n.lacksNews(i) {
+			l.Level = false
 		} else if n.inventory.Holds(i) || slices.ContainsFunc(told, func(of *inventory.Neighbour) bool { return of.Told(i, e.Key) }) {
 			l.InCrew.add(e.Size)
 		}

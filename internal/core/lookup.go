@@ -38,7 +38,7 @@ func (n lookedUp) Checked(i store.Index) {
 }
 
 func (n custodyHost) LevelIn(key item.Key) bool {
-	return n.news.LevelToWrite(n.now, key) && !n.startedWithoutOrder()
+	return n.news.LevelToWrite(n.now, key) && !n.startedWithoutOrder() && n.knowsOwnAbroad(key)
 }
 
 func (n lookedUp) HeldBy(id item.DeviceID, i store.Index) { n.inventory.NoteHolder(id, i) }

@@ -64,7 +64,7 @@ func TestADeviceThatStartsAloneAnswersOnlyReadsWithAFloor(t *testing.T) {
 	if got, _ := ask(s, backup, func(r *core.ReadRequest) { r.HasFloor = false }); got.Reason != core.CatchingUp {
 		t.Errorf("with no floor: %+v", got)
 	}
-	if s.Get(backup, 0); !s.Node(backup).List(s.Clock(backup), core.Query{}).Behind {
+	if s.Get(backup, 0); !s.Node(backup).List(s.Clock(backup), core.Query{}).Behind() {
 		t.Error("a catalog that was compared with no other is not called behind")
 	}
 	s.End()

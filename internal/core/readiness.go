@@ -28,17 +28,19 @@ func (t *Tally) add(bytes int32) { t.Items, t.Bytes = t.Items+1, t.Bytes+int64(b
 
 // Readiness says how much of a selection could be read if the crew were cut off now.
 type Readiness struct {
+	Coverage
 	All, Held Tally
 	InCrew    Tally // on this device, or on a member that has just answered CallRoll
 	Unplaced  int   // items that an area leaves out only because they have no place
-	Behind    bool  // the catalog may lack some of it
-	Retired   bool  // the office may have retired more of it, which is not counted
 	Crew      []Member
 	Missing   []Listed // the first few that the crew lacks, the nearest first
 }
 
 // Ready is false for an empty selection, so that a mistyped name does not send a crew off.
-func (r Readiness) Ready() bool { return !r.Behind && r.All.Items > 0 && r.InCrew == r.All }
+// With no link to a base it goes by what the island knows, as any island does, and is Behind even so.
+func (r Readiness) Ready() bool {
+	return r.Level && (r.Sites == ReachWhole || r.Sites == ReachApart) && r.All.Items > 0 && r.InCrew == r.All
+}
 
 // Readiness sums up the selected items.
 func (n *Node) Readiness(clock Clock, s Selection) Readiness {
@@ -48,10 +50,9 @@ func (n *Node) Readiness(clock Clock, s Selection) Readiness {
 
 func (n *Node) readiness(s Selection, withCrew bool) Readiness {
 	items := n.selected(s)
-	r := Readiness{Behind: n.behind(), Unplaced: n.unplaced(n.withPrefix(s.Prefix, nil), s, n.exists, nil)}
-	r.Retired = n.mayBeRetired(s)
+	r := Readiness{Coverage: n.coverage(scopeOf(s)), Unplaced: n.unplaced(n.withPrefix(s.Prefix, nil), s, n.exists, nil)}
 	entries := n.entries(items)
-	r.Behind = r.Behind || n.lacksAbroad(s) || slices.ContainsFunc(items, n.doubts)
+	r.Level = r.Level && !slices.ContainsFunc(items, n.lacksNews)
 	members, inCrew := n.plans.book.Count(n.now, s, entries)
 	if withCrew {
 		r.Crew = n.describeCrew(members)

@@ -14,30 +14,18 @@ import (
 	"example.com/cairn/internal/storage/store"
 )
 
-// Reach says how far a listing covers the other sites.
-type Reach = sites.Reach
-
-// The reaches, from the best to the worst.
-const (
-	ReachWhole     = sites.Whole
-	ReachAsking    = sites.Asking
-	ReachUnreached = sites.Unreached
-	ReachTooMany   = sites.TooMany
-
-	// MaxListedAbroad is the most of other sites' items that a listing brings whole.
-	MaxListedAbroad = sites.MaxListed
-
-	// followEvery is how often the device asks what is new at other sites in its plans, and among its own items if it is away from home.
-	followEvery = 10 * time.Second
-)
+// followEvery is how often the device looks whether to ask what is new at other sites in its plans, and among its own items
+// if it is away from home. Every second look asks, which is before the last answer has lapsed.
+const followEvery = 7 * time.Second
 
 // abroad is the node's side of the items whose news does not come to its site unasked.
 type abroad struct {
 	*sites.Sites
-	unsettled []store.Index // held or deleted, and without an answer
+	unsettled []store.Index // held, deleted or urgent, and without an answer
 	among     sparse.Set    // the same
 	withheld  sparse.Set    // when they were last looked at. A better age must not have one served before that is reported
 	followAt  time.Duration
+	hasOwn    bool // since the start, the catalog has had all that the bases know of this device's items
 }
 
 func (n *Node) assembleSites() {
@@ -57,10 +45,11 @@ func (n *Node) isYoung(i store.Index, age time.Duration) bool {
 	return n.store.Guess(i) == store.Measured && n.now <= e.SavedAt-n.store.Blur(i, e.Version)+age
 }
 
-// staysUnsettled is true of a retired copy too, since a deletion must erase that, and of a deletion, which is served like a copy.
+// staysUnsettled is true of a retired copy too, since a deletion must erase that, of a deletion, which is served like a copy,
+// and of an urgent item, which is shown without being read.
 func (n *Node) staysUnsettled(i store.Index) bool {
 	_, holds := n.store.Held(i)
-	return (holds || n.store.Entry(i).Deleted) && n.sites.Unanswered(i)
+	return (holds || n.store.Entry(i).Deleted || item.IsUrgent(n.store.Type(i))) && n.sites.Unanswered(i)
 }
 
 func (n *Node) watchAbroad(touched []store.Index) {
@@ -91,56 +80,60 @@ func (n *Node) tickSites() {
 			n.holdings.touch(i)
 		}
 		if a.among.Put(int(i), stays); stays {
-			a.Ask(n.now, n.store.Owner(i), n.store.Entry(i).Key, false)
+			a.Ask(n.now, i, false)
 		}
 		return !stays
 	})
-	if a.Fed() && n.now >= a.followAt {
-		worst := a.List(n.now, sites.Selection{Selection: Selection{Owner: n.config.Identity.Device}.Canonical()})
+	if a.hasOwn = a.hasOwn && n.news.Level(); a.Fed() {
+		n.followAbroad()
+	}
+}
+
+func (n *Node) followAbroad() {
+	a, own := &n.sites, scopeOf(Selection{Owner: n.config.Identity.Device}.Canonical())
+	if n.now >= a.followAt {
+		a.followAt = n.now + followEvery
+		a.List(n.now, own)
 		for _, p := range n.plans.book.Plans() {
-			worst = max(worst, a.List(n.now, sites.Selection{Selection: p.Selection}))
-		}
-		if worst != ReachAsking {
-			a.followAt = n.now + followEvery
+			a.List(n.now, scopeOf(p.Selection))
 		}
 	}
+	a.hasOwn = a.hasOwn || !n.coverage(own).Behind()
+}
+
+// knowsOwnAbroad reports whether a base can know no version of an own item that the catalog lacks. If it may, it is asked.
+// At another site the neighbours cannot tell what an old or empty disk has forgotten.
+func (n *Node) knowsOwnAbroad(key item.Key) bool {
+	a, self := &n.sites, n.config.Identity.Device
+	if a.hasOwn || !a.Abroad(self) {
+		return true
+	}
+	if reach := a.Reach(n.now, scopeOf(Selection{Owner: self}.Canonical())); reach == ReachWhole || reach == ReachApart {
+		return true
+	}
+	i, known := n.store.Find(key)
+	if !known || !n.store.IsNews(i) {
+		return a.Absent(n.now, self, key)
+	}
+	a.Ask(n.now, i, true)
+	return !a.Unanswered(i)
 }
 
 // askToPassOn follows a body that has come. It may be for others and not be stored, and they get it only once it is answered for.
 func (n *Node) askToPassOn(i store.Index) {
 	if n.sites.Unanswered(i) {
-		n.sites.Ask(n.now, n.store.Owner(i), n.store.Entry(i).Key, n.uplinks.Awaits(i))
+		n.sites.Ask(n.now, i, n.uplinks.Awaits(i))
 	}
-}
-
-// ListAbroad asks the base for the other sites' items of a selection, whose names have some words, and says how far they are in the catalog.
-func (n *Node) ListAbroad(clock Clock, s Selection, contains string) Reach {
-	return n.sites.List(n.at(clock), sites.Selection{Selection: s.Canonical(), Contains: contains})
-}
-
-// ReachAbroad is ListAbroad for what is urgent or held nearby, of one owner or with "" of all. That needs a link, but no question.
-func (n *Node) ReachAbroad(clock Clock, owner string) Reach {
-	return n.sites.Unasked(n.at(clock), Selection{Owner: owner}.Canonical().Owner)
-}
-
-// lacksAbroad reports whether a base may know of more in a canonical selection. With no link, the island has all that it can have.
-func (n *Node) lacksAbroad(s Selection) bool {
-	return n.sites.Fed() && n.sites.List(n.now, sites.Selection{Selection: s}) != ReachWhole
-}
-
-// mayLackAbroad is for sums and exports of what is listed here. It asks nothing, and is also true with no link.
-func (n *Node) mayLackAbroad(s Selection) bool {
-	return n.sites.MayLack(n.now, sites.Selection{Selection: s})
 }
 
 // askAbroad seeks the base's answer for a read, and reports whether that is all that it lacks. One that also lacks the body asks only once
 // that is in sight, since its want tells the base as much, and most such reads of a busy site miss anyway.
 func (n *Node) askAbroad(w *waiter, i store.Index, known bool, passing *item.Sealed) (awaits bool) {
 	switch {
-	case !n.sites.Abroad(w.Owner):
+	case !n.sites.Filters(w.Owner, w.Name):
 		return false
 	case !known:
-		awaits = !n.sites.Absent(n.now, w.Owner, w.key)
+		return !n.sites.Absent(n.now, w.Owner, w.key)
 	case !n.sites.Unanswered(i):
 		return false
 	case passing != nil: // the cache may have no room for it
@@ -150,7 +143,7 @@ func (n *Node) askAbroad(w *waiter, i store.Index, known bool, passing *item.Sea
 	case w.Wait == 0 || !n.isInSight(i):
 		return false
 	}
-	n.sites.Ask(n.now, w.Owner, w.key, true)
+	n.sites.Ask(n.now, i, true)
 	return awaits
 }
 
@@ -185,6 +178,11 @@ func (n sitesHost) Lags(site string) bool { return n.uplinks.Lags(n.now, site) }
 func (n sitesHost) FeedsChanged() {
 	n.sites.followAt = wire.LongAgo
 	n.holdings.touchDeletions()
+	for i := range store.Index(n.store.Len()) {
+		if item.IsUrgent(n.store.Type(i)) {
+			n.holdings.touch(i)
+		}
+	}
 	for b := range n.store.Bodies() {
 		n.holdings.touch(b.Index)
 	}
@@ -229,6 +227,6 @@ func (n sitesHost) Answer(i store.Index) []byte { return n.sites.Answer(i) }
 
 func (n sitesHost) Ask(i store.Index) {
 	if n.sites.Unanswered(i) {
-		n.sites.Ask(n.now, n.store.Owner(i), n.store.Entry(i).Key, true)
+		n.sites.Ask(n.now, i, true)
 	}
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"net/http"
+	"time"
 
 	"example.com/cairn/internal/apps/board"
 	"example.com/cairn/internal/core"
@@ -23,7 +24,6 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
-	otherSites := g.listRecordsAbroad()
 	others := g.listRecords()
 	g.fetch(func(l core.Listed) bool { return l.Bytes <= board.MaxBytes })
 	var records []schema.Record
@@ -39,8 +39,8 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 	}
 	records, ended := g.withEnded(t, append(records, g.deletedRecords(t, others)...))
 	sums := schema.BoardOf(records)
-	sums.OtherSites = otherSites
-	if sums.Unplaced, sums.Behind, sums.Ended = g.Unplaced, g.Behind || otherSites != "", ended; !asCSV {
+	sums.Behind, sums.OtherSites = coverageJSON(g.Coverage)
+	if sums.Unplaced, sums.Ended = g.Unplaced, ended; !asCSV {
 		return writeJSON(w, http.StatusOK, sums)
 	}
 	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
@@ -51,8 +51,12 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 // listRecords lists the selection's records, and returns the other items among which their follow-ups are.
 // Those have other owners, and a record's name may be spelled in other ways than the prefix.
 func (g *gathering) listRecords() (others []core.Listed) {
-	unplaced := 0
-	g.Page = g.listAll(g.amongFollowUps(), schema.RecordHint, func(l core.Listed) bool {
+	query, unplaced := core.Query{Contains: schema.RecordHint, PictureOnly: true}, 0
+	if g.request.query.Has("name") {
+		query.Prefix = g.selected.Prefix
+	}
+	g.awaitSites(g.request.Context(), query, time.Until(g.deadline))
+	g.Page = g.listPages(query, func(l core.Listed) bool {
 		_, _, isRecord := board.KindOf(l.Name)
 		if !isRecord {
 			others = append(others, l)

@@ -55,7 +55,7 @@ func (g *gathering) withEnded(t threads, rows []schema.Record) (all, ended []sch
 		}
 		if last := t.standing(l.Owner, l.Name); last.Gone {
 			if record, _ := g.deletedRecord(kind, last, l, board.Part{}); record.Outdated || l.Displaced != 0 {
-				rows, g.Behind = append(rows, record), g.Behind || record.Outdated
+				rows, g.Level = append(rows, record), g.Level && !record.Outdated
 			} else {
 				ended = append(ended, record)
 			}

@@ -76,12 +76,13 @@ func (s *Server) features(w http.ResponseWriter, r request) error {
 	if g.olderOK, err = r.option("older", "ok"); err != nil {
 		return err
 	}
-	otherSites := s.listAbroad(r.Context(), g.selected, "", g.deadline)
+	s.awaitSites(r.Context(), queryOf(g.selected), time.Until(g.deadline))
 	g.Page = s.listStanding(g.selected, g.isNamed)
 	g.fetch(seemsLayer)
 	w.Header().Set("Content-Type", "application/geo+json")
 	out, separator := bufio.NewWriterSize(w, 64<<10), ""
-	encoder, sum := json.NewEncoder(out), lacks{Unplaced: g.Unplaced, Behind: g.Behind || otherSites != "", OtherSites: otherSites, Problems: []namedProblem{}}
+	encoder, sum := json.NewEncoder(out), lacks{Unplaced: g.Unplaced, Problems: []namedProblem{}}
+	sum.Behind, sum.OtherSites = coverageJSON(g.Coverage)
 	out.WriteString(`{"type":"FeatureCollection","features":[` + "\n")
 	t, outbox := threads{Server: s}, s.threads() // what waits is not shown, but is told of
 	for _, l := range g.Items {

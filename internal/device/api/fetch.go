@@ -86,14 +86,11 @@ func (g *gathering) parseFloors() error {
 	return nil
 }
 
-// listAll returns all the pages of a selection as one.
-func (s *Server) listAll(selection core.Selection, contains string, wanted func(core.Listed) bool) core.Page {
-	return s.listPages(core.Query{Contains: contains, Prefix: selection.Prefix, Owner: selection.Owner, Near: selection.Near, WithinM: selection.WithinM}, wanted)
-}
-
-func (s *Server) listPages(query core.Query, wanted func(core.Listed) bool) (all core.Page) {
-	for page := s.device.List(query); ; page = s.device.List(query) {
-		all.Behind, all.Unplaced, all.Cursor = all.Behind || page.Behind, page.Unplaced, cmp.Or(all.Cursor, page.Cursor)
+// listPages returns all the pages of a query as one.
+func (s *Server) listPages(query core.Query, wanted func(core.Listed) bool) core.Page {
+	page := s.device.List(query)
+	for all := (core.Page{Coverage: page.Coverage, Cursor: page.Cursor}); ; page = s.device.List(query) {
+		all.Coverage, all.Unplaced = all.And(page.Coverage), page.Unplaced
 		for _, l := range page.Items {
 			if query.AfterOwner, query.AfterName = l.Owner, l.Name; wanted(l) {
 				all.Items = append(all.Items, l)

@@ -214,7 +214,7 @@ func TestLaterPagesKeepTheFirstCursor(t *testing.T) {
 	d.status.Place = item.PlaceAt(1, 2)
 	d.page = core.Page{Items: []core.Listed{{Owner: "bo", Name: "a/b", Version: 3, Held: 2}}, More: true, Cursor: core.Cursor{Session: 4, Count: 1}}
 	first := decode[schema.Listing](r.want(200, "GET /v1/items?limit=1", ""))
-	d.page = core.Page{Behind: true, Cursor: core.Cursor{Session: 4, Count: 2}}
+	d.page = core.Page{Cursor: core.Cursor{Session: 4, Count: 2}}
 	second := decode[schema.Listing](r.want(200, "GET /v1/items?prefix=a&owner=me&search=B&held=true&near=me&within=80&page="+first.Next, ""))
 	if first.Items[0].Held || second.Cursor != first.Cursor || second.Next != "" || !second.Behind {
 		t.Errorf("pages %+v and %+v", first, second)

@@ -35,9 +35,9 @@ func (s *Server) list(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
-	otherSites := s.listAbroadFor(r, query, inText)
 	page, unsearched := s.search(r, query, inText)
-	listing := schema.Listing{Unsearched: unsearched, Unplaced: page.Unplaced, Behind: page.Behind || otherSites != "", OtherSites: otherSites, Cursor: cmp.Or(cursor, formatCursor(page.Cursor))}
+	listing := listingOf(page)
+	listing.Unsearched, listing.Cursor = unsearched, cmp.Or(cursor, listing.Cursor)
 	listing.UnknownOwner = len(page.Items) == 0 && query.Owner != "" && query.Owner != s.device.Identity().Device && !s.device.HasHeardOf(query.Owner)
 	if page.More {
 		last := page.Items[len(page.Items)-1]

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/cairn/internal/apps/cot"
@@ -20,10 +19,10 @@ type eventStanding struct {
 	ended     bool // it is no alarm: it ends its subject, or is overruled, and not by an emergency that lacks the urgent mark
 }
 
-// listStanding is listAll without the overruled events. It takes a subject's items from the very listing that it judges them by.
+// listStanding is listPages without the overruled events. It takes a subject's items from the very listing that it judges them by.
 // Otherwise a word that came between the two would overrule the listed one, and the answer would have neither.
 func (s *Server) listStanding(selection core.Selection, wanted func(core.Listed) bool) core.Page {
-	page, isJudged := s.listAll(selection, "", wanted), map[string]bool{}
+	page, isJudged := s.listPages(queryOf(selection), wanted), map[string]bool{}
 	var standing []core.Listed
 	for _, first := range page.Items {
 		if subject := schema.EventForAll(first.Name); !isEvent(first) {
@@ -93,7 +92,7 @@ func (s *Server) eventsBeside(name string) []core.Listed {
 }
 
 func isEvent(l core.Listed) bool {
-	return strings.HasPrefix(l.Name, cot.Prefix) || strings.HasPrefix(item.MediaType(l.Type), schema.EventType+";t=")
+	return item.IsEvent(l.Name, l.Type)
 }
 
 // wordOf reads a body that is here, unless the catalog says enough.

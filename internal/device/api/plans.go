@@ -13,9 +13,10 @@ import (
 )
 
 func readinessJSON(r core.Readiness) schema.Readiness {
+	behind, otherSites := coverageJSON(r.Coverage)
 	return schema.Readiness{
 		Items: r.All.Items, Bytes: r.All.Bytes, HeldItems: r.Held.Items, HeldBytes: r.Held.Bytes,
-		GroupItems: r.InCrew.Items, GroupBytes: r.InCrew.Bytes, Unplaced: r.Unplaced, Behind: r.Behind, Retired: r.Retired, Ready: r.Ready(),
+		GroupItems: r.InCrew.Items, GroupBytes: r.InCrew.Bytes, Unplaced: r.Unplaced, Behind: behind, OtherSites: otherSites, Retired: r.Retired, Ready: r.Ready(),
 		Crew:    each(r.Crew, func(m core.Member) schema.Holder { return schema.Holder{Member: memberJSON(m), HeldItems: m.Held} }),
 		Missing: each(r.Missing, itemJSON),
 	}
@@ -35,10 +36,11 @@ func (s *Server) ready(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
+	s.awaitSites(r.Context(), queryOf(selection), sitesWait)
 	s.device.CallRoll(r.Context(), selection)
 	l := s.device.Library() // first, since reading a selection back may outlast the members' answers
 	ready := readinessJSON(s.device.Readiness(selection))
-	ready.Incident = &schema.Incident{Items: l.All.Items, Bytes: l.All.Bytes, GroupItems: l.InCrew.Items, GroupBytes: l.InCrew.Bytes, Behind: l.Behind}
+	ready.Incident = &schema.Incident{Items: l.All.Items, Bytes: l.All.Bytes, GroupItems: l.InCrew.Items, GroupBytes: l.InCrew.Bytes, Behind: l.Behind()}
 	return writeJSON(w, http.StatusOK, ready)
 }
 
@@ -122,6 +124,7 @@ func (s *Server) give(w http.ResponseWriter, r request, kind plan.Kind, lasts ti
 	if err != nil {
 		return err
 	}
+	s.awaitSites(r.Context(), queryOf(selection), sitesWait)
 	if err := s.checkMatch(r, kind, selection); err != nil {
 		return err
 	}
@@ -151,6 +154,9 @@ func (s *Server) checkMatch(r request, kind plan.Kind, selection core.Selection)
 	detail := "This device knows of no such item."
 	if found.Unplaced > 0 {
 		detail = fmt.Sprintf("This device knows of no such item in that area, and of %d with no place.", found.Unplaced)
+	}
+	if found.Sites != core.ReachWhole {
+		detail += " Other sites may have some, of which the base has not told."
 	}
 	return refuse(http.StatusNotFound, schema.NotFound, "%s Nothing changed.", detail).because(schema.NoMatch)
 }

@@ -38,8 +38,6 @@ type scripted struct {
 	read    core.ReadResult
 	write   core.WriteResult
 	page    core.Page
-	reach   core.Reach
-	unasked core.Reach
 	status  node.Status
 	keepErr error
 	waiting writing.Waiting
@@ -50,7 +48,6 @@ type scripted struct {
 	reads   []core.ReadRequest
 	writes  []core.WriteRequest
 	queries []core.Query
-	abroad  sync.Map // the prefixes and words that were asked of the base
 }
 
 func (d *scripted) Identity() *identity.Identity { return d.id }
@@ -69,12 +66,7 @@ func (d *scripted) Write(_ context.Context, request core.WriteRequest) (core.Wri
 	return d.write, nil
 }
 
-func (d *scripted) ReachAbroad(string) core.Reach { return d.unasked }
-
-func (d *scripted) ListAbroad(s core.Selection, contains string) core.Reach {
-	d.abroad.Store([2]string{s.Prefix, contains}, true)
-	return d.reach
-}
+func (d *scripted) AskSites(core.Query) core.Reach { return d.page.Sites }
 
 func (d *scripted) List(query core.Query) core.Page {
 	d.queries = append(d.queries, query)

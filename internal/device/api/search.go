@@ -37,11 +37,13 @@ type foldedText struct {
 func (s *Server) search(r request, query core.Query, inText bool) (found core.Page, unsearched int) {
 	words, limit := strings.Fields(item.Fold(query.Contains)), query.Limit
 	if !inText || len(words) == 0 {
+		s.awaitSites(r.Context(), query, sitesWait)
 		return s.device.List(query), 0
 	}
 	query.Contains, query.Limit = "", core.MaxPage
+	s.awaitSites(r.Context(), query, sitesWait)
 	page := s.device.List(query)
-	found = core.Page{Behind: page.Behind, Cursor: page.Cursor, Unplaced: page.Unplaced}
+	found = core.Page{Coverage: page.Coverage, Cursor: page.Cursor, Unplaced: page.Unplaced}
 	for {
 		work := breather.New()
 		for _, l := range page.Items {
@@ -67,6 +69,7 @@ func (s *Server) search(r request, query core.Query, inText bool) (found core.Pa
 		last := page.Items[len(page.Items)-1]
 		query.AfterOwner, query.AfterName, query.AfterM = last.Owner, last.Name, last.DistanceM
 		page = s.device.List(query)
+		found.Coverage = found.And(page.Coverage)
 	}
 }
 

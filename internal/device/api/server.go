@@ -58,8 +58,7 @@ type Device interface {
 	Give(kind plan.Kind, s core.Selection, lasts time.Duration) (core.Plan, error)
 	Withdraw(plan.ID) error
 	Plans() []core.Plan
-	ListAbroad(s core.Selection, contains string) core.Reach
-	ReachAbroad(owner string) core.Reach
+	AskSites(core.Query) core.Reach
 	Readiness(core.Selection) core.Readiness
 	Library() core.Library
 	NameCrew(names []string) error

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/device/api/schema"
@@ -57,9 +58,21 @@ func (s *Server) tellSpelling(w http.ResponseWriter, owner, name string) (string
 	return owner, name
 }
 
-// spellings lists an owner's items that look like name. They stand first among those with that prefix.
+// spellingsOf selects an owner's items that look like name. They stand first among those with that prefix.
+func spellingsOf(owner, name string) core.Query {
+	return core.Query{Owner: owner, Prefix: name, WithDeleted: true, Limit: mostSpellings}
+}
+
+// awaitSpellings has another site's look-alikes of an unknown name brought, since the base is otherwise asked only about that very name.
+func (s *Server) awaitSpellings(r request, owner, name string, wait time.Duration) {
+	if !schema.HasOneSpelling(owner+name) && s.device.Entry(owner, name).Version == 0 {
+		s.awaitSites(r.Context(), spellingsOf(owner, name), wait)
+	}
+}
+
+// spellings lists them.
 func (s *Server) spellings(owner, name string) core.Page {
-	page := s.device.List(core.Query{Owner: owner, Prefix: name, WithDeleted: true, Limit: mostSpellings})
+	page := s.device.List(spellingsOf(owner, name))
 	page.Items = slices.DeleteFunc(page.Items, func(l core.Listed) bool { return item.Look(l.Name) != item.Look(name) })
 	return page
 }
@@ -74,11 +87,12 @@ func (s *Server) listOne(w http.ResponseWriter, r request) error {
 	if r.query.Del("unconfirmed"); owner == "" || len(r.query) != 2 {
 		return badRequest("name= comes with owner= and nothing else.")
 	}
+	s.awaitSites(r.Context(), spellingsOf(owner, r.query.Get("name")), sitesWait)
 	owner, name := s.storedName(w, owner, r.query.Get("name"))
 	page := s.spellings(owner, name)
 	page.Items = slices.DeleteFunc(page.Items, func(l core.Listed) bool { return l.Owner != owner || l.Name != name })
-	listing := schema.Listing{Items: each(page.Items, s.threads().itemJSON), Behind: page.Behind, Cursor: formatCursor(page.Cursor)}
-	if len(page.Items) == 0 {
+	listing := listingOf(page)
+	if listing.Items = each(page.Items, s.threads().itemJSON); len(page.Items) == 0 {
 		listing.FollowUps = s.threads().toUnknown(owner, name)
 	}
 	if owner == s.device.Identity().Device {

@@ -31,9 +31,11 @@ func (s *Server) layers(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
-	otherSites := s.listAbroad(r.Context(), selection, "", time.Now().Add(abroadWait))
+	s.awaitSites(r.Context(), queryOf(selection), sitesWait)
 	all := s.listStanding(selection, seemsLayer)
-	return writeJSON(w, http.StatusOK, schema.Listing{Items: each(all.Items, s.threads().itemJSON), Unplaced: all.Unplaced, Behind: all.Behind || otherSites != "", OtherSites: otherSites, Cursor: formatCursor(all.Cursor)})
+	listing := listingOf(all)
+	listing.Items = each(all.Items, s.threads().itemJSON)
+	return writeJSON(w, http.StatusOK, listing)
 }
 
 // tile serves one named version, so that no map is a blend of two.

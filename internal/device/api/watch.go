@@ -35,8 +35,8 @@ func (s *Server) watch(w http.ResponseWriter, r request) error {
 	heartbeat := time.NewTicker(schema.WatchHeartbeat) // so that either end notices if the other has gone
 	defer heartbeat.Stop()
 	inputEnd := r.inputEnd()
-	followAbroad := func() { s.askAbroad(core.Selection{Prefix: prefix, Owner: owner}, "") }
-	for followAbroad(); ; {
+	followed := core.Query{Prefix: prefix, Owner: owner}
+	for reach := s.device.AskSites(followed); ; {
 		changes := s.device.Changes(cursor, prefix, owner, watchBatch)
 		if writeEvents(w, changes) != nil || http.NewResponseController(w).Flush() != nil {
 			return nil
@@ -53,7 +53,10 @@ func (s *Server) watch(w http.ResponseWriter, r request) error {
 			inputEnd = nil
 			fmt.Fprint(w, watchComment)
 		case <-heartbeat.C:
-			followAbroad()
+			was := reach
+			if reach = s.device.AskSites(followed); reach == core.ReachTooMany && was != reach { // changes now come late, and a listing says why
+				_ = writeEvent(w, schema.EventReset, cursor, struct{}{}) // the next flush fails too
+			}
 			fmt.Fprint(w, watchComment)
 		}
 	}

@@ -132,7 +132,7 @@ func TestALargePhotoIsSavedInLittleMoreThanItsAirtime(t *testing.T) {
 	s.expectLarge(body, owner, backup, colleague, newcomer)
 	for device := range 4 {
 		page, status := s.Node(device).List(s.Clock(device), core.Query{}), s.Status(device)
-		if len(page.Items) != 2 || page.Items[0].Bytes != len(body) || page.Behind || status.Items != 2 || len(status.Risks) > 0 {
+		if len(page.Items) != 2 || page.Items[0].Bytes != len(body) || page.Behind() || status.Items != 2 || len(status.Risks) > 0 {
 			t.Errorf("device %d fears %q, counts %d items and lists %+v", device, status.Risks, status.Items, page)
 		}
 	}

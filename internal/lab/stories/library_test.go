@@ -31,7 +31,7 @@ func TestACrewsShareOfTheIncidentCountsOnlyMembersThatAnswer(t *testing.T) {
 	check := func(when string, counted []int) int {
 		t.Helper()
 		l, held := s.askLibrary(members[0]), len(items)-s.lacking(counted, items)
-		if l.Behind || l.All.Items != len(items) || l.InCrew.Items != held || l.InCrew.Bytes != int64(held)*100_000 {
+		if l.Behind() || l.All.Items != len(items) || l.InCrew.Items != held || l.InCrew.Bytes != int64(held)*100_000 {
 			t.Fatalf("%s: %+v, and the disks have %d of %d", when, l, held, len(items))
 		}
 		return held

@@ -20,7 +20,7 @@ func TestAfterAPowerCutAListingHasWhatWasReadAndSaysThatItMayLackTheRest(t *test
 		list := func() (versions [2]uint64, behind bool) {
 			for number := range versions {
 				page := s.Node(colleague).List(s.Clock(colleague), core.Query{Prefix: s.Items[number].Name})
-				versions[number], behind = uint64(page.Items[0].Version), page.Behind
+				versions[number], behind = uint64(page.Items[0].Version), page.Behind()
 			}
 			return versions, behind
 		}

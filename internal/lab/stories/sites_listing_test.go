@@ -37,10 +37,10 @@ func TestASitesCatalogPassesForTheWholeIncidentOnlyOnceAllIsListed(t *testing.T)
 	s := beginFed(t, namedSites(simtest.Together, notes(1, 100)...))
 	expect := func(device int, q core.Query, lacks bool) {
 		t.Helper()
-		if got := s.Node(device).List(s.Clock(device), q).Abroad; got != lacks {
+		if got := s.Node(device).List(s.Clock(device), q).Sites != core.ReachWhole; got != lacks {
 			t.Errorf("at %v, device %d says %v of %+v", s.Now(), device, got, q)
 		}
-		if got := s.Node(device).Library(s.Clock(device)).Behind; q == (core.Query{}) && got != lacks {
+		if got := s.Node(device).Library(s.Clock(device)).Behind(); q == (core.Query{}) && got != lacks {
 			t.Errorf("at %v, device %d says %v of its library", s.Now(), device, got)
 		}
 	}
@@ -66,11 +66,11 @@ func TestASitesCatalogPassesForTheWholeIncidentOnlyOnceAllIsListed(t *testing.T)
 	s.End()
 }
 
-// manyMarkers has more at the west than a listing brings whole, with names that do not compress.
-func manyMarkers() *scenario.Scenario {
+// manyMaps has more at the west than a listing brings whole, with names that do not compress.
+func manyMaps() *scenario.Scenario {
 	sc := namedSites(simtest.Together, notes(core.MaxListedAbroad+200, 40)...)
 	for n := range sc.Items {
-		sc.Items[n].Name = fmt.Sprintf("tak/%x", sha256.Sum256(fmt.Append(nil, n)))
+		sc.Items[n].Name = fmt.Sprintf("map/%x", sha256.Sum256(fmt.Append(nil, n)))
 	}
 	return sc
 }
@@ -78,14 +78,15 @@ func manyMarkers() *scenario.Scenario {
 func TestWhatIsNewAmongTooManyComesFirstAndTheListingStillSaysSo(t *testing.T) { // bug 2342
 	t.Parallel()
 	const made, edited, deleted, other = 2000, 2001, 2002, 2003
-	sc, markers := manyMarkers(), core.Selection{Prefix: "tak/"}
+	sc, maps := manyMaps(), core.Selection{Prefix: "map/"}
 	sc.Items[made].Exists, sc.Items[other].Name = false, "other"
 	s := beginFed(t, sc)
 	unselected := s.Save(owner, other)
+	s.editMany(0, 600) // more than the instalments of this story bring
 	look := func(writes ...*sim.Call) {
 		t.Helper()
 		s.RunFor(11 * time.Second)
-		if reach := s.listAbroad(eastReader, markers); reach != core.ReachTooMany {
+		if reach := s.listAbroad(eastReader, maps); reach != core.ReachTooMany {
 			t.Fatalf("at %v, the listing has the reach %d", s.Now(), reach)
 		}
 		for _, write := range writes {
@@ -103,7 +104,7 @@ func TestWhatIsNewAmongTooManyComesFirstAndTheListingStillSaysSo(t *testing.T) {
 func TestTooManyComeAtABoundedPaceAndNoneIsPassedOver(t *testing.T) { // bug 2342
 	t.Parallel()
 	const edits = 200
-	s := beginFed(t, manyMarkers())
+	s := beginFed(t, manyMaps())
 	before := s.Node(eastVan).List(s.Clock(eastVan), core.Query{}).Items
 	come := func() (count int) {
 		for at, l := range s.Node(eastVan).List(s.Clock(eastVan), core.Query{}).Items {
@@ -116,7 +117,7 @@ func TestTooManyComeAtABoundedPaceAndNoneIsPassedOver(t *testing.T) { // bug 234
 	s.awaitNews(20*time.Second, theBase, s.editMany(0, edits))
 	for second := range 45 {
 		for _, device := range []int{eastVan, eastMate, eastReader} {
-			s.Node(device).ListAbroad(s.Clock(device), core.Selection{}, "")
+			s.Node(device).AskSites(s.Clock(device), core.Query{})
 		}
 		if s.RunFor(time.Second); come() > 64*(1+second/10) {
 			t.Fatalf("%d have come after %d s", come(), second)
@@ -130,7 +131,7 @@ func TestTooManyComeAtABoundedPaceAndNoneIsPassedOver(t *testing.T) { // bug 234
 
 func TestInstalmentsLeaveMostOfASlowLinkToTheReads(t *testing.T) {
 	t.Parallel()
-	sc := manyMarkers()
+	sc := manyMaps()
 	sc.Links[1].BitsPerS = 9600
 	s := beginFed(t, sc)
 	var reads []*sim.Call
@@ -141,8 +142,8 @@ func TestInstalmentsLeaveMostOfASlowLinkToTheReads(t *testing.T) {
 		if behind := s.linkTo(eastVan, theBase).Behind; behind > 30*time.Second {
 			t.Fatalf("at %v, the link is %v behind", s.Now(), behind)
 		}
-		for _, words := range []string{"", "t", "tak"} {
-			s.Node(eastVan).ListAbroad(s.Clock(eastVan), core.Selection{}, words)
+		for _, words := range []string{"", "m", "map"} {
+			s.Node(eastVan).AskSites(s.Clock(eastVan), core.Query{Contains: words})
 		}
 		s.RunFor(time.Second)
 	}

@@ -196,7 +196,7 @@ func TestASiteWithNoLinkServesWhatItHasAndSaysWhatItCannotKnow(t *testing.T) {
 	s := beginFed(t, sc)
 	s.Expect(s.ReadPatiently(eastReader, 0), record.OK)
 	expectUnasked := func(owner string, want core.Reach) {
-		if reach := s.Node(eastReader).ReachAbroad(s.Clock(eastReader), owner); reach != want {
+		if reach := s.Node(eastReader).List(s.Clock(eastReader), core.Query{Owner: owner, UrgentOnly: true}).Sites; reach != want {
 			t.Errorf("at %v, a listing of the urgent items of %q has the reach %d", s.Now(), owner, reach)
 		}
 	}
@@ -206,14 +206,14 @@ func TestASiteWithNoLinkServesWhatItHasAndSaysWhatItCannotKnow(t *testing.T) {
 	for round := range 20 {
 		s.Get(eastReader, 0)
 		if s.RunFor(5 * time.Second); round > 3 {
-			expectUnasked("", core.ReachUnreached)
+			expectUnasked("", core.ReachApart)
 			expectUnasked(s.NameOf(eastMate), core.ReachWhole)
 		}
 	}
 	if got := s.Await(s.Read(eastReader, eastReader, 1)).ReadResult; got.Reason != core.UnknownItem || !strings.Contains(got.Detail, "another site") {
 		t.Errorf("a read of the west's new item gave %q, %q", got.Reason, got.Detail)
 	}
-	if reach := s.listAbroad(eastReader, core.Selection{}); reach != core.ReachUnreached {
+	if reach := s.listAbroad(eastReader, core.Selection{}); reach != core.ReachApart {
 		t.Errorf("a listing has the reach %d", reach)
 	}
 	if reach := s.listAbroad(eastReader, core.Selection{Owner: s.NameOf(eastMate)}); reach != core.ReachWhole {
@@ -222,12 +222,8 @@ func TestASiteWithNoLinkServesWhatItHasAndSaysWhatItCannotKnow(t *testing.T) {
 	s.End()
 }
 
-func (s story) listAbroad(device int, selection core.Selection) (reach core.Reach) {
-	s.RunUntil(10*time.Second, func() bool {
-		reach = s.Node(device).ListAbroad(s.Clock(device), selection, "")
-		return reach != core.ReachAsking
-	})
-	return reach
+func (s story) listAbroad(device int, selection core.Selection) core.Reach {
+	return s.askSites(device, core.Query{Prefix: selection.Prefix, Owner: selection.Owner})
 }
 
 func TestAListingBringsTheOtherSitesItemsThatItSelects(t *testing.T) {
@@ -255,6 +251,7 @@ func TestAListingBringsTheOtherSitesItemsThatItSelects(t *testing.T) {
 func TestAListingOfOneTooManySaysSo(t *testing.T) {
 	t.Parallel()
 	s := beginFed(t, namedSites(simtest.Together, notes(core.MaxListedAbroad+1, 40)...))
+	s.awaitNews(20*time.Second, theBase, s.editMany(0, 100))
 	if reach := s.listAbroad(eastReader, core.Selection{}); reach != core.ReachTooMany {
 		t.Errorf("the listing has the reach %d", reach)
 	}

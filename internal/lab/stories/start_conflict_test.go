@@ -37,13 +37,13 @@ func (s story) expectToBeTold(within time.Duration, devices ...int) {
 		all := true
 		for _, device := range devices {
 			page := s.Node(device).List(s.Clock(device), core.Query{})
-			if !page.Behind && page.Items[0].Displaced == 0 {
+			if !page.Behind() && page.Items[0].Displaced == 0 {
 				s.T.Fatalf("at %v, device %d lists no displaced version, and is not behind", s.Now(), device)
 			}
 			if s.Status(device).Level && page.Items[0].Displaced == 0 {
 				s.T.Fatalf("at %v, device %d would save writes, though its reads must wait", s.Now(), device)
 			}
-			all = all && !page.Behind
+			all = all && !page.Behind()
 		}
 		return all
 	})

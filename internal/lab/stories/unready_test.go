@@ -47,7 +47,7 @@ func TestReadyCountsNothingThatDoubtWithholds(t *testing.T) {
 	s.Save(owner, note)
 	s.RunFor(time.Minute)
 	s.Expect(s.Read(colleague, colleague, note), record.CatchingUp)
-	if r := s.askReady(colleague, core.Selection{}); !r.Behind || r.InCrew.Items != 0 {
+	if r := s.askReady(colleague, core.Selection{}); !r.Behind() || r.InCrew.Items != 0 {
 		t.Errorf("it serves nothing, and says %+v", r)
 	}
 }

@@ -59,6 +59,9 @@ func EnrollInto(dir, device, path string, random io.Reader) (*Identity, error) {
 		if id.Generation() > 1 && count(issued, device) < id.Generation() {
 			return fmt.Errorf("%w: %q is revoked; --replace enrols a replacement, which takes over its items", ErrTaken, device)
 		}
+		if err := checkSite(issued, item.SiteOf(device)); err != nil {
+			return err
+		}
 		for _, other := range issued {
 			switch {
 			case other == device:
@@ -71,6 +74,19 @@ func EnrollInto(dir, device, path string, random io.Reader) (*Identity, error) {
 		}
 		return nil
 	})
+}
+
+// checkSite refuses a second spelling of a site, since devices compare sites byte by byte.
+func checkSite(issued []string, site string) error {
+	known := []string{item.AllSites}
+	for _, other := range issued {
+		known = append(known, item.SiteOf(other))
+	}
+	at := slices.IndexFunc(known, func(other string) bool { return looksOf(other) == looksOf(site) })
+	if site != "" && at >= 0 && !slices.Contains(known, site) {
+		return fmt.Errorf("%w: the site %q differs from %q only by case, spaces or Unicode form; spell it the same", ErrTaken, site, known[at])
+	}
+	return nil
 }
 
 // ReplaceInto is EnrollInto for the replacement of a revoked device. Each revocation allows one.

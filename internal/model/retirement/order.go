@@ -10,7 +10,6 @@ import (
 	"errors"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -70,18 +69,9 @@ type Order struct {
 	Over uint64
 }
 
-// boardName matches the board's victims, hazards and worksites.
-var boardName = regexp.MustCompile(`(?i)^records?/[a-z]+/`)
-
-// takPrefix begins the names of TAK's events. One owner's may replace or delete another's.
-const takPrefix = "tak/"
-
-// NeverRetired reports whether a name is a record's, a follow-up's or a TAK event's. Any crew may have opened a record
-// again, unknown to the bases. And without one of the others, an earlier state would pass for the present one.
+// NeverRetired reports whether a name is in the picture, or a chunk's. Any crew may have opened a record again, unknown to the bases.
 func NeverRetired(name string) bool {
-	_, _, follows := item.Followed(name)
-	return follows || name != "" && name[0]|0x20 == 'r' && boardName.MatchString(name) ||
-		strings.HasPrefix(name, takPrefix) || strings.HasPrefix(name, item.ChunkMark)
+	return item.InPicture(name) || strings.HasPrefix(name, item.ChunkMark)
 }
 
 // UpTo returns the highest version of an item that a limit takes in, or 0.

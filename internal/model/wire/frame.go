@@ -16,6 +16,9 @@ const Release = 9
 // TextRelease is the first that unpacks the text form of a body.
 const TextRelease = 7
 
+// PictureRelease is the first whose bases tell every site the whole picture.
+const PictureRelease = 9
+
 const (
 	// frameFormat parts builds that cannot share the air. A fleet is not upgraded in one moment, so
 	// it stays: a release only adds kinds and further fields. Any build can tell which format it hears.

@@ -66,8 +66,8 @@ func surveyGaps(d Device, order Order) *survey {
 	selected := d.List(core.Query{Prefix: order.Prefix, Owner: order.Owner, Limit: 1})
 	s := &survey{byOwner: map[string]Gap{}, Gaps: Gaps{
 		Device: d.Identity().Device, Prefix: order.Prefix, Owner: order.Owner, HeardOf: []item.DeviceID{},
-		Behind: d.List(core.Query{Limit: 1}).Behind && !order.Stopped, Queued: order.Queued, Displaced: order.Displaced, Damage: order.Damage,
-		Unread: d.Unnamed(), Retired: selected.Retired, Abroad: selected.Abroad,
+		Behind: !selected.Level && !order.Stopped, Queued: order.Queued, Displaced: order.Displaced, Damage: order.Damage,
+		Unread: d.Unnamed(), Retired: selected.Retired, Abroad: selected.Sites != core.ReachWhole,
 	}}
 	if !s.leavesOut(s.Device) {
 		s.Unconfirmed = d.UnconfirmedItems(order.Prefix)

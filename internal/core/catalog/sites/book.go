@@ -8,8 +8,8 @@ import (
 	"example.com/cairn/internal/storage/store"
 )
 
-// A site's share is the items of its owners and of those with no home, urgent items, and the successors that its base has promised.
-// It has all follow-ups too: they give an item's present state, and an answer about the item says nothing of them.
+// A site's share is the items of its owners and of those with no home, the whole picture, every deletion, urgent version and TAK event,
+// and the successors that its base has promised. An item of the picture overrules others, and an answer about those says nothing of it.
 // The base tells every van of the site the same, since an answer that one has had may be carried to the others.
 
 // book is what a base has promised one site in this run. A restart voids it, since the next run is another source.
@@ -19,7 +19,8 @@ type book struct {
 	open     sparse.Set // the items whose next version is owed
 	promised sparse.Set // those of which one has ever been
 	listed   sparse.Set // those whose present version a listing has sent
-	// ahead has the answers that were above the catalog. The asker's news may never come here, if another base lies between.
+	// ahead has the answers that were above the catalog, and 1 for those that there is no such item.
+	// The asker's news may never come here, if another base lies between.
 	ahead map[item.Key]item.Version
 	// instalments has the selections that have lately had one, and when.
 	instalments map[item.Key]time.Duration
@@ -48,16 +49,22 @@ func (b *book) promiseAbove(key item.Key, version item.Version) bool {
 	if b.ahead[key] == 0 && len(b.ahead) >= store.MaxItems {
 		return false
 	}
-	b.ahead[key] = max(b.ahead[key], version)
+	b.ahead[key] = max(b.ahead[key], version, 1)
 	return true
 }
 
+// Unfiltered reports whether a site hears of an item's version whatever it has asked.
+func (s *Sites) Unfiltered(site string, i store.Index) bool {
+	return item.AtHome(s.Store.Owner(i), site) || s.Store.Entry(i).Deleted || s.isAlert(i) || item.GoesEverywhere(s.Store.Name(i))
+}
+
+// isAlert is true of a version that goes everywhere for its type, which its successor need not have.
+func (s *Sites) isAlert(i store.Index) bool {
+	return item.IsUrgent(s.Store.Type(i)) || item.IsEvent(s.Store.Name(i), s.Store.Type(i))
+}
+
 func (s *Sites) isShared(b *book, i store.Index) bool {
-	if b.ahead[s.Store.Entry(i).Key] > 0 || item.AtHome(s.Store.Owner(i), b.site) || item.IsUrgent(s.Store.Type(i)) {
-		return true
-	}
-	_, _, follows := item.Followed(s.Store.Name(i))
-	return follows
+	return b.ahead[s.Store.Entry(i).Key] > 0 || s.Unfiltered(b.site, i)
 }
 
 // Tells reports whether a far end is owed the version that the catalog has just taken. Told must follow.
@@ -70,7 +77,7 @@ func (s *Sites) Tells(farEnd string, i store.Index) bool {
 func (s *Sites) Told(i store.Index) {
 	for _, b := range s.books {
 		b.listed.Put(int(i), b.listed.Has(int(i)) && b.open.Has(int(i)))
-		if b.open.Put(int(i), false); item.IsUrgent(s.Store.Type(i)) { // its end may be a deletion, or not be urgent
+		if b.open.Put(int(i), false); s.isAlert(i) {
 			b.promise(i)
 		}
 		if e := s.Store.Entry(i); b.ahead[e.Key] > 0 && e.Version >= b.ahead[e.Key] {

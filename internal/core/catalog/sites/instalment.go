@@ -10,8 +10,8 @@ import (
 	"example.com/cairn/internal/storage/store"
 )
 
-// A selection of over MaxListed items is never whole. For as long as a site asks for it, the base sends it in instalments: the newest of the
-// versions that it has not sent yet. So a new marker does not wait for the old ones, and those follow when there is room.
+// For as long as a site asks for a selection of over MaxListed items, the base sends it in instalments: the newest of the versions
+// that it has not sent yet. So a new item does not wait for the old ones, and a watch of everything does not bring the site all the news.
 
 const (
 	// An instalment has so many notices at most, and a selection gets one in instalmentEvery, however many ask.
@@ -21,32 +21,24 @@ const (
 	slowLinkNotices = 8
 )
 
-func (s *Sites) sendInstalment(now time.Duration, b *book, about subject) {
-	if _, lately := b.instalments[about.key]; lately || len(b.instalments) >= maxOpen {
-		return
+// instalment returns those of a selection's unsent items that go now.
+func (s *Sites) instalment(now time.Duration, b *book, sel *Selection, unsent []store.Index) (newest []store.Index) {
+	key, _ := sel.key()
+	if _, lately := b.instalments[key]; lately || len(unsent) == 0 || len(b.instalments) >= maxOpen {
+		return nil
 	}
-	b.instalments[about.key] = now
+	b.instalments[key] = now
 	most := instalmentNotices
 	if s.Host.Lags(b.site) {
 		most = slowLinkNotices
 	}
-	for _, i := range s.newestUnsent(b, *about.selection, most) {
-		b.promise(i)
-		b.listed.Put(int(i), true)
-		s.Host.Owe(b.site, i, true)
-	}
-}
-
-func (s *Sites) newestUnsent(b *book, sel Selection, most int) (newest []store.Index) {
 	newerFirst := func(i, j store.Index) int {
 		return cmp.Or(cmp.Compare(s.Store.Entry(j).SavedAt, s.Store.Entry(i).SavedAt), cmp.Compare(j, i))
 	}
-	for i := range s.Host.Selected(sel) {
-		if b.listed.Has(int(i)) || len(newest) == most && newerFirst(i, newest[len(newest)-1]) > 0 || s.isShared(b, i) {
-			continue
+	for _, i := range unsent {
+		if at, _ := slices.BinarySearchFunc(newest, i, newerFirst); at < most {
+			newest = slices.Insert(newest[:min(len(newest), most-1)], at, i)
 		}
-		at, _ := slices.BinarySearchFunc(newest, i, newerFirst)
-		newest = slices.Insert(newest[:min(len(newest), most-1)], at, i)
 	}
 	return newest
 }

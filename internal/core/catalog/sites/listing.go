@@ -1,6 +1,8 @@
 package sites
 
 import (
+	"iter"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/core/cache/plan"
@@ -13,12 +15,14 @@ import (
 // The listing is whole once the catalog has that sum. It promises nothing: a read of such an item still needs its own answer.
 
 const (
-	// MaxListed bounds the other sites' items that one listing brings whole, since the whole site hears of them.
+	// MaxListed bounds the other sites' items that one listing brings at once, since the whole site hears of them.
 	MaxListed = 4096
 	// listedAtOnce is how many notices one question brings.
 	listedAtOnce = 512
 	// A listing stays whole for wholeFor after its answer, and is asked about again after half of that.
 	wholeFor = 20 * time.Second
+	// beatsPerKey is for how long a selection is asked about under one key.
+	beatsPerKey = 10
 
 	maxContainsBytes  = 128
 	maxSelectionBytes = item.MaxNameBytes + item.MaxOwnerBytes + maxContainsBytes + 64
@@ -38,11 +42,11 @@ func (sel *Selection) write(w *wire.Writer) {
 	w.String(sel.Contains)
 }
 
-// subject also reports whether a question about it fits in a frame.
-func (sel *Selection) subject() (about subject, fits bool) {
+// key also reports whether a question about it fits in a frame.
+func (sel *Selection) key() (key item.Key, fits bool) {
 	var w wire.Writer
 	sel.write(&w)
-	return subject{item.KeyOf("", string(w)), sel}, len(w) <= maxSelectionBytes // no owner has an empty name
+	return item.KeyOf("", string(w)), len(w) <= maxSelectionBytes // no owner has an empty name
 }
 
 func readSelection(r *wire.Reader) *Selection {
@@ -54,154 +58,203 @@ func readSelection(r *wire.Reader) *Selection {
 	return sel
 }
 
-// Reach says how far a listing covers the other sites.
+// Reach says how far the catalog covers the other sites.
 type Reach uint8
 
-// The reaches, from the best to the worst.
+// The reaches, from the worst to the best.
 const (
-	Whole     Reach = iota
-	Asking          // the base has only just been asked
-	Unreached       // no link leads there, or its answer or its news has not come
-	TooMany         // over MaxListed of their items are selected, so they come in instalments
+	Unknown Reach = iota // the base has not been asked, or its answer or its news has not come
+	TooMany              // over MaxListed of their items are selected, and the instalments have yet to bring them all
+	Apart                // no link leads to a base, so the island has all that it can have
+	Asking               // the base has only just been asked
+	Whole
 )
+
+// Scope is what an answer is about.
+type Scope struct {
+	Selection
+	// InPicture says that it has only such items. Unasked says that it has only what is urgent or held nearby, whose news comes without a listing.
+	InPicture, Unasked bool
+}
 
 // listing is what a device has asked one feed about a selection.
 type listing struct {
-	subject
+	key             item.Key // the selection's
+	selection       Selection
+	last            answer
 	firstAt, lastAt time.Duration // that it was wanted, since it was last whole
 	wholeAt         time.Duration // when the answer came that the catalog last matched
-	cutUntil        time.Duration // while the last answer holds, if it was tooMany. That outlasts the time between two looks of a watch
+}
+
+// subjectOf gives a listing's question a key that changes with the base's beat. Whoever hears an answer passes it on,
+// so under one key for good, an old sum could go round a site for as long as anybody asked.
+func (f *feed) subjectOf(l *listing) subject {
+	return subject{l.key ^ item.Key(item.Scramble(uint64(1+f.beat/beatsPerKey))), &l.selection}
 }
 
 // within reports whether all that a selection of an owner, or with "" of anybody, can have is at home at a site.
 func within(owner, site string) bool { return owner != "" && item.AtHome(owner, item.Look(site)) }
 
-// Unasked is the reach of a listing of what a base tells unasked, such as urgent items and the successors of copies.
-func (s *Sites) Unasked(now time.Duration, owner string) Reach {
-	if home := item.HomeOf(s.Device); len(s.feeds) == 0 && home != "" && !within(owner, home) {
-		return Unreached
-	}
-	for _, f := range s.feeds {
-		if f.silent(now) && !within(owner, f.site) {
-			return Unreached
-		}
-	}
-	return Whole
+// needsListing reports whether a scope may have items of which a feed tells only when asked.
+func (f *feed) needsListing(sc *Scope) bool {
+	return !within(sc.Owner, f.site) && !sc.Unasked && !(f.tellsPicture() && (sc.InPicture || item.AllGoEverywhere(sc.Prefix)))
 }
 
-// List asks for the other sites' items of a selection, unless it has lately had them.
-func (s *Sites) List(now time.Duration, sel Selection) (worst Reach) {
-	if len(s.feeds) == 0 {
-		return s.Unasked(now, sel.Owner)
+// asked returns the selection under which a scope is listed.
+func (sc *Scope) asked() Selection {
+	if len(sc.Contains) > maxContainsBytes {
+		return Selection{Selection: sc.Selection.Selection}
 	}
-	if len(sel.Contains) > maxContainsBytes {
-		sel.Contains = ""
+	return sc.Selection
+}
+
+// Reach says how far the catalog covers the other sites in a scope. It asks nothing, so that a mere look does not bring the whole incident's names to the site.
+func (s *Sites) Reach(now time.Duration, sc Scope) Reach {
+	if home := item.HomeOf(s.Device); len(s.feeds) == 0 && home != "" && !within(sc.Owner, home) {
+		return Apart
 	}
-	about, fits := sel.subject()
+	worst := Whole
 	for _, f := range s.feeds {
-		if !within(sel.Owner, f.site) {
-			worst = max(worst, s.reach(now, f, about, fits))
-		}
+		worst = min(worst, f.reach(now, &sc))
 	}
 	return worst
 }
 
-// MayLack reports whether the catalog may lack other sites' items of a selection, since neither that nor everything has lately been listed.
-// It asks nothing, so that a look at the catalog does not bring the whole incident's names to the site.
-func (s *Sites) MayLack(now time.Duration, sel Selection) bool {
-	if len(s.feeds) == 0 {
-		return s.Unasked(now, sel.Owner) != Whole
+func (f *feed) reach(now time.Duration, sc *Scope) Reach {
+	switch {
+	case within(sc.Owner, f.site):
+		return Whole
+	case f.silent(now):
+		return Apart
+	case !f.tellsPicture(): // so what overrules a selected item may be lacking
+		return Unknown
+	case !f.needsListing(sc), f.listed(now, Selection{}) == Whole:
+		return Whole
 	}
-	for _, f := range s.feeds {
-		if !within(sel.Owner, f.site) && !f.hasListed(now, &sel) && !f.hasListed(now, &Selection{}) {
-			return true
-		}
-	}
-	return false
+	return f.listed(now, sc.asked())
 }
 
-func (f *feed) hasListed(now time.Duration, sel *Selection) bool {
-	about, _ := sel.subject()
-	l := f.listings[about.key]
-	return l != nil && now < l.wholeAt+wholeFor
-}
-
-func (s *Sites) reach(now time.Duration, f *feed, about subject, fits bool) Reach {
-	l, known := f.listings[about.key]
-	if !fits || !known && len(f.listings) >= maxUnlisted {
-		return Unreached
-	} else if !known {
-		l = &listing{subject: about, firstAt: now, wholeAt: longAgo, cutUntil: longAgo}
-		f.listings[about.key] = l
-	} else if l.lastAt < max(l.wholeAt+wholeFor, l.cutUntil) {
-		l.firstAt = now
-	}
-	a, answered := f.answers[about.key]
-	answered = answered && now < a.at+wholeFor
-	s.match(now, f, l)
-	settled := answered && (a.at == l.wholeAt || a.version == tooMany) && now < a.at+wholeFor/2
-	if _, fresh := s.answerTo(now, f, about); !settled && !fresh {
-		f.put(now, about, now)
-	}
-	switch l.lastAt = now; {
+// listed returns the reach of the listing of just this selection.
+func (f *feed) listed(now time.Duration, sel Selection) Reach {
+	key, _ := sel.key()
+	switch l := f.listings[key]; {
+	case l == nil:
 	case now < l.wholeAt+wholeFor:
 		return Whole
-	case now < l.cutUntil:
+	case now < l.cutUntil():
 		return TooMany
-	case now < l.firstAt+asksFor && !f.silent(now):
+	case now < l.firstAt+asksFor:
 		return Asking
 	}
-	return Unreached
+	return Unknown
+}
+
+// cutUntil returns for how long the last answer holds, if it was tooMany. That outlasts the time between two looks of a watch.
+func (l *listing) cutUntil() time.Duration {
+	if l.last.version == tooMany {
+		return l.last.at + keptFor
+	}
+	return longAgo
+}
+
+// List asks for the other sites' items of a scope, unless it has lately had them.
+func (s *Sites) List(now time.Duration, sc Scope) {
+	for _, f := range s.feeds {
+		if f.needsListing(&sc) {
+			s.askFor(now, f, sc.asked())
+		}
+	}
+}
+
+func (s *Sites) askFor(now time.Duration, f *feed, sel Selection) {
+	key, fits := sel.key()
+	l, known := f.listings[key]
+	if !fits || !known && len(f.listings) >= maxUnlisted {
+		return
+	} else if !known {
+		l = &listing{key: key, selection: sel, last: answer{at: longAgo}, firstAt: now, wholeAt: longAgo}
+		f.listings[key] = l
+	} else if l.lastAt < max(l.wholeAt+wholeFor, l.cutUntil()) {
+		l.firstAt = now
+	}
+	l.lastAt = now
+	s.match(now, f, l)
+	restsFor := passingFor
+	if l.last.at == l.wholeAt || l.last.version == tooMany {
+		restsFor = wholeFor / 2
+	}
+	if now >= l.last.at+restsFor {
+		f.put(now, f.subjectOf(l), now)
+	}
 }
 
 // match holds a recent answer against the catalog. That is done when it comes and at each tick, since the next edit may soon follow its notices.
 func (s *Sites) match(now time.Duration, f *feed, l *listing) {
-	a := f.answers[l.key]
-	if l.cutUntil = longAgo; a.version == tooMany {
-		l.cutUntil = a.at + keptFor
+	if overheard, has := f.answers[f.subjectOf(l).key]; has && overheard.at > l.last.at {
+		l.last = overheard
 	}
-	if a.at > l.wholeAt && now < a.at+wholeFor/2 && a.version >= leastSum && a.version == s.sum(f.site, l.subject, func(store.Index) {}) {
+	a := l.last
+	if a.at <= l.wholeAt || now >= a.at+wholeFor/2 || a.version < leastSum {
+		return
+	}
+	if all := s.abroad(f.site, f.subjectOf(l)); a.version == s.sum(all) {
 		l.wholeAt = a.at
+	} else if l.selection.Near.Known && now > l.firstAt+asksFor {
+		// The base sends only what is in an area now. Of an item that has left it, it tells once it is asked about the old version.
+		for i := range all {
+			if s.Unanswered(i) {
+				s.Ask(now, i, false)
+			}
+		}
 	}
 }
 
-// sum yields the selected items that are not at home at a site, and returns the sum of those that exist.
-func (s *Sites) sum(site string, about subject, each func(store.Index)) item.Version {
+// abroad yields the items that a listing's sum stands for: those that exist, and of which a site does not hear unasked.
+// Release 8 asks under the selection's own key, and counts the picture too.
+func (s *Sites) abroad(site string, about subject) iter.Seq[store.Index] {
+	plain, _ := about.selection.key()
+	return func(yield func(store.Index) bool) {
+		for i := range s.Host.Selected(*about.selection) {
+			if s.Store.Entry(i).Deleted || item.AtHome(s.Store.Owner(i), site) || about.key != plain && item.GoesEverywhere(s.Store.Name(i)) {
+				continue
+			}
+			if !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Sites) sum(items iter.Seq[store.Index]) item.Version {
 	var sum uint64
-	count := 0
-	for i := range s.Host.Selected(*about.selection) {
+	for i := range items {
 		e := s.Store.Entry(i)
-		if item.AtHome(s.Store.Owner(i), site) {
-			continue
-		}
-		if count++; count > MaxListed {
-			return tooMany
-		}
-		if each(i); !e.Deleted {
-			sum ^= item.VersionHash(e.Key, e.Version)
-		}
+		sum ^= item.VersionHash(e.Key, e.Version)
 	}
 	return max(item.Version(sum)&item.MaxVersion, leastSum)
 }
 
 // list answers a van that has some sum of a listing. Each of the site's vans gets the notices, so none is sent a second time.
 func (s *Sites) list(now time.Duration, b *book, about subject, theirs item.Version) item.Version {
-	var all []store.Index
-	sum := s.sum(b.site, about, func(i store.Index) { all = append(all, i) })
-	if sum == tooMany {
-		s.sendInstalment(now, b, about)
-		return sum
+	all := slices.Collect(s.abroad(b.site, about))
+	sum, many := s.sum(slices.Values(all)), len(all) > MaxListed
+	unsent := slices.DeleteFunc(all, func(i store.Index) bool {
+		if !many {
+			b.promise(i)
+		}
+		return sum == theirs || b.listed.Has(int(i)) || s.isShared(b, i)
+	})
+	sent, unfinished := unsent[:min(len(unsent), listedAtOnce)], moreToCome
+	if many {
+		sent, unfinished = s.instalment(now, b, about.selection, unsent), tooMany
 	}
-	sent := 0
-	for _, i := range all {
-		if b.promise(i); sum == theirs || b.listed.Has(int(i)) {
-			continue
-		}
+	for _, i := range sent {
+		b.promise(i)
 		b.listed.Put(int(i), true)
-		if s.Host.Owe(b.site, i, true); sent == listedAtOnce {
-			return moreToCome
-		}
-		sent++
+		s.Host.Owe(b.site, i, true)
+	}
+	if len(sent) < len(unsent) {
+		return unfinished
 	}
 	return sum
 }

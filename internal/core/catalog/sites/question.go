@@ -18,7 +18,7 @@ const (
 	asksFor, radioRepeat, linkRepeat = 4 * time.Second, 800 * time.Millisecond, 3 * time.Second
 	// speaksEvery gathers what a device on a busy way has to say into fewer frames.
 	speaksEvery = 150 * time.Millisecond
-	// passingFor is how long an answer that promises nothing is passed on: that there is no such item, or a listing's sum.
+	// passingFor is how long an answer that names no version is passed on: that there is no such item, or a listing's sum.
 	passingFor = 3 * time.Second
 	// keptFor lets the notice of an answer's version come, and a listing be read.
 	keptFor = 30 * time.Second
@@ -60,16 +60,23 @@ type owed struct {
 const answerForm, itemForm, listingForm = 1, 2, 3
 
 // Ask seeks the answers that an item lacks. One that a read waits for is asked for at once.
-func (s *Sites) Ask(now time.Duration, owner string, key item.Key, awaited bool) {
+func (s *Sites) Ask(now time.Duration, i store.Index, awaited bool) {
 	for _, f := range s.feeds {
-		if _, has := s.answerTo(now, f, subject{key: key}); !has && !item.AtHome(owner, f.site) && (awaited || len(f.open) < maxOpen/2) {
-			due := now
-			if !awaited { // a neighbour's answer may do for this device too
-				due += wire.Between(s.Rand, 0, radioRepeat)
-			}
-			f.put(now, subject{key: key}, due)
+		if (awaited || len(f.open) < maxOpen/2) && f.filters(s.Store.Owner(i), s.Store.Name(i)) {
+			s.ask(now, f, s.Store.Entry(i).Key, awaited)
 		}
 	}
+}
+
+func (s *Sites) ask(now time.Duration, f *feed, key item.Key, awaited bool) {
+	if _, has := s.answerTo(now, f, subject{key: key}); has {
+		return
+	}
+	due := now
+	if !awaited { // a neighbour's answer may do for this device too
+		due += wire.Between(s.Rand, 0, radioRepeat)
+	}
+	f.put(now, subject{key: key}, due)
 }
 
 // Answer returns a message of kind wire.Abroad that answers for an item's version, or nil. It goes with the body, so that no hearer has to ask.
@@ -84,12 +91,18 @@ func (s *Sites) Answer(i store.Index) (w wire.Writer) {
 	return w
 }
 
-// Absent reports whether every base that would not tell of an item has lately said that it knows none.
+// Absent asks about an item that the catalog lacks. It reports whether every base at which its owner is not at home
+// has lately said that it knows none, and so promised its first version.
 func (s *Sites) Absent(now time.Duration, owner string, key item.Key) bool {
-	return !slices.ContainsFunc(s.feeds, func(f *feed) bool {
-		a, has := f.answers[key]
-		return !item.AtHome(owner, f.site) && (!has || a.version > 0 || now > a.at+passingFor+asksFor)
-	})
+	absent := true
+	for _, f := range s.feeds {
+		if !item.AtHome(owner, f.site) {
+			a, has := f.answers[key]
+			absent = absent && has && a.version == 0 && now <= a.at+passingFor+asksFor
+			s.ask(now, f, key, true)
+		}
+	}
+	return absent
 }
 
 // answerTo returns an answer that is not behind this catalog.
@@ -171,9 +184,10 @@ func (s *Sites) Wanted(from Peer, key item.Key, theirs item.Version) {
 	}
 	i, _ := s.Store.Find(key)
 	switch mine := s.version(key); {
-	case theirs > mine && !b.promiseAbove(key, theirs):
 	case theirs > mine || mine == 0:
-		s.reply(from, owed{b.id, key, theirs})
+		if b.promiseAbove(key, theirs) {
+			s.reply(from, owed{b.id, key, theirs})
+		}
 	case !s.Store.IsChunk(i) && !item.AtHome(s.Store.Owner(i), b.site):
 		s.Count("site_promises", 1)
 		if b.promise(i); theirs < mine {
@@ -218,8 +232,11 @@ func (s *Sites) hearAnswer(now time.Duration, f *feed, key item.Key, version ite
 			s.reply(asker, owed{f.id, key, version})
 		}
 	}
-	if l := f.listings[key]; l != nil {
-		s.match(now, f, l)
+	if listing {
+		if plain, _ := q.selection.key(); f.listings[plain] != nil && key != plain {
+			f.listings[plain].last = answer{version, now}
+			s.match(now, f, f.listings[plain])
+		}
 	} else if version != was.version || version == 0 {
 		s.Host.Answered(key)
 	}
@@ -265,7 +282,7 @@ func (s *Sites) tellQuestion(now time.Duration, w *wire.Writer, f *feed, q *ques
 	}
 	var sum item.Version
 	if f.way.ID == f.base {
-		sum = s.sum(f.site, q.subject, func(store.Index) {})
+		sum = s.sum(s.abroad(f.site, q.subject))
 	}
 	writeEntry(w, listingForm, q.key, sum)
 	q.selection.write(w)

@@ -1,7 +1,7 @@
 // Package sites keeps news at its site. journal/news-at-its-site.md gives the reasons for its rules.
 //
 // A base tells a site's vans only that site's share of the news (book.go). Such a link is a feed, and word of it goes round (word.go).
-// Whoever has that word serves another site's item only once the base has answered a question about that very version (question.go).
+// Whoever has that word serves an item outside that share only once the base has answered a question about that very version (question.go).
 // The answer promises the version's first successor, which then comes as any news does, or causes doubt as any lacking news does.
 // So no timer ends an answer, and whoever has one may pass it on.
 package sites
@@ -9,6 +9,7 @@ package sites
 import (
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/core/peers/link"
@@ -76,7 +77,7 @@ func New(c Config, now time.Duration) *Sites {
 // Fed reports whether the island gets only a share of some base's news.
 func (s *Sites) Fed() bool { return len(s.feeds) > 0 }
 
-// Abroad reports whether an owner's news does not come here unasked.
+// Abroad reports whether an owner is of another site than the feeds.
 func (s *Sites) Abroad(owner string) bool {
 	for _, f := range s.feeds {
 		if !item.AtHome(owner, f.site) {
@@ -86,6 +87,11 @@ func (s *Sites) Abroad(owner string) bool {
 	return false
 }
 
+// Filters reports whether some base tells of an item's versions only when asked.
+func (s *Sites) Filters(owner, name string) bool {
+	return slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.filters(owner, name) })
+}
+
 // Unanswered reports whether a base may have a successor of an item's version, and not tell of it.
 func (s *Sites) Unanswered(i store.Index) bool {
 	if len(s.feeds) == 0 || s.Store.IsChunk(i) {
@@ -93,7 +99,7 @@ func (s *Sites) Unanswered(i store.Index) bool {
 	}
 	e, owner := s.Store.Entry(i), s.Store.Owner(i)
 	for _, f := range s.feeds {
-		if !item.AtHome(owner, f.site) && f.answers[e.Key].version != e.Version {
+		if f.filters(owner, s.Store.Name(i)) && f.answers[e.Key].version != e.Version {
 			return true
 		}
 	}

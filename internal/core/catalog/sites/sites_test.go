@@ -74,7 +74,7 @@ func ask(now time.Duration, chain ...*device) {
 		}
 	}
 	down()
-	chain[len(chain)-1].Ask(now, farOwner, farKey, true)
+	chain[len(chain)-1].Ask(now, 0, true)
 	for at := len(chain) - 1; at > 0; at-- {
 		chain[at].tell(now, chain[at-1])
 	}
@@ -149,8 +149,8 @@ func TestABasesNextRunNeedsItsOwnAnswerAndEndsTheWaitForTheLast(t *testing.T) {
 func FuzzHear(f *testing.F) {
 	base, van := start("base@all", 1, 0, 1), start("van@east", 1, 0, 1)
 	base.tell(0, van)
-	van.Ask(0, farOwner, farKey, true)
-	van.List(0, Selection{Contains: "no"})
+	van.Ask(0, 0, true)
+	van.List(0, Scope{Selection: Selection{Contains: "no"}})
 	f.Add([]byte(base.Words(0, van.peer())))
 	f.Add([]byte(van.Talk(0, base.peer(), 1000)))
 	f.Fuzz(func(t *testing.T, message []byte) {

@@ -31,6 +31,10 @@ const (
 	// wordsAtOnce fit a message, whatever their sites are called.
 	wordsAtOnce = wire.MaxMessageBytes / (item.MaxOwnerBytes + 40)
 
+	// pictureBeat is where the beat of a base begins that tells every site the whole picture. Release 8 does not, and counts from 0.
+	// Unlike a further field, a beat also crosses the devices of that release.
+	pictureBeat = 1 << 27
+
 	// A way to the base is worth its last beat, less so many seconds for each hop. So it never leads round in a ring.
 	goodHop, poorHop = 2, 8
 )
@@ -87,12 +91,19 @@ type feed struct {
 
 func (f *feed) silent(now time.Duration) bool { return now > f.roseAt+silentAfter }
 
+func (f *feed) tellsPicture() bool { return f.beat >= pictureBeat }
+
+// filters reports whether a feed tells of an item's versions only when asked.
+func (f *feed) filters(owner, name string) bool {
+	return !item.AtHome(owner, f.site) && !(f.tellsPicture() && item.GoesEverywhere(name))
+}
+
 func (f *feed) word(now time.Duration) word { return word{f.source, f.beat, f.worth, now - f.roseAt} }
 
 // Words returns a message of kind wire.Feeds for a far end, or nil if there is nothing to say.
 func (s *Sites) Words(now time.Duration, to Peer) (w wire.Writer) {
 	if b := s.bookOf(to.Name); b != nil {
-		beat := int64((now - s.startedAt) / time.Second)
+		beat := pictureBeat + int64((now - s.startedAt) / time.Second)
 		word{source: b.source, beat: beat, worth: beat}.write(&w)
 	}
 	for _, f := range s.feeds {

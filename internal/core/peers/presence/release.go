@@ -38,10 +38,15 @@ func (t *Table) HearFields(id item.DeviceID, session uint32, fields field.List) 
 // AllUnpackText reports whether every neighbour and far end that has lately been heard has said that it unpacks the text form of bodies.
 func (t *Table) AllUnpackText(now time.Duration) bool { return now >= t.noTextUntil }
 
-func (d *device) takeFields(session uint32, fields field.List) (release uint16) {
+// ReleaseIn returns the release that a device's further fields give, or 0.
+func ReleaseIn(fields field.List) uint16 {
 	value, _ := fields.Value(tagRelease)
 	r := wire.NewReader([]byte(value))
-	if release = uint16(r.Uint(math.MaxUint16)); release != 0 && session == d.session {
+	return uint16(r.Uint(math.MaxUint16))
+}
+
+func (d *device) takeFields(session uint32, fields field.List) (release uint16) {
+	if release = ReleaseIn(fields); release != 0 && session == d.session {
 		d.release, d.releaseIn = release, session
 	}
 	return release

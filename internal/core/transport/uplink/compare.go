@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"example.com/cairn/internal/core/catalog/sites"
+	"example.com/cairn/internal/core/peers/presence"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
@@ -71,11 +72,11 @@ type comparison struct {
 
 func (u *Uplinks) beginComparison(l *link) {
 	c := &l.backlog.compare
-	site := sites.Between(u.Identity.Device, l.Peer.Device)
+	site, hasPicture := sites.Between(u.Identity.Device, l.Peer.Device), presence.ReleaseIn(l.greeting.fields) >= wire.PictureRelease
 	c.rows = make([]row, 0, u.Store.Len()+1)
 	for i := range store.Index(u.Store.Len()) {
 		if e := u.Store.Entry(i); u.Store.IsNews(i) {
-			c.rows = append(c.rows, row{key: e.Key, at: u.placeInComparison(site, i), version: e.Version, index: i})
+			c.rows = append(c.rows, row{key: e.Key, at: u.placeInComparison(site, hasPicture, i), version: e.Version, index: i})
 		}
 	}
 	slices.SortFunc(c.rows, func(a, b row) int { return cmp.Compare(a.at, b.at) })

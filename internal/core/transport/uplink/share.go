@@ -63,13 +63,14 @@ func (u *Uplinks) answerWant(l *link, want wire.Reader) {
 	}
 }
 
-// placeInComparison keeps a site's own items in one half of the keys. Among the others, which never match, every range of them would differ.
-func (u *Uplinks) placeInComparison(site string, i store.Index) uint64 {
+// placeInComparison keeps what a site always hears of in one half of the keys. Among the others, which never match, every range of it would differ.
+// Both ends must place alike, and release 8 keeps only the site's own items there.
+func (u *Uplinks) placeInComparison(site string, hasPicture bool, i store.Index) uint64 {
 	key := uint64(u.Store.Entry(i).Key)
 	switch {
 	case site == "":
 		return key
-	case item.AtHome(u.Store.Owner(i), site):
+	case item.AtHome(u.Store.Owner(i), site), hasPicture && u.Sites.Unfiltered(site, i):
 		return key >> 1
 	}
 	return key>>1 | 1<<63

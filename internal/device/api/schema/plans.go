@@ -38,10 +38,12 @@ type Readiness struct {
 	GroupBytes int64    `json:"group_bytes"`
 	Unplaced   int      `json:"unplaced"`          // left out of an area only for having no place
 	Behind     bool     `json:"behind"`            // the catalog may lack some
-	Ready      bool     `json:"ready"`             // there are items, the crew has all, and it is not behind
+	Ready      bool     `json:"ready"`             // there are items, the crew has all, and it is behind at most for want of a link to the base
 	Retired    bool     `json:"retired,omitempty"` // the office may have retired more of it, which is not counted
 	Crew       []Holder `json:"crew"`
 	Missing    []Item   `json:"missing"` // the first few that the crew lacks, the nearest first
+
+	OtherSites string `json:"other_sites,omitempty"` // why their items may be lacking, which also makes it Behind
 
 	Incident *Incident `json:"incident,omitempty"` // whatever the selection; a Plan has none
 }

@@ -1,0 +1,218 @@
+package stories
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/testing/longtest"
+)
+
+func TestThePictureAndDeletionsComeUnaskedHoweverManyThereAre(t *testing.T) { // bugs 3040, 3042, 3045
+	longtest.Slow(t)
+	t.Parallel()
+	const victim, chat, deleted, other, marker, oldMarker = 0, 1, 2, 3, 4, 5
+	sc := namedSites(simtest.Together, notes(20_000, 40)...)
+	for n := range sc.Items {
+		sc.Items[n].Name = fmt.Sprintf("tak/%05d", n)
+	}
+	for n, name := range []string{"records/victim/7", "tak-chat/14/a", "notes/deleted", "notes/other"} {
+		sc.Items[n].Name = name
+	}
+	sc.Items[marker].Exists = false
+	s := beginFed(t, sc)
+	unasked := s.Save(owner, other)
+	for range 3 {
+		for _, number := range []int{victim, chat, marker} {
+			s.awaitNews(20*time.Second, eastReader, s.Save(owner, number))
+		}
+	}
+	for _, number := range []int{deleted, oldMarker} {
+		s.awaitNews(20*time.Second, eastReader, s.Expect(s.Delete(owner, owner, number), record.Saved))
+	}
+	s.expectUnheard(eastVan, unasked)
+	if page := s.Node(eastReader).List(s.Clock(eastReader), core.Query{Prefix: "tak/", Limit: 1}); page.Behind() {
+		t.Errorf("a listing of the markers has %+v", page.Coverage)
+	}
+
+	before := s.Paths[1].Carried
+	s.Play(eastVan, scenario.Kill, scenario.Start)
+	s.RunFor(15 * time.Second)
+	if carried := s.Paths[1].Carried[0] + s.Paths[1].Carried[1] - before[0] - before[1]; carried > 10_000 || s.Status(eastVan).Behind {
+		t.Errorf("after a restart the link has carried %d bytes, and behind is %t", carried, s.Status(eastVan).Behind)
+	}
+	s.End()
+}
+
+// beginStar has five of the east's devices two hops from their van, each through a relay of its own. They overhear the van's answers only through those.
+func beginStar(t *testing.T) (s story, askers []int) {
+	sc := namedSites(simtest.Together, 100)
+	sc.Radio.Loss, sc.Radio.Fade, sc.Items[0].Exists = 0, 0, false
+	for n := range 5 {
+		sin, cos := math.Sincos(2 * math.Pi * float64(n) / 5)
+		for _, metres := range []float64{135, 270} {
+			sc.Movement = append(sc.Movement, mobility.Still(siteAt(1).Add(mobility.Point{X: 30 + metres*cos, Y: metres * sin}))...)
+		}
+		askers = append(askers, sc.Devices()-1)
+	}
+	sc.SetSite("east", theBase+1, 10)
+	s = beginFed(t, sc)
+	s.RunFor(20 * time.Second)
+	return s, askers
+}
+
+func TestAnOldAnswerDoesNotLiveOnItsEchoes(t *testing.T) { // bug 3041
+	t.Parallel()
+	for name, passesForWhole := range map[string]func(s story, device int) bool{
+		"a listing": func(s story, device int) bool {
+			return s.Node(device).AskSites(s.Clock(device), core.Query{}) == core.ReachWhole
+		},
+		"no such item": func(s story, device int) bool {
+			read := s.Read(device, device, 0)
+			read.ReadRequest.Wait, read.Unrecorded = time.Second, true
+			return true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, askers := beginStar(t)
+			var made *sim.Call
+			for turn := range 50 {
+				if turn == 10 {
+					made = s.Edit(owner, 0)
+				}
+				device := askers[turn%len(askers)]
+				if passesForWhole(s, device) && turn >= 40 && s.listedAt(device, 0) < made.Version {
+					t.Fatalf("at %v, device %d still has no news of the item", s.Now(), device)
+				}
+				s.RunFor(2200 * time.Millisecond)
+			}
+			s.awaitNews(0, eastVan, s.Expect(made, record.Saved))
+		})
+	}
+}
+
+func TestAnOwnerAtAnotherSiteWritesOnlyOnceItKnowsItsVersions(t *testing.T) { // bug 3043
+	t.Parallel()
+	const taken, doomed, edited, fresh = 0, 1, 2, 3
+	for name, disk := range map[string]scenario.FaultKind{"empty disk": scenario.Wipe, "old disk": scenario.Rollback} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sc := namedSites(simtest.Together, notes(4, 200)...)
+			for n := range sc.Items {
+				sc.Items[n].Exists = false
+			}
+			sc.Links[1].RoundTrip = 2 * time.Second
+			s := beginFed(t, sc)
+			first := s.Save(owner, edited)
+			s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+			s.RunFor(5 * time.Second)
+			for _, number := range []int{taken, doomed, edited} {
+				s.Save(owner, number)
+			}
+			s.RunFor(70 * time.Second)
+			s.Play(owner, scenario.Kill, disk)
+			s.Place(owner, siteAt(1))
+			s.Play(owner, scenario.Start)
+			again, gone, edit, made := s.Edit(owner, taken), s.Delete(owner, owner, doomed), s.Edit(owner, edited), s.Edit(owner, fresh)
+			again.WriteRequest.IfAbsent, edit.WriteRequest.IfMatch, made.WriteRequest.IfAbsent = true, item.Version(first.Version), true
+			for _, call := range []*sim.Call{again, gone, edit, made} {
+				call.WriteRequest.Wait = 20 * time.Second
+			}
+			s.Expect(again, record.NotSaved)
+			s.Expect(edit, record.NotSaved)
+			s.Expect(gone, record.Saved)
+			s.Expect(made, record.Saved)
+		})
+	}
+}
+
+func TestAnUrgentItemEndsAtOtherSitesThoughTheBaseHasRestarted(t *testing.T) { // bug 3046
+	t.Parallel()
+	for name, end := range map[string]func(s story) *sim.Call{
+		"deleted": func(s story) *sim.Call { return s.Delete(owner, owner, 0) },
+		"calmed": func(s story) *sim.Call {
+			edit := s.Edit(owner, 0)
+			edit.WriteRequest.Type = item.MediaType(edit.WriteRequest.Type)
+			return edit
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sc := namedSites(simtest.Together, 2000)
+			sc.Items[0].Exists, sc.Items[0].Urgent = false, true
+			s := beginFed(t, sc)
+			s.Play(eastVan, scenario.Unlink)
+			warning := s.Save(owner, 0)
+			s.RunFor(20 * time.Minute) // so that nobody is bound to fetch it
+			s.Play(eastVan, scenario.Relink)
+			s.awaitNews(time.Minute, eastReader, warning)
+			if s.RunFor(20 * time.Second); len(s.Holds(eastVan, 0)) > 0 {
+				t.Fatal("the van holds it, so this shows nothing")
+			}
+			s.Play(theBase, scenario.Kill)
+			ended := s.Expect(end(s), record.Saved)
+			s.Play(theBase, scenario.Start)
+			s.awaitNews(time.Minute, eastReader, ended)
+		})
+	}
+}
+
+func TestAnAreaLosesAnItemThatHasLeftIt(t *testing.T) { // bug 3049
+	t.Parallel()
+	sc := namedSites(simtest.Together, 2000)
+	sc.Items[0].Exists = false
+	s, area := beginFed(t, sc), core.Query{Near: twoPlaces[0], WithinM: 500}
+	saveAt := func(place item.Place) {
+		edit := s.Edit(owner, 0)
+		edit.WriteRequest.Place = place
+		s.awaitNews(20*time.Second, theBase, s.Expect(edit, record.Saved))
+		s.RunFor(5 * time.Second)
+	}
+	lists := func(items int) func() bool {
+		return func() bool {
+			s.askSites(eastReader, area)
+			page := s.Node(eastReader).List(s.Clock(eastReader), area)
+			return len(page.Items) == items && !page.Behind()
+		}
+	}
+	saveAt(twoPlaces[0])
+	s.Within(20*time.Second, "the east lists it", lists(1))
+	saveAt(twoPlaces[0]) // which uses up the promise
+	saveAt(twoPlaces[1])
+	s.Within(time.Minute, "it has left the area", lists(0))
+}
+
+func TestReadyAtASiteWithNoLinkSaysThatItMayLackOtherSitesItems(t *testing.T) { // bug 3048
+	t.Parallel()
+	s := beginFed(t, namedSites(simtest.Together, 2000))
+	s.Expect(s.ReadPatiently(eastReader, 0), record.OK)
+	s.askSites(eastReader, core.Query{})
+	if r := s.Node(eastReader).Readiness(s.Clock(eastReader), core.Selection{}); !r.Ready() || r.Behind() {
+		t.Errorf("with a link, it is %+v", r)
+	}
+	s.Play(eastVan, scenario.Unlink)
+	for range 4 {
+		s.RunFor(25 * time.Second)
+		if r := s.Node(eastReader).Readiness(s.Clock(eastReader), core.Selection{}); !r.Ready() || !r.Behind() {
+			t.Errorf("at %v, with no link, it is %+v", s.Now(), r)
+		}
+	}
+}
+
+func TestTooManyAreWholeOnceAllHaveCome(t *testing.T) { // bug 3045
+	t.Parallel()
+	s := beginFed(t, manyMaps())
+	last := s.editMany(0, 100)
+	s.awaitNews(20*time.Second, theBase, last)
+	s.Within(time.Minute, "the listing is whole", func() bool { return s.askSites(eastReader, core.Query{}) == core.ReachWhole })
+	s.awaitNews(0, eastReader, last)
+}
