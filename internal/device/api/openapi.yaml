@@ -215,7 +215,7 @@ paths:
           description: >-
             Server-sent events. The data of version, deleted and arrived is an Item; arrived says that the body of a
             known version is now here. A stream from now begins with a bare id. After reset, list again:
-            the cursor was not this device's, and the stream goes on from now.
+            the cursor was not this device's, or other sites have more changes than can come in time. The stream goes on from now.
           content:
             text/event-stream: {}
         4XX: *refused
@@ -970,7 +970,8 @@ components:
         group_bytes: *count
         behind: {type: boolean, description: The catalog may lack some.}
         unplaced: *unplaced
-        ready: {type: boolean, description: "There are items, the crew has all, and it is not behind."}
+        other_sites: *otherSites
+        ready: {type: boolean, description: "There are items, the crew has all, and it is behind at most for want of a link to the base."}
         crew:
           type: array
           description: Empty without a crew, and for a keep of this device alone.

@@ -17,8 +17,6 @@ import (
 
 const farOwner, farName = "ada@west", "note"
 
-var farKey = item.KeyOf(farOwner, farName)
-
 // device is joined to others only by the messages that a test carries, as over links.
 type device struct {
 	*Sites

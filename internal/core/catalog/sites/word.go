@@ -103,7 +103,7 @@ func (f *feed) word(now time.Duration) word { return word{f.source, f.beat, f.wo
 // Words returns a message of kind wire.Feeds for a far end, or nil if there is nothing to say.
 func (s *Sites) Words(now time.Duration, to Peer) (w wire.Writer) {
 	if b := s.bookOf(to.Name); b != nil {
-		beat := pictureBeat + int64((now - s.startedAt) / time.Second)
+		beat := pictureBeat + int64((now-s.startedAt)/time.Second)
 		word{source: b.source, beat: beat, worth: beat}.write(&w)
 	}
 	for _, f := range s.feeds {
