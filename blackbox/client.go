@@ -190,7 +190,9 @@ func (c *client) send(x *Exchange, path string, header http.Header, body []byte)
 	if x.Status >= http.StatusBadRequest && x.Method != http.MethodHead {
 		var problem struct{ Error, Reason, Detail string }
 		x.expect(json.Unmarshal(received, &problem) == nil && problem.Error != "" && problem.Detail != "", "not a JSON error")
-		x.Error, x.Reason = problem.Error, problem.Reason
+		if x.Error, x.Reason = problem.Error, problem.Reason; x.Reason == "catching-up" {
+			x.Detail = problem.Detail
+		}
 	}
 	if x.servedVersion() || x.saved() {
 		seen := [2]int{x.Client, x.Item}

@@ -129,6 +129,7 @@ type Exchange struct {
 	Status         int
 	Error          string `json:",omitempty"`
 	Reason         string `json:",omitempty"`
+	Detail         string `json:",omitempty"` // only of catching-up, which has many causes
 	Version        int64  `json:",omitempty"`
 	Age, Checked   Millis `json:",omitempty"`
 	Joining        bool   `json:",omitempty"`
@@ -230,9 +231,12 @@ func (x *Exchange) String() string {
 		{x.First || x.RepeatAfter != 0, fmt.Sprintf("repeat-after=%d", x.RepeatAfter)},
 		{true, fmt.Sprintf("-> %d", x.Status)},
 		{x.Error != "", x.Error + "/" + x.Reason},
+		{x.Detail != "", fmt.Sprintf("%q", x.Detail)},
 		{x.Version != 0, fmt.Sprintf("v%d", x.Version)},
 		{x.servedVersion(), fmt.Sprintf("age=%d checked=%d", x.Age, x.Checked)},
 		{x.AgeAtLeast, "at-least"},
+		{x.CheckedAtLeast, "checked-at-least"},
+		{x.Joining, "joining"},
 		{x.SupersededBy != 0, fmt.Sprintf("superseded-by=%d", x.SupersededBy)},
 		{x.Displaced != 0, fmt.Sprintf("displaced=%d", x.Displaced)},
 		{x.Conflict, "conflict"},

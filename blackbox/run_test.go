@@ -198,6 +198,11 @@ func TestDrill(t *testing.T) {
 func judge(t testing.TB, r *Record, required []string) {
 	verdict := Check(r)
 	t.Logf("%s\n%s", r.Summary(), verdict)
+	t.Cleanup(func() {
+		if t.Failed() {
+			sayLast(t, breaches(r, verdict)...)
+		}
+	})
 	for _, rule := range verdict.Broken() {
 		if rule == "slow-repair" {
 			t.Errorf("broken: %s, in up to %d s", rule, verdict[rule].Longest/second)
@@ -268,5 +273,5 @@ func keepIfFailed(t *testing.T, r *Record) {
 	if err != nil {
 		t.Fatalf("keeping the record: %v", err)
 	}
-	t.Logf("check it again with -replay %s", path)
+	sayLast(t, "check it again with -replay "+path)
 }
