@@ -23,6 +23,7 @@ type memory struct {
 	inherited item.Version           // the highest that is no such write of this disk. A copy of the folder counts as another disk
 	earlier   item.Version           // the highest that is none of this run
 	unheard   map[item.DeviceID]bool // holders of its items whose news it has not had since the start
+	wasLevel  bool                   // since the start. A pause ends the level, but brings no old disk
 }
 
 // recall runs at each start. A copy of a folder shows, but an image of a whole card does not: only its holders can tell that it is old.
@@ -76,6 +77,7 @@ func (n *Node) isOfThisRun(i store.Index) bool {
 }
 
 func (n *Node) hearOutHolders() {
+	n.memory.wasLevel = n.memory.wasLevel || n.news.Level()
 	maps.DeleteFunc(n.memory.unheard, func(id item.DeviceID, _ bool) bool {
 		return n.presence.CheckedAt(id) >= n.startedAt || n.now > n.startedAt+holdersAwaitedFor
 	})
@@ -84,7 +86,7 @@ func (n *Node) hearOutHolders() {
 // vouching is the device's word on its own items.
 func (n *Node) vouching() presence.Vouching {
 	v := presence.Vouching{Sum: n.store.Sum(n.self), Disk: n.memory.inherited + 1, Run: n.memory.earlier + 1}
-	if !n.news.Level() || len(n.memory.unheard) > 0 {
+	if !n.news.Level() && !n.memory.wasLevel || len(n.memory.unheard) > 0 {
 		v.Disk = v.Run
 	}
 	return v
