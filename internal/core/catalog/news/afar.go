@@ -135,7 +135,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, f
 		return FarState{}
 	}
 	f.statedAt = sentAt
-	n.Items.HearDisplacedSum(f.peer, theirs.displaced, !n.Level())
+	n.hearVoucher(f.peer, theirs.displaced, head&1 != 0 || now > f.metAt+overdueAfar)
 	if f.levelAt = max(f.levelAt, sentAt-owed); f.theirsAt <= f.levelAt || sentAt > f.theirsAt+digestSpan {
 		f.theirs, f.theirsAt = theirs, sentAt
 	}

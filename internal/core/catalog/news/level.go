@@ -51,6 +51,7 @@ type start struct {
 	streamed        bool                         // its backlog comes as a stream
 	covers          map[source]word              // see awaited.go
 	answers         map[answered]time.Duration   // the same
+	finalSums       map[item.DeviceID]bool       // see displaced.go
 	echoes          []uint32                     // tokens to echo
 	echoMass        uint64                       // this catalog's, when the first of them came
 }
@@ -59,6 +60,7 @@ func newStart(now time.Duration, random *rand.Rand) start {
 	return start{
 		at: now, dialledFrom: now, linkedAt: now, helloDue: now + time.Duration(random.Int64N(int64(helloInterval))), token: random.Uint32(),
 		heardAt: wire.LongAgo, echoAt: wire.LongAgo, gatherUntil: wire.Never, joinedAt: wire.Never, matchedAt: wire.Never, covers: map[source]word{},
+		finalSums: map[item.DeviceID]bool{},
 	}
 }
 

@@ -119,7 +119,7 @@ func (n *News) stepFarEnds(now time.Duration) {
 	if !s.level && (n.NoRadio || n.HearsNobody(now) && !n.awaitsEchoers(now)) && slices.ContainsFunc(n.farEnds, vouches) && !n.Items.AwaitsDisplaced() {
 		n.becomeLevel(now)
 	}
-	if s.level && !n.awaitsFarEnds(now, nil) && (len(n.farEnds) == 0 || !n.Items.AwaitsDisplaced()) {
+	if s.level && !n.awaitsFarEnds(now, nil) && !n.Items.AwaitsDisplaced() {
 		s.levelAfar = true
 	}
 }

@@ -64,7 +64,7 @@ func (n *News) hearBacking(askedAt time.Duration, from item.DeviceID, fields fie
 	n.start.echoAt = max(n.start.echoAt, askedAt) // it need not greet again to know that it is heard
 	value, _ := fields.Value(tagDisplaced)
 	if r := wire.NewReader([]byte(value)); r.Len() == 4 {
-		n.Items.HearDisplacedSum(from, uint32(r.Fixed(4)), true)
+		n.hearVoucher(from, uint32(r.Fixed(4)), true)
 	}
 }
 

@@ -17,19 +17,41 @@ var thirdNote = item.KeyOf(owner.Device, listing(3, 0).Name)
 type items struct {
 	displaced, held bool
 	awaits          bool
+	awaited         []uint32 // the sums that it was told to wait for
 	followUps       []store.Index
 	holders         []item.DeviceID
 }
 
-func (s *items) Displaced(store.Index) bool                   { return s.displaced }
-func (s *items) DisplacedSum() uint32                         { return 0 }
-func (s *items) HearDisplacedSum(item.DeviceID, uint32, bool) {}
-func (s *items) ForgoDisplaced(func(item.DeviceID) bool)      {}
-func (s *items) AwaitsDisplaced() bool                        { return s.awaits }
-func (s *items) FollowUps(store.Index) []store.Index          { return s.followUps }
-func (s *items) Checked(store.Index)                          {}
-func (s *items) Holds(store.Index) bool                       { return s.held }
-func (s *items) HeldBy(id item.DeviceID, _ store.Index)       { s.holders = append(s.holders, id) }
+func (s *items) Displaced(store.Index) bool              { return s.displaced }
+func (s *items) DisplacedSum() uint32                    { return 0 }
+func (s *items) ForgoDisplaced(func(item.DeviceID) bool) {}
+func (s *items) AwaitsDisplaced() bool                   { return s.awaits }
+func (s *items) FollowUps(store.Index) []store.Index     { return s.followUps }
+func (s *items) Checked(store.Index)                     {}
+func (s *items) Holds(store.Index) bool                  { return s.held }
+func (s *items) HeldBy(id item.DeviceID, _ store.Index)  { s.holders = append(s.holders, id) }
+
+func (s *items) HearDisplacedSum(_ item.DeviceID, sum uint32, vouches bool) {
+	if vouches {
+		s.awaited = append(s.awaited, sum)
+	}
+}
+
+// Bugs 3082 and 3320.
+func TestOnlyTheFirstAnswerToALookupHoldsAStartUp(t *testing.T) {
+	a := newAir(t, 1, catalogOf(20), catalogOf(20))
+	a.runFor(5 * time.Second)
+	d := a.start(catalogOf(20))
+	answer := func(from int, sum byte) {
+		d.hearBacking(a.now, a.devices[from].self, field.List("").With(tagDisplaced, string([]byte{0, 0, 0, sum})))
+	}
+	answer(0, 1)
+	answer(0, 2)
+	a.within(5*time.Second, "it is level", d.Level)
+	if answer(1, 3); !slices.Equal(d.items.awaited, []uint32{1}) {
+		t.Errorf("it waits for the sums %v", d.items.awaited)
+	}
+}
 
 // neverLevel starts a device with a part of the catalog beside the others, and keeps it from asking for the rest.
 func (a *air) neverLevel(alsoBlocked func(from, to int, kind wire.Kind) bool) *device {

@@ -228,7 +228,11 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader, 
 		n.hearEcho(now, from, uint32(r.Fixed(4)), &theirs, echo)
 	}
 	if l := n.Links.Link(from); theirs.displaced != 0 && l != nil && !l.OneWay() { // or it could not be asked
-		n.Items.HearDisplacedSum(from, theirs.displaced, slices.Contains(n.start.echoers, from))
+		if slices.Contains(n.start.echoers, from) {
+			n.hearVoucher(from, theirs.displaced, now >= n.start.gatherUntil)
+		} else {
+			n.Items.HearDisplacedSum(from, theirs.displaced, false)
+		}
 	}
 	// Whatever this catalog has beyond the neighbour's is young, and so measured.
 	guessed := head >> headBits

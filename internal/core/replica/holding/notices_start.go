@@ -49,7 +49,9 @@ type earlyNotice struct {
 
 func (a *awaited) done() bool { return a.summed && len(a.lacking) == 0 }
 
-func (a *awaited) open(now time.Duration) bool { return !a.done() && now < a.heardAt+awaitedFor }
+func (a *awaited) gone(now time.Duration) bool { return now >= a.heardAt+awaitedFor }
+
+func (a *awaited) open(now time.Duration) bool { return !a.done() && !a.gone(now) }
 
 // Greeted says that a neighbour is starting.
 func (h *Holder) Greeted(now time.Duration) {
@@ -66,7 +68,7 @@ func (h *Holder) NoticesSum() uint32 { return h.Notices.sum }
 // HearNoticesSum takes another device's NoticesSum. If that device vouches for this one's start, its notices are awaited.
 func (h *Holder) HearNoticesSum(now time.Duration, from item.DeviceID, sum uint32, vouches bool) {
 	n := h.Notices
-	if a := n.awaitedOf(from); a != nil && a.open(now) {
+	if a := n.awaitedOf(from); a != nil && !a.gone(now) {
 		a.heardAt = now
 	}
 	if vouches && sum != 0 {
@@ -122,7 +124,9 @@ func (n *notices) endWaits() {
 // awaitShares follows a summary. Notices only rise, so a later one does for the sum that is awaited.
 func (n *notices) awaitShares(from item.DeviceID, theirs *shareSums) {
 	sum := theirs.sum()
-	if sum != 0 && !n.Host.Level() && !n.Host.Alone() { // its echo may have been lost
+	if a := n.awaitedOf(from); a != nil && !a.gone(n.Now) {
+		a.heardAt = n.Now
+	} else if sum != 0 && !n.Host.Level() && !n.Host.Alone() { // its echo may have been lost
 		n.await(from, sum)
 	}
 	for _, a := range n.start.awaited {

@@ -34,24 +34,25 @@ type Scheduler struct {
 	neighbours int
 	apart      bool // all neighbours are members
 
-	clock     clock
-	queue     queue
-	load      load
-	jam       jam
-	turn      turn
-	share     share
-	route     route
-	own       []Need
-	writing   int // the frames that all of this device's writes need
-	told      told
-	allowance float64 // bytes of lists that may be sent
-	allowedAt time.Duration
-	talkPaid  time.Duration // when the share of talk will have made up for what was sent
+	clock      clock
+	queue      queue
+	load       load
+	jam        jam
+	turn       turn
+	share      share
+	route      route
+	own        []Need
+	writing    int // the frames that all of this device's writes need
+	told       told
+	allowance  float64 // bytes of lists that may be sent
+	allowedAt  time.Duration
+	talkPaid   time.Duration // when the share of talk will have made up for what was sent
+	talkTurnAt time.Duration
 }
 
 // New returns a scheduler that has heard nothing yet.
 func New(now time.Duration, self item.DeviceID, bitsPerSecond int, plain bool, random *rand.Rand) *Scheduler {
-	s := &Scheduler{self: self, rand: random, plain: plain, allowedAt: now}
+	s := &Scheduler{self: self, rand: random, plain: plain, allowedAt: now, talkTurnAt: now}
 	s.clock.ahead = wire.Between(random, 0, shortestPeriod) - now
 	s.queue.fastest, s.told.passAt = tick, wire.Never
 	s.load.activeAt, s.turn.sentAt, s.turn.silenced.at = wire.LongAgo, wire.LongAgo, wire.LongAgo

@@ -47,8 +47,13 @@ func (s *Scheduler) Talked(now time.Duration, airtime time.Duration) {
 	s.talkPaid = min(max(s.talkPaid, now)+cost, now+talkSavings+longestSilence)
 }
 
-// TalkAt returns when such frames may next be sent unasked.
-func (s *Scheduler) TalkAt() time.Duration { return s.talkPaid - talkSavings }
+// TalkAt returns when such frames may next be sent unasked. Answers count too, and others decide how many those are, so a silence runs from the last turn.
+func (s *Scheduler) TalkAt() time.Duration {
+	return min(s.talkPaid-talkSavings, s.talkTurnAt+longestSilence)
+}
+
+// TakeTalkTurn says that the device now sends whatever such frames are due.
+func (s *Scheduler) TakeTalkTurn(now time.Duration) { s.talkTurnAt = now }
 
 // Patience is the least time between repeats of a message. It grows with the square of the number
 // who wait for the channel, so that a jam drains instead of feeding itself.

@@ -38,3 +38,24 @@ func TestAnAllowanceCannotBeHoardedAndADebtMustBePaid(t *testing.T) {
 		t.Errorf("a debt leaves %d bytes after a second, and %d after an hour", soon, later)
 	}
 }
+
+// Bug 3081.
+func TestNoAnswersKeepADeviceFromItsOwnTalk(t *testing.T) {
+	s := New(0, 1, rate, false, seeded(1))
+	s.Measure(rate, 55)
+	var last time.Duration
+	turns := 0
+	for now := tick; now < time.Minute; now += tick {
+		s.HeardTalk(now, tick/2, 0, false)
+		if s.Talked(now, s.FrameTime()); now >= s.TalkAt() {
+			s.TakeTalkTurn(now)
+			last, turns = now, turns+1
+		}
+		if now > last+longestSilence {
+			t.Fatalf("at %v it has been silent since %v", now, last)
+		}
+	}
+	if turns > 200 {
+		t.Errorf("it had %d turns, as if answers were free", turns)
+	}
+}
