@@ -166,4 +166,5 @@ func (n custodyHost) Flags(c *item.Commit) bool { return n.revocations.List().Fl
 
 func (n custodyHost) RevokedAt(id item.DeviceID) time.Duration { return n.revocations.RevokedAt(id) }
 
-func (n custodyHost) RevokedKeys() int { return n.revocations.List().Keys() }
+// RevokedKeys returns how many keys the device knows to be revoked.
+func (n *Node) RevokedKeys() int { return n.revocations.List().Keys() }

@@ -19,6 +19,10 @@ const (
 	AnnounceEvery = 500 * time.Millisecond
 	// silentAfter leaves time to link to the next base within core.RedialWithin.
 	silentAfter = 6 * AnnounceEvery
+	// linkSilentAfter is longer than a working link is ever silent.
+	linkSilentAfter = 5 * time.Second
+	// A base that knows of more revoked devices has passOnWithin to tell the best one. Then devices come for the list, to each such base for a turn.
+	passOnWithin, turn = 2 * time.Second, 5 * time.Second
 	// BaseBudgetBytes is the budget from which a device with a radio is a base. A handheld has no memory for a camp's links.
 	BaseBudgetBytes = 1_000_000_000
 	// maxBases bounds the table.
@@ -49,52 +53,91 @@ type Base struct {
 
 // Finder is one device's table of bases.
 type Finder struct {
-	Self  Member
-	bases []heard // the best first
+	Self        Member
+	RevokedKeys int     // that the device knows of
+	bases       []heard // the best first
 }
 
 type heard struct {
 	Base
-	at, restUntil time.Duration
+	firstAt, at, restUntil time.Duration
+	linkedUntil            time.Duration // it counts as heard until then, since a network can lose multicast alone
+	revokedKeys            int           // that it says it knows of
+	revokedAt              time.Duration
 }
 
-// Hear takes an announcement.
+func (h heard) isHeard(now time.Duration) bool { return now <= max(h.at+silentAfter, h.linkedUntil) }
+
+// Hear takes another's announcement. One with the device's own ID is a twin's, which only a call can prove.
 func (f *Finder) Hear(now time.Duration, b Base) {
-	if b.ID == f.Self.ID || f.Self.IsBase() && Compare(f.Self, b.Member) < 0 {
+	if f.Self.IsBase() && Compare(f.Self, b.Member) < 0 {
 		return
 	}
-	f.bases = slices.DeleteFunc(f.bases, func(h heard) bool { return now > max(h.at+silentAfter, h.restUntil) })
+	f.bases = slices.DeleteFunc(f.bases, func(h heard) bool { return !h.isHeard(now) && now > h.restUntil })
 	if at := f.find(b); at >= 0 {
 		f.bases[at].at = now
 		return
 	}
-	f.bases = append(f.bases, heard{Base: b, at: now})
-	slices.SortStableFunc(f.bases, func(p, q heard) int { return Compare(p.Member, q.Member) })
+	f.bases = append(f.bases, heard{Base: b, firstAt: now, at: now})
+	slices.SortStableFunc(f.bases, func(p, q heard) int { return cmp.Or(Compare(p.Member, q.Member), cmp.Compare(p.Run, q.Run)) })
 	f.bases = f.bases[:min(len(f.bases), maxBases)]
+}
+
+// HearRevoked takes how many revoked keys a base that has been heard says it knows of.
+func (f *Finder) HearRevoked(now time.Duration, b Base, keys int) {
+	if at := f.find(b); at >= 0 {
+		if f.bases[at].revokedKeys <= f.RevokedKeys {
+			f.bases[at].revokedAt = now
+		}
+		f.bases[at].revokedKeys = keys
+	}
+}
+
+// HearLink follows a packet from a base.
+func (f *Finder) HearLink(now time.Duration, b Base) {
+	if at := f.find(b); at >= 0 {
+		f.bases[at].linkedUntil = now + linkSilentAfter
+	}
 }
 
 func (f *Finder) find(b Base) int {
 	return slices.IndexFunc(f.bases, func(h heard) bool { return h.Base == b })
 }
 
-// Choice returns the base to link to, if any is heard and does not rest. Of one base's runs, that is the last to be heard of.
+// Choice returns the base to link to, if any is heard and does not rest. The best may be revoked, and will never tell,
+// so one that has a longer list goes first.
 func (f *Finder) Choice(now time.Duration) (best Base, found bool) {
+	var ahead []Base
 	for _, h := range f.bases {
-		if now <= h.at+silentAfter && now >= h.restUntil && (!found || h.Member == best.Member) {
+		if !h.isHeard(now) || now < h.restUntil || f.hasRestarted(h) {
+			continue
+		}
+		if !found {
 			best, found = h.Base, true
 		}
+		if h.revokedKeys > f.RevokedKeys && now >= h.revokedAt+passOnWithin {
+			ahead = append(ahead, h.Base)
+		}
+	}
+	if ahead != nil {
+		best = ahead[int(now/turn)%len(ahead)]
 	}
 	return best, found
 }
 
+// hasRestarted reports whether a base has been silent since another run of it began. Of twins, both go on, and all choose the same.
+func (f *Finder) hasRestarted(h heard) bool {
+	return slices.ContainsFunc(f.bases, func(other heard) bool { return other.Member == h.Member && other.firstAt > h.at })
+}
+
 // Hears reports whether there is a base that the device would link to, even one that rests.
 func (f *Finder) Hears(now time.Duration) bool {
-	return slices.ContainsFunc(f.bases, func(h heard) bool { return now <= h.at+silentAfter })
+	return slices.ContainsFunc(f.bases, func(h heard) bool { return h.isHeard(now) })
 }
 
 // Rest passes over a base until a time, after a call that has failed or a link that has ended.
 func (f *Finder) Rest(b Base, until time.Duration) {
 	if at := f.find(b); at >= 0 {
-		f.bases[at].restUntil = until
+		f.bases[at].restUntil, f.bases[at].linkedUntil = until, 0
 	}
 }

@@ -29,7 +29,7 @@ func TestAllButTheRoomiestBaseLinkToIt(t *testing.T) {
 		for _, m := range all {
 			if m.IsBase() == (m == handheld) {
 				t.Fatalf("IsBase is wrong of %+v", m)
-			} else if m.IsBase() {
+			} else if m.IsBase() && m != self {
 				f.Hear(0, Base{Member: m})
 			}
 		}
@@ -72,4 +72,49 @@ func TestTheTableKeepsTheBestOfAnyNumber(t *testing.T) {
 	if expectChoice(t, f, 0, Base{Member: office}); len(f.bases) > maxBases {
 		t.Errorf("it has %d", len(f.bases))
 	}
+}
+
+func TestEachBaseWithALongerListGetsATurn(t *testing.T) { // bug 3120
+	f, chosen := &Finder{Self: handheld}, map[Member]bool{}
+	announce := func(now time.Duration) {
+		for m, keys := range map[Member]int{office: 0, standby: 99, van: 1} { // the standby lies
+			f.Hear(now, Base{Member: m})
+			f.HearRevoked(now, Base{Member: m}, keys)
+		}
+	}
+	announce(0)
+	expectChoice(t, f, 0, Base{Member: office})
+	for now := passOnWithin; now < time.Minute; now += AnnounceEvery {
+		announce(now)
+		choice, _ := f.Choice(now)
+		chosen[choice.Member] = true
+	}
+	if !chosen[van] || chosen[office] {
+		t.Errorf("it has chosen %v", chosen)
+	}
+	f.RevokedKeys = 99
+	expectChoice(t, f, time.Minute, Base{Member: office})
+}
+
+func TestAllChooseTheSameOfTwins(t *testing.T) { // bug 3123
+	for _, runs := range [][]uint32{{1, 2}, {2, 1}} {
+		f := &Finder{Self: handheld}
+		for n := range 4 {
+			f.Hear(time.Duration(n)*AnnounceEvery/2, Base{Member: office, Run: runs[n%2]})
+		}
+		expectChoice(t, f, time.Second, Base{Member: office, Run: 1})
+	}
+}
+
+func TestABaseWhoseLinkWorksNeedsNoAnnouncements(t *testing.T) { // bug 3130
+	f, best, next := &Finder{Self: handheld}, Base{Member: office}, Base{Member: van}
+	f.Hear(0, best)
+	for now := time.Duration(0); now <= time.Minute; now += 4 * time.Second {
+		f.Hear(now, next)
+		expectChoice(t, f, now, best)
+		f.HearLink(now, best)
+	}
+	later := time.Minute + linkSilentAfter + AnnounceEvery
+	f.Hear(later, next)
+	expectChoice(t, f, later, next)
 }

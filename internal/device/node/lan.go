@@ -55,6 +55,9 @@ type call struct {
 	answered bool // by the base's hello
 }
 
+// twinPause renews the proof of a twin long before that lapses.
+const twinPause = 5 * time.Second
+
 var errNoFamily = errors.New("one of the two has only IPv4 there, and the other only IPv6")
 
 // newCamp's station dials the chosen base whenever it hears any.
@@ -65,10 +68,11 @@ func (d *Device) newCamp(ctx context.Context, config Links, endpoint *tunnel.End
 	if config.Listener != nil {
 		listens = config.Listener.Addr().(*net.TCPAddr).AddrPort()
 	}
+	revokedKeys := func() int { return look(d, func(core.Clock) int { return d.core.RevokedKeys() }) }
 	c.station = announce.New(announce.Config{
-		Interface: config.LAN.Interface, FirstKey: d.identity.RadioKey, Self: config.LAN.Self, Listens: listens, Dropped: c.drop,
-		Heard: func(heard lan.Base) {
-			if base, ctx := c.hear(ctx, heard); ctx != nil {
+		Interface: config.LAN.Interface, FirstKey: d.identity.RadioKey, Self: config.LAN.Self, Listens: listens, Dropped: c.drop, RevokedKeys: revokedKeys,
+		Heard: func(heard lan.Base, itsKeys int) {
+			if base, ctx := c.hear(ctx, heard, itsKeys, revokedKeys()); ctx != nil {
 				workers.Go(func() { d.callBase(ctx, config, endpoint, c, base) })
 			}
 		},
@@ -84,10 +88,12 @@ func (c *camp) drop() {
 
 // hear returns a base to call, with the call's context, or else nil. Other calls end only once the chosen base has answered,
 // so an announcement that leads nowhere breaks no link.
-func (c *camp) hear(ctx context.Context, heard lan.Base) (lan.Base, context.Context) {
+func (c *camp) hear(ctx context.Context, heard lan.Base, itsKeys, ownKeys int) (lan.Base, context.Context) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.finder.RevokedKeys = ownKeys
 	c.finder.Hear(radio.Uptime(), heard)
+	c.finder.HearRevoked(radio.Uptime(), heard, itsKeys)
 	base, found := c.finder.Choice(radio.Uptime())
 	if chosen := c.calls[base]; found && chosen == nil {
 		ctx, end := context.WithCancel(ctx)
@@ -104,15 +110,18 @@ func (c *camp) hear(ctx context.Context, heard lan.Base) (lan.Base, context.Cont
 }
 
 func (d *Device) callBase(ctx context.Context, config Links, endpoint *tunnel.Endpoint, c *camp, base lan.Base) {
-	conn := &connection{dialled: &LinkStatus{}, onHello: func() {
+	conn := &connection{dialled: &LinkStatus{}, onPacket: func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.calls[base].answered = true
+		c.finder.HearLink(radio.Uptime(), base)
 	}}
 	err := errNoFamily
 	if base.At.IsValid() {
 		var raw net.Conn
-		if raw, err = tunnel.NewFarEnd(base.At.String()).Dial(ctx, false); err == nil {
+		farEnd := tunnel.NewFarEnd(base.At.String())
+		farEnd.Interface = c.config.Interface
+		if raw, err = farEnd.Dial(ctx, false); err == nil {
 			conn.Conn, err = d.shake(ctx, raw, endpoint.CallBase)
 		}
 	}
@@ -127,7 +136,11 @@ func (d *Device) callBase(ctx context.Context, config Links, endpoint *tunnel.En
 	defer c.mu.Unlock()
 	if ctx.Err() == nil {
 		c.failure, c.failedAt = err.Error(), radio.Uptime()
-		c.finder.Rest(base, c.failedAt+conn.pauseAfter(err))
+		pause := conn.pauseAfter(err)
+		if base.ID == c.config.Self.ID {
+			pause = min(pause, twinPause)
+		}
+		c.finder.Rest(base, c.failedAt+pause)
 	}
 	c.calls[base].end()
 	delete(c.calls, base)

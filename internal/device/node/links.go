@@ -65,12 +65,12 @@ type arrival struct {
 
 type connection struct {
 	*tunnel.Conn
-	dialled *LinkStatus // nil if it came in
-	packets chan []byte
-	onHello func() // may be nil
-	ended   error  // why the core has closed it
-	refused bool   // by either end
-	greeted bool   // a packet has been sent or heard
+	dialled  *LinkStatus // nil if it came in
+	packets  chan []byte
+	onPacket func() // may be nil
+	ended    error  // why the core has closed it
+	refused  bool   // by either end
+	greeted  bool   // a packet has been sent or heard
 }
 
 // Link keeps the device's links up until ctx ends, and closes the listener.
@@ -197,9 +197,9 @@ func (d *Device) converse(ctx context.Context, config Links, c *connection) (err
 		}
 		if !heard {
 			fmt.Fprintf(config.Log, "Linked to %q at %s\n", c.Peer.Device, c.Address())
-			if c.onHello != nil {
-				c.onHello()
-			}
+		}
+		if c.onPacket != nil {
+			c.onPacket()
 		}
 		heard = true
 		d.links.receive(ctx, arrival{c, id, packet})

@@ -39,6 +39,8 @@ func Listen(address string) (net.Listener, error) {
 
 // FarEnd is a HOST:PORT that one goroutine dials again and again.
 type FarEnd struct {
+	Interface string // if not empty, calls go by this one, whatever the routing table says
+
 	address string
 	lookUp  func(ctx context.Context, host string) ([]string, error)
 	fresh   chan answer // of the lookup that is under way, or nil
@@ -88,7 +90,7 @@ func (f *FarEnd) Dial(ctx context.Context, wary bool) (net.Conn, error) {
 		return nil, err
 	}
 	addresses, failure := f.addresses(ctx, host)
-	dialer := net.Dialer{Timeout: connectWithin, KeepAlive: noKeepAlive, Control: limitSegments}
+	dialer := net.Dialer{Timeout: connectWithin, KeepAlive: noKeepAlive, Control: f.prepare}
 	for _, address := range addresses {
 		began := time.Now()
 		conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(address, port))
@@ -102,6 +104,13 @@ func (f *FarEnd) Dial(ctx context.Context, wary bool) (net.Conn, error) {
 		return conn, nil
 	}
 	return nil, failure
+}
+
+func (f *FarEnd) prepare(network, address string, raw syscall.RawConn) error {
+	if f.Interface != "" {
+		_ = raw.Control(func(fd uintptr) { _ = syscall.BindToDevice(int(fd), f.Interface) }) // before Linux 5.7 only root may
+	}
+	return limitSegments(network, address, raw)
 }
 
 // staysOpen loses nothing by reading, since a device that is called never speaks first.

@@ -56,7 +56,11 @@ func (s *Sim) carryLAN() {
 		if base := (lan.Base{Member: b.port.finder.Self, Run: uint32(b.starts)}); base.IsBase() {
 			announced[base] = b
 			for _, d := range present {
-				d.port.finder.Hear(s.Now(), base)
+				if d != b {
+					d.port.finder.RevokedKeys = s.Node(d.index).RevokedKeys()
+					d.port.finder.Hear(s.Now(), base)
+					d.port.finder.HearRevoked(s.Now(), base, s.Node(b.index).RevokedKeys())
+				}
 			}
 		}
 	}

@@ -6,8 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 // campLAN is a second bridge, beside the air.
@@ -138,4 +142,88 @@ func TestALANAdmitsNoStrangerAndOutlivesItsBase(t *testing.T) {
 	if status := eve.status(); len(status.Links) > 0 || status.Counters["link_strangers"] > 0 {
 		t.Errorf("eve has been dialled: %+v", status)
 	}
+}
+
+func TestARevokedBaseDoesNotKeepTheCamp(t *testing.T) { // bug 3120
+	t.Parallel()
+	f := newField(t)
+	camp := f.addLAN()
+	lost, sound := camp.addWired("lost", "flood", 1, "--copy-budget", "20GB"), camp.addWired("sound", "flood", 2, "--copy-budget", "10GB")
+	ada := f.enroll("ada", "flood")
+	ada.radio = append(ada.radio, "--lan", "lan0")
+	camp.plug(ada, 3)
+	ada.startNode()
+	ada.awaitBase(lost)
+	f.run(f.path("cairn"), "revoke", "lost", "--incident", f.path("flood"), "--out", f.path("list"))
+	sound.cairn("import", f.path("list"))
+	ada.awaitBase(sound)
+}
+
+func TestTwinBasesFindEachOther(t *testing.T) { // bug 3123
+	t.Parallel()
+	f := newField(t)
+	camp := f.addLAN()
+	base, twin := camp.addWired("base", "flood", 1), f.enroll("twin", "flood")
+	camp.plug(twin, 2)
+	twin.name = base.name
+	twin.node = twin.start(f.path("cairn"), "node", "--identity", f.path("base.id"), "--data", f.path("twin.data"), "--lan", "lan0")
+	for _, d := range []*device{base, twin} {
+		d.eventually(d.name+" reports its twin", func() bool { return strings.Contains(fmt.Sprint(d.status().Risks), "has this one's name") })
+	}
+}
+
+func TestABaseIsDialledOnTheLANsInterface(t *testing.T) { // bug 3127
+	t.Parallel()
+	f := newField(t)
+	camp := f.addLAN()
+	base, ada := camp.addWired("base", "flood", 1, "--copy-budget", "10GB"), f.enroll("ada", "flood")
+	ada.joinAnotherNetworkLikeTheLAN()
+	ada.radio = []string{"--lan", "lan0"}
+	camp.plug(ada, 2)
+	ada.startNode()
+	ada.awaitBase(base)
+}
+
+func TestABaseAnswersOnTheLANsInterface(t *testing.T) {
+	t.Parallel()
+	f := newField(t)
+	camp := f.addLAN()
+	base := f.enroll("base", "flood")
+	base.joinAnotherNetworkLikeTheLAN()
+	base.radio = []string{"--lan", "lan0", "--copy-budget", "10GB"}
+	camp.plug(base, 1)
+	base.startNode()
+	if ada := camp.addWired("ada", "flood", 2); !ada.linksWithin(15*time.Second, base) {
+		knownbug.Expect(t, 3127, "no link").Error("no link comes up")
+	}
+}
+
+func TestTheSpareTakesOverFromAFullBase(t *testing.T) {
+	t.Parallel()
+	f := newField(t)
+	camp := f.addLAN()
+	full, spare := camp.addWired("full", "flood", 1, "--copy-budget", "20GB"), camp.addWired("spare", "flood", 2, "--copy-budget", "10GB")
+	ada := camp.addWired("ada", "flood", 3)
+	ada.awaitBase(full)
+	f.check(unix.Prlimit(full.node.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil)) // no file can grow
+	f.check(os.WriteFile(f.path("note"), []byte("gas"), 0o600))
+	ada.cairn("put", "hazard", f.path("note"), "--queue", "--wait", "0")
+	if !ada.linksWithin(15*time.Second, spare) {
+		knownbug.Expect(t, 3130, "stays with").Error("it stays with the base that stores nothing")
+	}
+}
+
+func (d *device) joinAnotherNetworkLikeTheLAN() {
+	d.link("add", "name", "other", "up", "type", "veth", "peer", "name", "beyond")
+	d.link("set", "dev", "beyond", "up")
+	d.run("ip", "-n", d.namespace, "address", "add", "10.8.0.200/24", "dev", "other")
+}
+
+func (d *device) linksWithin(limit time.Duration, base *device) bool {
+	for began := time.Now(); time.Since(began) < limit; time.Sleep(100 * time.Millisecond) {
+		if lan := d.status().LAN; lan != nil && lan.Base == base.name {
+			return true
+		}
+	}
+	return false
 }

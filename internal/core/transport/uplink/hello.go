@@ -41,6 +41,9 @@ func (u *Uplinks) admits(l *link) bool {
 	case list.Revokes(l.Peer.Device, l.Peer.Key):
 		u.refuse(l, l.Peer.Device+" has been revoked")
 	case l.Peer.Device == u.Identity.Device:
+		if l.LAN { // where no device calls itself
+			u.Presence.HeardOfTwin(u.now)
+		}
 		u.refuse(l, "the far end has this device's own name")
 	case l.greeting.heard && u.awaitsList(l) && l.greeting.revokedKeys <= list.Keys(): // one that has more may hand that over first
 		u.end(l, End{Reason: "a newer list of revoked devices is on its way over another link, and this one must wait for it"})

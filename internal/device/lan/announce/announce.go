@@ -31,12 +31,13 @@ var (
 
 // Config describes one device on a LAN.
 type Config struct {
-	Interface string
-	FirstKey  [32]byte
-	Self      lan.Member
-	Listens   netip.AddrPort // where a base takes links, with an unspecified address for the interface's own
-	// Heard takes each sound announcement, and Dropped follows any other packet.
-	Heard   func(lan.Base)
+	Interface   string
+	FirstKey    [32]byte
+	Self        lan.Member
+	Listens     netip.AddrPort // where a base takes links, with an unspecified address for the interface's own
+	RevokedKeys func() int     // that the device knows of
+	// Heard takes each sound announcement of another's, and Dropped follows any other packet.
+	Heard   func(b lan.Base, revokedKeys int)
 	Dropped func()
 }
 
@@ -113,7 +114,7 @@ func (s *Station) look(listeners *sync.WaitGroup) (address discovery.Address, er
 
 // announce fails only if it does in every family. A new IPv6 address cannot send for a second or two.
 func (s *Station) announce(own discovery.Address) (err error) {
-	m := message{s.config.Self, s.run, own, s.config.Listens.Port()}
+	m := message{s.config.Self, s.run, own, s.config.Listens.Port(), s.config.RevokedKeys()}
 	if ip := s.config.Listens.Addr().Unmap().WithZone(""); ip.Is4() && !ip.IsUnspecified() {
 		m.address = discovery.Address{V4: ip}
 	} else if !ip.IsUnspecified() {
@@ -137,7 +138,12 @@ func (s *Station) hear(packet []byte, _ time.Duration) {
 	m, sound := decode(opened)
 	if !sealed || !sound {
 		s.config.Dropped()
-	} else if own, _ := s.State(); own != (discovery.Address{}) {
-		s.config.Heard(m.base(own, s.config.Interface))
+	} else if own, _ := s.State(); own != (discovery.Address{}) && !s.leadsHere(m, own) {
+		s.config.Heard(m.base(own, s.config.Interface), m.revokedKeys)
 	}
+}
+
+// leadsHere is true also of a recording of an earlier run, since a device that called itself would find a twin.
+func (s *Station) leadsHere(m message, own discovery.Address) bool {
+	return m.ID == s.config.Self.ID && (m.run == s.run || own.Has(own.Toward(m.address)) && m.port == s.config.Listens.Port())
 }

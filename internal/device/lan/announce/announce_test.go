@@ -10,12 +10,12 @@ import (
 
 var (
 	both   = discovery.Address{V4: netip.MustParseAddr("10.6.0.1"), V6: netip.MustParseAddr("fe80::1")}
-	sample = message{lan.Member{ID: 7, BudgetBytes: 200e9}, 9, both, Port}
+	sample = message{lan.Member{ID: 7, BudgetBytes: 200e9}, 9, both, Port, 0}
 )
 
 func listener(own discovery.Address) (s *Station, heard *[]lan.Base, dropped *int) {
 	heard, dropped = new([]lan.Base), new(int)
-	s = New(Config{Interface: "eth0", Heard: func(b lan.Base) { *heard = append(*heard, b) }, Dropped: func() { *dropped++ }})
+	s = New(Config{Interface: "eth0", Heard: func(b lan.Base, _ int) { *heard = append(*heard, b) }, Dropped: func() { *dropped++ }})
 	s.address = own
 	return s, heard, dropped
 }
@@ -37,9 +37,9 @@ func TestForgedAndMalformedAnnouncementsAreDroppedAndCounted(t *testing.T) {
 		sample.encode(),
 		discovery.NewSeal([32]byte{1}, purpose).Close(sample.encode()),
 		discovery.NewSeal([32]byte{}, "another purpose").Close(sample.encode()),
-		s.seal.Close(message{sample.Member, 9, discovery.Everyone, Port}.encode()),
-		s.seal.Close(message{sample.Member, 9, discovery.Address{}, Port}.encode()),
-		s.seal.Close(message{sample.Member, 9, both, 0}.encode()),
+		s.seal.Close(message{sample.Member, 9, discovery.Everyone, Port, 0}.encode()),
+		s.seal.Close(message{sample.Member, 9, discovery.Address{}, Port, 0}.encode()),
+		s.seal.Close(message{sample.Member, 9, both, 0, 0}.encode()),
 	}
 	for at := range sound {
 		changed := append([]byte{}, sound...)
@@ -47,7 +47,9 @@ func TestForgedAndMalformedAnnouncementsAreDroppedAndCounted(t *testing.T) {
 		bad = append(bad, changed, sound[:at])
 	}
 	for length := range sample.encode() {
-		bad = append(bad, s.seal.Close(sample.encode()[:length]))
+		if length != len(sample.encode())-2 { // where that of 68afbae6 ends
+			bad = append(bad, s.seal.Close(sample.encode()[:length]))
+		}
 	}
 	for _, packet := range bad {
 		s.hear(packet, 0)
@@ -66,4 +68,15 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAnAnnouncementMayLackItsCountOfRevokedKeys(t *testing.T) {
+	counted := sample
+	counted.revokedKeys = 3
+	whole := counted.encode()
+	for want, bytes := range map[message][]byte{counted: whole, sample: whole[:len(whole)-2]} {
+		if got, ok := decode(bytes); !ok || got != want {
+			t.Errorf("got %+v, %v, want %+v", got, ok, want)
+		}
+	}
 }

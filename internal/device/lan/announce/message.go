@@ -13,9 +13,10 @@ import (
 // message is an announcement. Its size says nothing of the base but its address's families. A later release may add to its end.
 type message struct {
 	lan.Member
-	run     uint32
-	address discovery.Address
-	port    uint16
+	run         uint32
+	address     discovery.Address
+	port        uint16
+	revokedKeys int // that its sender knows of. 68afbae6 does not say
 }
 
 func (m message) encode() []byte {
@@ -25,6 +26,7 @@ func (m message) encode() []byte {
 	w.Fixed(uint64(m.run), 4)
 	m.address.Append(&w)
 	w.Fixed(uint64(m.port), 2)
+	w.Fixed(uint64(m.revokedKeys), 2)
 	return w
 }
 
@@ -32,6 +34,9 @@ func decode(bytes []byte) (m message, ok bool) {
 	r := wire.NewReader(bytes)
 	m.ID, m.BudgetBytes = item.DeviceID(r.Fixed(4)), int64(r.Fixed(8)&math.MaxInt64)
 	m.run, m.address, m.port = uint32(r.Fixed(4)), discovery.ReadAddress(&r), uint16(r.Fixed(2))
+	if r.More() {
+		m.revokedKeys = int(r.Fixed(2))
+	}
 	return m, r.OK() && m.port != 0 && m.address != discovery.Address{}
 }
 
