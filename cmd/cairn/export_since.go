@@ -11,16 +11,16 @@ import (
 	"example.com/cairn/internal/storage/archive"
 )
 
-// exportsAmong puts each folder's exports in its place.
-func exportsAmong(paths []string) (files []string) {
+// filesAmong puts the files of each folder that suit in its place.
+func filesAmong(paths []string, suits func(path string) bool) (files []string) {
 	for _, path := range paths {
 		entries, err := os.ReadDir(path)
 		if err != nil {
 			files = append(files, path)
 		}
 		for _, entry := range entries {
-			if name := entry.Name(); hasExportName(name) && !strings.HasPrefix(name, ".") && !entry.IsDir() {
-				files = append(files, filepath.Join(path, name))
+			if file := filepath.Join(path, entry.Name()); !strings.HasPrefix(entry.Name(), ".") && !entry.IsDir() && suits(file) {
+				files = append(files, file)
 			}
 		}
 	}
@@ -31,7 +31,7 @@ func hasExportName(path string) bool { return strings.EqualFold(filepath.Ext(pat
 
 // readCarried reads the exports that --since names. It returns nil if there are none.
 func readCarried(paths []string) (*archive.Carried, error) {
-	files := exportsAmong(paths)
+	files := filesAmong(paths, hasExportName)
 	if len(files) == 0 {
 		return nil, nil
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/model/identity"
 	"example.com/cairn/internal/storage/archive"
 	"example.com/cairn/internal/storage/store"
 )
@@ -27,9 +29,9 @@ func init() {
 device those that it lacks. Importing twice is harmless. It exits 1 if any is refused,
 or if they do not all fit.
 
-A FOLDER stands for its *.cairn files. Each file is imported and reported by itself,
-the latest last. Those with versions that the device had not listed must fit together.
-What the others brought can be evicted.
+A FOLDER stands for its *.cairn files and its revocations. Each file is imported and
+reported by itself, the latest last. Those with versions that the device had not listed
+must fit together. What the others brought can be evicted.
 
 FILE may also be one that "cairn revoke" wrote. That is taken before any export, and
 the device then tells all that it meets. If it is missing or damaged, no export is
@@ -37,7 +39,7 @@ taken. It exits 2 if a device that the file was to revoke has a replacement that
 trusted.`,
 		Example: "  cairn import maps.cairn\n  cairn import /media/stick\n  cairn import maps.cairn --identity ada.id --data cairn-data",
 	}, func(s *session, args []string) error {
-		files := exportsAmong(args)
+		files := filesAmong(args, func(path string) bool { return hasExportName(path) || isRevocation(path) })
 		switch {
 		case len(args) == 0:
 			return s.importAndReport(stopped, "-")
@@ -71,7 +73,16 @@ func mayBeRevocation(path string) bool {
 	return !hasExportName(path) && !beginsAsExport(path)
 }
 
+// isRevocation goes by the name too, so that a damaged one is not passed over.
+func isRevocation(path string) bool {
+	return strings.EqualFold(filepath.Ext(path), ".revocation") || !beginsAsExport(path) && fileSuits(path, identity.ClaimsRevocation)
+}
+
 func beginsAsExport(path string) bool {
+	return fileSuits(path, func(file io.Reader) bool { return archive.IsExport(bufio.NewReader(file)) })
+}
+
+func fileSuits(path string, suits func(io.Reader) bool) bool {
 	if writtenAt(path).IsZero() {
 		return false
 	}
@@ -80,7 +91,7 @@ func beginsAsExport(path string) bool {
 		return false // its import tells of the error
 	}
 	defer file.Close()
-	return archive.IsExport(bufio.NewReader(file))
+	return suits(file)
 }
 
 func (s *session) importEach(stopped stoppedDevice, files []string) error {

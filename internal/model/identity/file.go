@@ -120,7 +120,7 @@ func (in *Incident) SaveRevocation(path string) error {
 // ReadRevocations reads and checks what SaveRevocation wrote. Several such files may have been joined.
 func (id *Identity) ReadRevocations(r io.Reader) (all []Revocation, err error) {
 	text, err := readText(r, maxJoinedBytes+1)
-	if err != nil || !bytes.Contains(text[:min(len(text), maxFileBytes)], []byte(revocationKind)) {
+	if err != nil || !ClaimsRevocation(bytes.NewReader(text)) {
 		return nil, ErrNoRevocation
 	}
 	if len(text) > maxJoinedBytes {
@@ -141,6 +141,12 @@ func (id *Identity) ReadRevocations(r io.Reader) (all []Revocation, err error) {
 		revocation.Unreplaced = file.Unreplaced
 		all = append(all, revocation)
 	}
+}
+
+// ClaimsRevocation reports whether a file says that it is one.
+func ClaimsRevocation(r io.Reader) bool {
+	text, _ := readText(r, maxFileBytes) // what has been read may show it
+	return bytes.Contains(text, []byte(revocationKind))
 }
 
 func readText(r io.Reader, limit int64) ([]byte, error) {
