@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"example.com/cairn/internal/model/item"
@@ -255,7 +256,7 @@ func readRecords(folder string) (devices []string, err error) {
 			continue
 		}
 		path := filepath.Join(folder, entry.Name())
-		device, err := os.ReadFile(path)
+		device, err := readRecord(path)
 		if err != nil {
 			return nil, err
 		}
@@ -265,4 +266,14 @@ func readRecords(folder string) (devices []string, err error) {
 		devices = append(devices, string(device))
 	}
 	return devices, nil
+}
+
+// readRecord waits for an empty one, which another enrolment may just be writing. Only making it under its own name keeps two from taking that.
+func readRecord(path string) ([]byte, error) {
+	const patience = 2 * time.Second
+	for began := time.Now(); ; time.Sleep(patience / 100) {
+		if device, err := os.ReadFile(path); err != nil || len(device) > 0 || time.Since(began) > patience {
+			return device, err
+		}
+	}
 }
