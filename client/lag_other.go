@@ -1,8 +1,8 @@
-//go:build !linux
+//go:build !linux && !darwin && !windows
 
 package client
 
 import "time"
 
-// limitResending does nothing, since the option is Linux's.
+// limitResending does nothing, since other systems have no such option.
 func limitResending(uintptr, time.Duration) {}
