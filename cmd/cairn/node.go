@@ -142,7 +142,7 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	workers, ctx := errgroup.WithContext(ctx)
-	serveTAK, err := o.tak.open(device, queued, log)
+	serveTAK, err := o.tak.open(device, queued, o.config.DataDir, log)
 	if err != nil {
 		return err
 	}

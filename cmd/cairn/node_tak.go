@@ -29,7 +29,7 @@ func (o *takOptions) addTo(flags *pflag.FlagSet) {
 
 // open takes the address, if there is one, and returns what serves it.
 // That goes on until leaving ends, and then stores what has arrived, for which it needs the device.
-func (o takOptions) open(device *node.Device, queued *outbox.Outbox, log io.Writer) (serve func(leaving context.Context) error, err error) {
+func (o takOptions) open(device *node.Device, queued *outbox.Outbox, dataDir string, log io.Writer) (serve func(leaving context.Context) error, err error) {
 	if o.address == "" {
 		if o.authorityFile != "" || o.packagesAddress != "" {
 			return nil, badInput(errors.New("--tak-packages or --tak-authority needs --tak"))
@@ -57,7 +57,7 @@ func (o takOptions) open(device *node.Device, queued *outbox.Outbox, log io.Writ
 		return nil, err
 	}
 	server := tak.NewServer(own, device.Identity().Device, log)
-	if o.packagesAddress != "" {
+	if server.DataDir = dataDir; o.packagesAddress != "" {
 		if server.Packages, err = tak.Listen(o.packagesAddress, authority); err != nil {
 			return nil, blameInput(err, tak.ErrBadAddress)
 		}

@@ -1,6 +1,8 @@
-# 1640. Needless TAK disputes, and two words that no rule can keep
+# 1640. Needless TAK disputes, and two words that were lost
 
-**Open.** The disputes are the price of [named words](../tak-named-words.md). None loses a word, and one more edit by a phone with a right clock settles each.
+**No word is lost any more,** as the last section tells. The sections before it are the earlier reasoning.
+
+**Open** are the needless disputes. They are the price of [named words](../tak-named-words.md). None loses a word, and one more edit by a phone with a right clock settles each.
 
 | Case | What would end it |
 | --- | --- |
@@ -31,3 +33,17 @@ A device kept 8 words on one event from programs that never report themselves, a
 Take two phones. One has a right clock, is sent a word at 12:00, and edits it at 12:01. The other is 2 minutes fast, and all that it sends, its reports and pings too, is held for 2 minutes above TCP. It made its edit at 11:59, unseen. The server gets the same bytes from both at the same moments, and the same acknowledgements. The protocol has no request that a client must answer, by which the delay could be measured, and no field that names what was edited.
 
 So a rule that keeps the word for the second phone keeps it for the first, and then no client could ever edit or delete another's event, or settle a dispute. The mark in `_flow-tags_` would name the word only for a client that keeps it, and a deletion is a new event that has none. One prompt report on the connection ends the case, since the fastest reading of a clock counts.
+
+## Whatever gives way is logged
+
+A model that reviewed the open bugs pointed out that both arguments are about detecting the case, and not about losing the word. "An archive grows the same" assumed an item for each word, and chat's logs have since shown another way.
+
+**Fix.** Before a word takes another off the map, its device quotes that in a log, `tak-replaced/HOUR/ID`. That goes for a feed's readings, and for every word of another client that an edit or a deletion replaces. The 33rd text is no longer refused: the oldest gives way. The dispute's notice says where to look.
+
+The numbers now only choose which word leaves the map first. Dropping the oldest whatever it says would take "GAS" off every phone for a gauge's readings, which `TestAFeedThatConnectsForEachEventLeadsInBoundedRoomAndErasesNoWarning` forbids.
+
+**Failed.** Logging the events as they are. The map then drew a log that had one event, so a deleted route came back. A test of routes caught it.
+
+**Cost.** One more write for each such edit, and for each reading of a feed that never reports itself. A marker that another client has deleted stays readable in the log.
+
+**Tests.** `TestAWordThatGivesWayToOthersWithOtherNumbersIsLogged`, `TestAWordThatAnotherClientReplacesIsLoggedAndOnesOwnIsNot`, and `TestTheTextsOfAnUnnamedScriptStayAndOneTooManyPutsTheOldestInALog`, which replaces the test of the refusal.

@@ -4,11 +4,11 @@
 
 **Cause.** [A stop](1102-tak-closing-client-loses-events.md) had 20 s for all that had arrived. It needed some limit, since Linux goes on accepting bytes on a socket that is shut for reading, so a feed could put it off for ever.
 
-**Fix.** At a stop each session takes what has arrived into memory at once, and reads no more. The stop goes on while events are being stored, and gives up only after 20 s without one.
+**First fix.** At a stop each session takes what has arrived into memory at once, and reads no more. The stop goes on while events are being stored, and gives up only after 20 s without one.
 
-**Left.** A service manager kills a node that stops slowly: systemd after 90 s, and OpenWrt's after 30 s.
+**That left this.** A service manager kills a node that stops slowly: systemd after 90 s, and OpenWrt's after 30 s.
 
-**Why no rule ends that.** It takes a sender that is ahead of the card by that long. The stream has no receipt for an event, so such a sender cannot know what was stored, and loses what is still in its own socket at any stop, however patient. A flat battery ends the node in the same way.
+**Why no rule seemed to end that.** It takes a sender that is ahead of the card by that long. The stream has no receipt for an event, so such a sender cannot know what was stored, and loses what is still in its own socket at any stop, however patient. A flat battery ends the node in the same way.
 
 | Option, judged on paper | Against |
 | --- | --- |
@@ -16,4 +16,8 @@
 | Ask systemd for more time with each event (`EXTEND_TIMEOUT_USEC`) | It does nothing for OpenWrt, whose limit is the shorter, and the unit would have to allow local sockets |
 | Write what has arrived to one file, and take it up at the next start | What a word replaces depends on what its connection had been sent, so each edit would come back as a dispute. It is a second outbox, too |
 
-**Test.** `TestAStopLastsForAsLongAsStoringWhatHasArrivedTakes`, with a slow device and a feed that goes on. It fails without either half of the fix. All 90 copies of the first test now pass.
+**Second fix.** The last option was built after all, since a dispute is better than a loss. A stop stores for 10 s. Each session then syncs its remaining events to one file in `tak-unstored/`, and the next start stores them as from one client (`apps/tak/unstored.go`). So do the repeats that waited for their turn. The wait for a stall is gone.
+
+**Cost.** Such an edit of an earlier word comes back as a dispute. The events wait for the next start with `--tak`, and their ages count from then. 68afbae6 passes over the folder.
+
+**Test.** `TestWhatAStopHasNoTimeForIsStoredAfterTheNextStart`, with a slow device, a feed that goes on, and a second stop. It replaces the test that a stop lasts as long as storing takes.

@@ -2,7 +2,6 @@ package tak
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -34,15 +33,9 @@ func restsOnAges(all map[itemID]record) bool {
 	return false
 }
 
-func (p *picture) subjectsByAge() []string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.Collect(maps.Keys(p.byAge))
-}
-
 // followAges keeps the clients in step with the map when a guessed age gives way to a measured one.
 func (s *Server) followAges(ctx context.Context) error {
-	for _, subject := range s.shared.subjectsByAge() {
+	for _, subject := range s.shared.subjectsThat(restOnAges) {
 		if err := s.ageAnew(ctx, subject); err != nil {
 			return err
 		}

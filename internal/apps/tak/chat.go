@@ -2,9 +2,7 @@ package tak
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"hash/maphash"
 	"maps"
 	"slices"
 	"strings"
@@ -16,38 +14,29 @@ import (
 	"example.com/cairn/internal/device/api/schema"
 )
 
-// Chat is only ever added to, so it needs none of the picture's rules, and no item for each message. A device appends its clients'
-// messages to a log, which is one item. Each run begins its own, so a device with an old or empty disk never writes over messages.
-// The server keeps only the logs' names. Each session reads the bodies from the device.
+// A device appends its clients' messages to a log. The server keeps only the logs' names. Each session reads the bodies from the device.
 
 const (
 	chatPrefix = "tak-chat/"
-	chatType   = "application/vnd.cairn.cot-stream"
-	chatHour   = "2006-01-02T15Z"
-	// maxChatLogBytes bounds what a new holder must be sent for one message.
-	maxChatLogBytes = 64_000
 	// An earlier release reads no logs. Chat goes as single items for earlierFor after word of such a device, which is looked for every earlierEvery.
 	earlierFor, earlierEvery = 24 * time.Hour, time.Minute
 )
 
 func isChat(e event) bool { return strings.HasPrefix(e.Type(), "b-t-f") }
 
-var chatSeed = maphash.MakeSeed()
-
-// ownLog is the one that this run appends to.
-type ownLog struct {
-	name, hour string
-	body       []byte
-	lastKey    string          // of its last write
-	has        map[uint64]bool // its messages
-}
+// isReceipt holds for a client's word that a message has reached it, or has been read.
+func isReceipt(e event) bool { return e.Type() == "b-t-f-d" || e.Type() == "b-t-f-r" }
 
 // chatLog is where to find the latest body of a log.
 type chatLog struct {
-	change  uint64 // the number of its last
-	version uint64 // that the device holds
-	queued  uint64 // the ID that its last write had in the outbox, or 0
-	latest  uint64 // that the device has heard of
+	change  uint64    // the number of its last
+	version uint64    // that the device holds
+	queued  uint64    // the ID that its last write had in the outbox, or 0
+	latest  uint64    // that the device has heard of
+	bytes   int       // the most that it is known to have
+	made    time.Time // when its latest message came to its device, by this one's clock
+	isTimed bool      // that was measured
+	heard   time.Time // when this run first heard of it
 }
 
 // chat is all the logs.
@@ -57,6 +46,8 @@ type chat struct {
 	hasEarlier bool
 	lookedAt   time.Time
 
+	receipts lately[bool] // that some log has
+
 	mu      sync.Mutex
 	logs    map[itemID]chatLog
 	count   uint64
@@ -65,25 +56,25 @@ type chat struct {
 
 func newChat() *chat { return &chat{logs: map[itemID]chatLog{}, changed: make(chan struct{})} }
 
-// note takes a later version of a log, or a write of it that waits.
-func (c *chat) note(id itemID, version, queued uint64) {
+// note takes the news of a log, a later version of it, or a write of it that waits.
+func (c *chat) note(id itemID, news chatLog) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if was := c.logs[id]; version > was.version || queued > was.queued {
-		c.count++
-		c.logs[id] = chatLog{c.count, max(version, was.version), max(queued, was.queued), was.latest}
-		close(c.changed)
-		c.changed = make(chan struct{})
+	log, known := c.logs[id]
+	if !known {
+		log.heard = time.Now()
 	}
-}
-
-// expect takes the news of a version. That is no change, since it brings nothing to read.
-func (c *chat) expect(id itemID, version uint64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	log := c.logs[id]
-	log.latest = max(log.latest, version)
+	if news.version > log.version || news.queued > log.queued {
+		c.count++
+		log.change = c.count
+	}
+	if !known || news.bytes > log.bytes {
+		log.bytes, log.made, log.isTimed = news.bytes, news.made, news.isTimed
+	}
+	log.version, log.queued, log.latest = max(log.version, news.version), max(log.queued, news.queued), max(log.latest, news.latest)
 	c.logs[id] = log
+	close(c.changed)
+	c.changed = make(chan struct{})
 }
 
 func (c *chat) forget(id itemID) {
@@ -99,19 +90,38 @@ func (c *chat) all() (map[itemID]chatLog, <-chan struct{}) {
 	return maps.Clone(c.logs), c.changed
 }
 
+// lastEndOf returns where a device's chat has ended so far.
+func (c *chat) lastEndOf(owner string) (end logEnd) {
+	logs, _ := c.all()
+	var last time.Time
+	for id, log := range logs {
+		if id.owner == owner && log.made.After(last) {
+			end.id, _ = parseLogName(id.name)
+			end.bytes, last = log.bytes, log.made
+		}
+	}
+	return end
+}
+
 // shareChat returns once a message is on this device's disk.
 func (s *Server) shareChat(ctx context.Context, c *session, e event) error {
-	c.chat.isNew(e)
 	s.chat.writing.Lock()
 	defer s.chat.writing.Unlock()
-	// Only a word of the picture can replace another, such as the deletion of an earlier message with this uid.
-	<-s.loaded
-	if stands := s.shared.view(keyOf(e.Subject()), anybody).shown; stands != nil && !stands.Says(e) || s.hasEarlierRelease(ctx) {
-		return s.share(ctx, c, e)
+	// ATAK confirms a message whenever it is sent that, and so at each connection.
+	if isReceipt(e) && s.chat.receipts.get(receiptCode(e)) {
+		return nil
 	}
-	err := s.appendChat(ctx, e)
-	if errors.Is(err, client.ErrConditionFailed) { // somebody has deleted the log, or written over it
+	c.chat.had.put(codeOf(e), true)
+	// Only a word of the picture can replace another, such as the deletion of an earlier message with this uid.
+	s.learnSubject(ctx, e.Subject())
+	var err error
+	if stands := s.shared.stands(e.Subject()); stands != nil && !stands.Says(e) || s.hasEarlierRelease(ctx) {
+		err = s.share(ctx, c, e)
+	} else {
 		err = s.appendChat(ctx, e)
+	}
+	if err == nil && isReceipt(e) {
+		s.chat.receipts.put(receiptCode(e), true)
 	}
 	return err
 }
@@ -129,31 +139,19 @@ func (s *Server) hasEarlierRelease(ctx context.Context) bool {
 }
 
 func (s *Server) appendChat(ctx context.Context, e event) error {
-	log, text, hour := &s.chat.own, append(e.Bytes(), '\n'), time.Now().UTC().Format(chatHour)
-	key := maphash.Bytes(chatSeed, text)
-	if log.has[key] {
-		return nil
+	log := &s.chat.own
+	if log.end.id == "" { // it follows on from the last run
+		log.end = s.chat.lastEndOf(s.self)
 	}
-	if log.hour != hour || len(log.body)+len(text) > maxChatLogBytes {
-		*log = ownLog{name: chatPrefix + hour + "/" + strings.ToLower(rand.Text()[:12]), hour: hour, has: map[uint64]bool{}}
-	}
-	options := client.WriteOptions{Type: chatType, Queue: true, Wait: client.NoWait, NoPlace: true, Seen: &client.Seen{Versions: []uint64{0}, OnlyNow: true}}
-	if log.lastKey != "" {
-		options.Seen.Keys = []string{log.lastKey}
-	}
-	options.Sending = func(sentAs string) { log.lastKey = sentAs }
-	log.body, log.has[key] = append(log.body, text...), true
-	written, err := s.device.Put(ctx, log.name, log.body, options)
-	if err != nil {
-		*log = ownLog{} // that write may yet be saved, so no other may follow the one before it
+	written, err := s.appendTo(ctx, log, chatPrefix, e)
+	if written.Name == "" {
 		return err
 	}
-	if written.Queued == nil {
-		s.chat.note(itemID{s.self, log.name}, written.Version, 0)
-		return nil
+	news := chatLog{version: written.Version, bytes: len(log.body), made: time.Now(), isTimed: true}
+	if written.Queued != nil {
+		news.queued = written.Queued.ID
 	}
-	s.chat.note(itemID{s.self, log.name}, 0, written.Queued.ID)
-	s.report(ctx, s.dropOvertaken(ctx, log.name))
+	s.chat.note(itemID{s.self, log.name}, news)
 	return nil
 }
 
@@ -167,7 +165,7 @@ func (s *Server) followChat(ctx context.Context) error {
 	}
 	for _, w := range queued {
 		if strings.HasPrefix(w.Name, chatPrefix) && w.State == schema.StateWaiting && !w.Delete {
-			s.chat.note(itemID{s.self, w.Name}, 0, w.ID)
+			s.chat.note(itemID{s.self, w.Name}, chatLog{queued: w.ID, bytes: w.Bytes, made: time.Now().Add(-millis(w.AgeMs)), isTimed: !w.AgeAtLeast && !w.AgeGuessed})
 		}
 	}
 	cursor, err := s.list(ctx, chatPrefix, s.chat.hear)
@@ -181,8 +179,8 @@ func (c *chat) hear(_ context.Context, listed client.Item) error {
 	if id := (itemID{listed.Owner, listed.Name}); listed.Deleted {
 		c.forget(id)
 	} else if listed.Bytes <= cot.MaxStoredBytes {
-		c.note(id, listed.HeldVersion, 0)
-		c.expect(id, listed.Version)
+		made := time.Now().Add(-firstAge(millis(listed.AgeMs), listed.SameAs))
+		c.note(id, chatLog{version: listed.HeldVersion, latest: listed.Version, bytes: listed.Bytes, made: made, isTimed: !listed.AgeAtLeast && !listed.AgeGuessed})
 	}
 	return nil
 }

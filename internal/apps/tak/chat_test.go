@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"strings"
 	"testing"
@@ -58,19 +55,12 @@ func (p *phone) hasChat(first, end int) {
 
 // meetEarlierRelease has the server find a device that has never told its vitals.
 func (s *station) meetEarlierRelease() {
-	device := httputil.NewSingleHostReverseProxy(must(url.Parse(s.URL)))
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != "/v1/fleet" {
-			device.ServeHTTP(w, r)
-			return
+	s.serveThrough(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/fleet" {
+			io.WriteString(w, `{"devices": [{"name": "old", "state": "unknown", "heard_ms": 5000, "vitals": null}]}`)
 		}
-		w.Header().Set("Cairn-Incident", must(http.Head(s.URL+"/v1/status")).Header.Get("Cairn-Incident"))
-		io.WriteString(w, `{"devices": [{"name": "old", "state": "unknown", "heard_ms": 5000, "vitals": null}]}`)
-	}))
-	s.t.Cleanup(proxy.Close)
-	s.stop()
-	s.api = must(client.New(client.Config{URL: proxy.URL}))
-	s.serve(nil)
+		return r.URL.Path == "/v1/fleet"
+	})
 }
 
 // awaitVitals keeps a device that has only just been heard from passing for one of an earlier release.

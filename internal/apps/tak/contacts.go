@@ -40,7 +40,7 @@ func (s *Server) takeOwnReport(ctx context.Context, c *session, report event) er
 		}
 	}
 	card.Detail(cardTag)
-	<-s.loaded
+	s.learnSubject(ctx, card.Subject())
 	stands := s.shared.stands(card.Subject())
 	// Once a session, or two devices that one client is connected to would take it from each other for ever.
 	// After a deletion or a departure it is needed again.
@@ -64,7 +64,7 @@ func (s *Server) markDeparted(ctx context.Context) (failed error) {
 	for c, uid := range s.attached.Range {
 		here[uid] = here[uid] || !c.(*session).hasVanished()
 	}
-	for _, e := range s.shared.all() {
+	for _, e := range s.shared.standsOn(s.shared.subjectsThat(haveCards)) {
 		if e.isCard && e.word.Owner == s.self && !e.hasDeparted() && !here[e.subject] {
 			card := e.Clone()
 			card.Detail(cardTag).CreateAttr(departed, "true")
@@ -102,10 +102,14 @@ func (s *Server) showDevices(ctx context.Context) error {
 	}
 	s.tellIfBehind(status)
 	cards := map[string][]event{}
-	for _, e := range s.shared.all() {
+	for _, e := range s.shared.standsOn(s.shared.subjectsThat(haveCards)) {
 		if e.isCard && !e.hasDeparted() {
 			cards[e.word.Owner] = append(cards[e.word.Owner], e.event)
-		} else if e.IsDeletion() && len(e.addressees) == 0 { // until it reports itself again
+		}
+	}
+	passing, _, _ := s.passing.since(0)
+	for _, e := range s.shared.standsOn(passing) {
+		if e.IsDeletion() && len(e.addressees) == 0 { // until it reports itself again
 			s.passing.remove(itemID{name: keyOf(e.subject)})
 		}
 	}

@@ -2,6 +2,8 @@ package tak
 
 import (
 	"cmp"
+	"context"
+	"crypto/rand"
 	"fmt"
 	"regexp"
 	"slices"
@@ -15,20 +17,32 @@ import (
 const (
 	// maxFeedWords is how many words on one subject a device keeps of clients that nothing tells apart, if they differ only in numbers.
 	maxFeedWords = 8
-	// maxFeedTexts is how many of one kind it takes if their texts differ. None of those ever gives way, so the next is refused.
+	// maxFeedTexts is how many of one kind it keeps if their texts differ.
 	maxFeedTexts = 32
 	// feedNoticeEvery keeps such a feed's updates from drowning the crew's chat.
 	feedNoticeEvery = 10 * time.Minute
 )
 
-var errFeedIsFull = fmt.Errorf("it has %d differing words from programs that have not reported themselves. Report yourself first, or have a client edit it", maxFeedTexts)
+// replacedPrefix starts the names of the logs of the words that have left the map without proof that anybody had seen them.
+const replacedPrefix = "tak-replaced/"
 
-// makeRoom returns the word that has to give way to a new one of such a client, if any does.
-// That is the oldest reading of the text that has the most, so the last of each text stays.
-func (all records) makeRoom(e event, word cot.Word, knew func(cot.Word) bool) ([]cot.Word, error) {
+// logReplaced goes ahead of the word that replaces them. A device that cannot store them must still take that.
+func (s *Server) logReplaced(ctx context.Context, words []*entry) {
+	for _, e := range words {
+		// It is only quoted, or a map would draw the log.
+		quote := notice(rand.Text(), fmt.Sprintf("This word from %q has been replaced: %s", e.word.Owner, e.Bytes()))
+		if _, err := s.appendTo(ctx, &s.replaced, replacedPrefix, quote); err != nil {
+			s.report(ctx, fmt.Errorf("%.2000q gives way, and is in no log: %w", e.Bytes(), err))
+		}
+	}
+}
+
+// makeRoom returns the word that has to leave the map for a new one of such a client, if any does.
+// That is the oldest reading of the text that has the most, so that a gauge pushes out no warning, or else the oldest of its kind.
+func (all records) makeRoom(e event, word cot.Word, knew func(cot.Word) bool) []cot.Word {
 	kept := slices.DeleteFunc(slices.Clone(all), func(r record) bool { return !r.isOfFeedOf(word) || knew(r.word) })
 	if len(kept) < maxFeedWords {
-		return nil, nil
+		return nil
 	}
 	readings, textOf := map[string]int{withoutNumbers(e): 1}, map[itemID]string{}
 	here := slices.DeleteFunc(slices.Clone(kept), func(r record) bool { return !r.isHere() })
@@ -38,32 +52,30 @@ func (all records) makeRoom(e event, word cot.Word, knew func(cot.Word) bool) ([
 	}
 	count := func(r record) int { return readings[textOf[idOf(r.word)]] }
 	slices.SortFunc(here, func(a, b record) int { return cmp.Or(count(b)-count(a), a.word.At.Compare(b.word.At)) })
-	switch {
-	case len(here) > 0 && count(here[0]) > 1:
-		return []cot.Word{here[0].word}, nil
-	case kept.leaveNoRoomFor(word):
-		return nil, errFeedIsFull
+	// Each kind counts apart, so that no markers push out an emergency.
+	isOtherKind := func(r record) bool { return r.word.Kind != word.Kind }
+	if len(here) > 0 && count(here[0]) == 1 {
+		if here = slices.DeleteFunc(here, isOtherKind); len(slices.DeleteFunc(kept, isOtherKind)) < maxFeedTexts {
+			return nil
+		}
 	}
-	return nil, nil
+	return here[:min(len(here), 1)].words()
 }
 
 func (r record) isOfFeedOf(word cot.Word) bool {
 	return r.word.Owner == word.Owner && word.CameTheWayOf(r.word)
 }
 
-// leaveNoRoomFor counts each kind apart, so that no markers keep out an emergency.
-func (all records) leaveNoRoomFor(word cot.Word) bool {
-	return len(all) >= maxFeedTexts && len(slices.DeleteFunc(slices.Clone(all), func(r record) bool { return !r.isOfFeedOf(word) || r.word.Kind != word.Kind })) >= maxFeedTexts
-}
-
 var numbers = regexp.MustCompile(`-?[0-9][0-9.]*`)
 
 func withoutNumbers(e event) string { return string(numbers.ReplaceAll(e.Bytes(), []byte("0"))) }
 
-// fullFeed returns the device that refuses a feed's further texts, or "". It goes by the items, so the clients of all devices are told.
+// fullFeed returns the device at which a feed's words may have given way, or "". It goes by the items, so the clients of all devices are told.
 func (v view) fullFeed() (device string) {
-	if at := slices.IndexFunc(v.standing, func(r record) bool { return v.standing.leaveNoRoomFor(r.word) }); at >= 0 {
-		return v.standing[at].word.Owner
+	for _, r := range v.standing {
+		if len(slices.DeleteFunc(slices.Clone(v.all), func(other record) bool { return !other.isOfFeedOf(r.word) })) >= maxFeedWords {
+			return r.word.Owner
+		}
 	}
 	return ""
 }

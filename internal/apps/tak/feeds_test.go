@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/cairn/client"
 )
 
 // sayOnce is what a script does: it connects, sends one event, and hangs up.
@@ -85,7 +87,7 @@ func TestAnUnnamedScriptTakesAMarkerOffThePhonesButEndsNoEmergency(t *testing.T)
 }
 
 // Bug 1640.
-func TestNoTextOfAnUnnamedScriptGivesWayAndOneTooManyIsRefusedAloud(t *testing.T) {
+func TestTheTextsOfAnUnnamedScriptStayAndOneTooManyPutsTheOldestInALog(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	crew := s[1].connectAs("Crew")
 	var texts []string
@@ -99,11 +101,11 @@ func TestNoTextOfAnUnnamedScriptGivesWayAndOneTooManyIsRefusedAloud(t *testing.T
 	if s[1].draws("house", texts...); t.Failed() {
 		return
 	}
-	crew.hear(`"house" may be outdated`, `"ada" refuses`)
+	crew.hear(`"house"`, "may have given way", `"ada"`, replacedPrefix)
 
-	script := s[0].connect()
-	script.send(marker("house", "GAS", time.Now().Add(-time.Second))) // so it has been sent nothing by then
-	script.hear(`"house" was not shared`, "Report yourself")
+	s[0].sayOnce(marker("house", "SMOKE", time.Now().Add(-time.Second))) // so it has been sent nothing by then
+	s[1].hasLogged("ada", texts[0])
+	texts = append([]string{"SMOKE"}, texts[1:]...)
 	s[0].sayOnce(emergency("house", "FIRE", time.Now()))
 	merge(0, s...)
 	s[1].draws("house", append([]string{"FIRE"}, texts...)...)
@@ -114,4 +116,49 @@ func TestNoTextOfAnUnnamedScriptGivesWayAndOneTooManyIsRefusedAloud(t *testing.T
 	s[0].sayOnce(marker("house", "GAS", time.Now()))
 	merge(0, s...)
 	s[1].draws("house", "GAS", "OUT")
+}
+
+// hasLogged waits until the device can read the words in another's logs of what has been replaced.
+func (s *station) hasLogged(owner, words string) {
+	s.t.Helper()
+	eventually(s.t, words+" is in a log", func() bool { return strings.Contains(s.replacedAt(owner), words) })
+}
+
+func (s *station) replacedAt(owner string) (logs string) {
+	for page, err := range s.api.List(s.t.Context(), client.Query{Filter: client.Filter{Owner: owner, Prefix: replacedPrefix}}) {
+		for _, log := range must(page, err).Items {
+			got, _ := s.api.Get(s.t.Context(), owner, log.Name, client.ReadOptions{}) // it is asked again
+			logs += string(got.Body)
+		}
+	}
+	return logs
+}
+
+// Bug 1640. Nothing tells these from a gauge's readings.
+func TestAWordThatGivesWayToOthersWithOtherNumbersIsLogged(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	for n := range maxFeedWords + 1 {
+		s[0].sayOnce(marker("house", fmt.Sprint(2+n, " trapped"), time.Now().Add(-time.Second)))
+	}
+	merge(0, s...)
+	s[1].hasLogged("ada", "2 trapped")
+	s[1].connect().hear(`"house"`, "may have given way")
+	if shown := ask("GET", s[1].URL+"/v1/features?min=0", ""); strings.Contains(shown, "2 trapped") {
+		t.Errorf("the map has %s", shown)
+	}
+}
+
+// Bug 1640. Only clocks say that the chief has seen it, and a fast one behind a backlog says the same.
+func TestAWordThatAnotherClientReplacesIsLoggedAndOnesOwnIsNot(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	crew, chief := s[0].connectAs("Crew"), s[0].connectAs("Chief")
+	crew.say(s, marker("house", "SMELL", time.Now()))
+	crew.say(s, marker("house", "GAS", time.Now()))
+	chief.see("house", "GAS")
+	chief.settle()
+	chief.say(s, marker("house", "CLEAR", time.Now()))
+	s[1].draws("house", "CLEAR")
+	if s[1].hasLogged("ada", "GAS"); strings.Contains(s[1].replacedAt("ada"), "SMELL") {
+		t.Error("a client's own edit is logged")
+	}
 }

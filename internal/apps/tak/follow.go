@@ -42,6 +42,33 @@ func (s *Server) follow(ctx context.Context) error {
 	return s.watch(ctx, cot.Prefix, cursor, s.hear)
 }
 
+// learnSubject brings a subject's words into the picture ahead of their turn, so that no event waits for all the items to be gone through.
+func (s *Server) learnSubject(ctx context.Context, uid string) {
+	if !s.isLoaded() {
+		s.learnKey(ctx, keyOf(uid))
+	}
+}
+
+func (s *Server) learnKey(ctx context.Context, key string) {
+	failed := s.followOutbox(ctx)
+	_, err := s.list(ctx, key, func(ctx context.Context, listed client.Item) error {
+		if schema.EventForAll(listed.Name) != key {
+			return nil
+		}
+		return s.hear(ctx, listed)
+	})
+	s.report(ctx, errors.Join(failed, err))
+}
+
+func (s *Server) isLoaded() bool {
+	select {
+	case <-s.loaded:
+		return true
+	default:
+		return false
+	}
+}
+
 // hearer takes an entry of the catalog.
 type hearer func(context.Context, client.Item) error
 

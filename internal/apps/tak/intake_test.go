@@ -5,10 +5,8 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,23 +73,24 @@ func TestWhatHasArrivedIsStoredThoughTheDeviceStops(t *testing.T) {
 }
 
 // Bug 2001. The feed goes on sending, faster than its events are stored.
-func TestAStopLastsForAsLongAsStoringWhatHasArrivedTakes(t *testing.T) {
+func TestWhatAStopHasNoTimeForIsStoredAfterTheNextStart(t *testing.T) {
 	s := newStations(t, "ada")[0]
-	const events, storingTakes = 40, 300 * time.Millisecond
-	s.stop()
-	device := must(url.Parse(s.URL))
-	slowCard := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPut {
+	const events, storingTakes = 40, time.Second
+	var isSlow atomic.Bool
+	isSlow.Store(true)
+	s.stopPatience = 3 * storingTakes
+	s.serveThrough(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && isSlow.Load() {
 			time.Sleep(storingTakes)
 		}
-		httputil.NewSingleHostReverseProxy(device).ServeHTTP(w, r)
-	}))
-	t.Cleanup(slowCard.Close)
-	s.api, s.stopPatience = must(client.New(client.Config{URL: slowCard.URL})), events*storingTakes*3/4
-	s.serve(nil)
+		return false
+	})
 	feed := s.connect()
 	feed.settle()
-	pileUp(s, feed.conn, func() { go s.stop() })
+	pileUp(s, feed.conn, func() {
+		feed.send(marker("long", strings.Repeat("x", 70_000), time.Now()), chatText(0, ""), emergency("sos", "TRAPPED", time.Now()))
+		go s.stop()
+	})
 	go func() {
 		for n, err := 0, error(nil); err == nil; n++ {
 			_, err = io.WriteString(feed.conn, marker(fmt.Sprint("later", n), "victim", time.Now()))
@@ -99,9 +98,20 @@ func TestAStopLastsForAsLongAsStoringWhatHasArrivedTakes(t *testing.T) {
 		}
 	}()
 	s.stop()
-	if queued := must(s.api.Outbox(t.Context())); len(queued) < events {
-		t.Errorf("%d of %d are stored", len(queued), events)
+	if queued := must(s.api.Outbox(t.Context())); len(queued) >= events {
+		t.Error("the stop has waited for them all, and would have been killed")
 	}
+	s.serve(nil) // and is stopped before it has caught up
+	s.stop()
+	isSlow.Store(false)
+	s.serve(nil)
+	late := s.connect()
+	for i := range events {
+		late.see(fmt.Sprint("new", i), "victim")
+	}
+	late.see("sos", "TRAPPED")
+	late.hasChat(0, 1)
+	eventually(t, "no file is left", func() bool { return len(s.server.unstoredFiles(t.Context())) == 0 })
 }
 
 // Bug 1104.

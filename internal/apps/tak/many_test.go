@@ -86,6 +86,22 @@ func TestAProgramsQueuedWritesReplaceMoreWordsThanOneTypeCanName(t *testing.T) {
 	}
 }
 
+// Bug 3301. For some seconds after a start or a pause, a device that has just lost its neighbours refuses all reads.
+func TestAPutReplacesWhatItsDeviceHasThoughThatIsCatchingUp(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[1].sayApart(1, "house", "GAS")
+	merge(0, s...)
+	s[0].stop()
+	s[0].MoveTo(1)
+	s[0].Stop()
+	s[0].Start()
+	at := time.Now().Truncate(time.Millisecond)
+	s[0].put("house", marker("house", "AIRED", at), at)
+	s[0].serve(nil)
+	merge(0, s...)
+	s[1].draws("house", "AIRED")
+}
+
 // Bug 1437.
 func TestRemovingAnEventLeavesItInNoFurtherItem(t *testing.T) {
 	s := newStations(t, "ada", "bo")

@@ -96,7 +96,7 @@ func noticeOf(v view, clients clock) (_ event, needed bool) {
 		}
 		text = fmt.Sprintf("Crews disagree about %.80q, and neither had seen the other's word. Shown: %s. Also said: %s. Edit or delete it to settle this%s.", name, words[0], strings.Join(words[1:], "; "), when)
 		if device := v.fullFeed(); device != "" {
-			text = fmt.Sprintf("%.80q may be outdated: the device %q refuses new texts on it from programs that do not report themselves, until this is settled. %s", name, device, text)
+			text += fmt.Sprintf(" Earlier words from programs that do not report themselves may have given way. The device %q has those in its items %q.", device, replacedPrefix)
 		}
 		if clients.known && clients.ahead.Abs() > clockSlack {
 			text += fmt.Sprintf(" Your clock and this device's differ by %v. Until they agree, your words replace nobody else's.", clients.ahead.Abs().Round(time.Second))

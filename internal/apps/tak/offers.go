@@ -27,7 +27,7 @@ const (
 func (s *Server) markOffer(ctx context.Context, c *session, e event) error {
 	hash := strings.ToLower(e.Find("detail/fileshare", "sha256"))
 	copies, err := s.copiesOf(ctx, hash)
-	if errors.Is(err, errUnknownPackage) && (s.Packages == nil || e.Find("detail/fileshare", "senderUrl") != s.packageURL(c.conn.LocalAddr(), hash)) {
+	if errors.Is(err, errUnknownPackage) && (s.Packages == nil || c.conn == nil || e.Find("detail/fileshare", "senderUrl") != s.packageURL(c.conn.LocalAddr(), hash)) {
 		return nil
 	} else if err != nil {
 		return err

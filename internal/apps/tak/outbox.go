@@ -97,7 +97,7 @@ func (s *Server) dropOvertaken(ctx context.Context, name string) error {
 	queued, err := s.device.Outbox(ctx)
 	queued = slices.DeleteFunc(queued, func(w client.QueuedWrite) bool { return w.Name != name || w.State != schema.StateWaiting })
 	for i, w := range queued {
-		if i > 0 && i < len(queued)-1 && !w.Delete && !w.MayBeSaved && !queued[i+1].Conditional && (strings.HasPrefix(w.Type, schema.EventType) || w.Type == chatType) {
+		if i > 0 && i < len(queued)-1 && !w.Delete && !w.MayBeSaved && !queued[i+1].Conditional && (strings.HasPrefix(w.Type, schema.EventType) || w.Type == logType) {
 			err = errors.Join(err, s.device.Discard(ctx, w.ID))
 		}
 	}
@@ -130,7 +130,7 @@ func (s *Server) loadOutbox(ctx context.Context) (failed error) {
 		isEvent := strings.HasPrefix(w.Name, cot.Prefix)
 		if w.State == schema.StateWaiting && isEvent {
 			last[w.Name] = w
-		} else if w.State == schema.StateRefused && (isEvent || strings.HasPrefix(w.Name, packagePrefix) || strings.HasPrefix(w.Name, chatPrefix)) {
+		} else if w.State == schema.StateRefused && (isEvent || strings.HasPrefix(w.Name, packagePrefix) || w.Type == logType) {
 			refusals = append(refusals, notice(refusalMark+w.IdempotencyKey, fmt.Sprintf("%.120q was not shared, and has to be sent again: %.300s", w.Name, w.Detail)))
 		}
 	}

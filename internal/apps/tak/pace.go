@@ -142,16 +142,14 @@ func (s *Server) writeFirst(ctx context.Context, l *line) error {
 }
 
 // writeWaiting stores what a stop would lose, but for tracks that would hardly outlast it.
-func (s *Server) writeWaiting(ctx context.Context) error {
+func (s *Server) writeWaiting(ctx context.Context) {
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
+	var left []event
 	for _, e := range slices.Concat(s.repeats, s.tracks) {
-		if e.word.Kind != cot.Track || e.word.Holds-time.Since(e.made) > positionHolds {
-			if err := s.write(ctx, e); err != nil {
-				return err
-			}
-			nudge(s.stored)
+		if (e.word.Kind != cot.Track || e.word.Holds-time.Since(e.made) > positionHolds) && (ctx.Err() != nil || s.write(ctx, e) != nil) {
+			left = append(left, e.event)
 		}
 	}
-	return nil
+	s.leaveUnstored(left)
 }

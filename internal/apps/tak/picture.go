@@ -116,13 +116,23 @@ type change struct {
 	at      time.Time
 }
 
+// trait is what few subjects have, and is looked for again and again.
+type trait int
+
+const (
+	restOnAges trait = iota // ages may decide what stands
+	await                   // a word's body has not come
+	haveCards
+	traits
+)
+
 // picture is all that the clients are to see. Each client reads its changes at its own pace,
 // so a slow one holds up nobody, and a new one is brought up to date in the same way.
 type picture struct {
 	mu        sync.Mutex
 	subjects  map[string]map[itemID]record
 	subjectOf map[itemID]string
-	byAge     map[string]bool // the subjects of which ages may decide what stands
+	that      [traits]map[string]bool // the subjects with each trait
 	latest    map[string]change
 	changes   []change
 	count     uint64
@@ -130,7 +140,11 @@ type picture struct {
 }
 
 func newPicture() *picture {
-	return &picture{subjects: map[string]map[itemID]record{}, subjectOf: map[itemID]string{}, byAge: map[string]bool{}, latest: map[string]change{}, changed: make(chan struct{})}
+	p := &picture{subjects: map[string]map[itemID]record{}, subjectOf: map[itemID]string{}, latest: map[string]change{}, changed: make(chan struct{})}
+	for t := range p.that {
+		p.that[t] = map[string]bool{}
+	}
+	return p
 }
 
 // put replaces all that is known of an item.
@@ -163,8 +177,19 @@ func (p *picture) drop(id itemID) {
 }
 
 func (p *picture) note(subject string) {
-	if delete(p.byAge, subject); restsOnAges(p.subjects[subject]) {
-		p.byAge[subject] = true
+	for _, subjects := range p.that {
+		delete(subjects, subject)
+	}
+	if restsOnAges(p.subjects[subject]) {
+		p.that[restOnAges][subject] = true
+	}
+	for _, r := range p.subjects[subject] {
+		if r.isAwaited() {
+			p.that[await][subject] = true
+		}
+		if r.entry != nil && r.entry.isCard {
+			p.that[haveCards][subject] = true
+		}
 	}
 	p.count++
 	p.latest[subject] = change{p.count, subject, time.Now()}
@@ -225,8 +250,12 @@ func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, 
 func (p *picture) stands(uid string) *entry { return p.view(keyOf(uid), anybody).shown }
 
 // all returns that entry of each subject.
-func (p *picture) all() (entries []*entry) {
+func (p *picture) all() []*entry {
 	subjects, _, _ := p.since(0)
+	return p.standsOn(subjects)
+}
+
+func (p *picture) standsOn(subjects []string) (entries []*entry) {
 	for _, subject := range subjects {
 		if e := p.view(subject, anybody).shown; e != nil {
 			entries = append(entries, e)
@@ -235,19 +264,10 @@ func (p *picture) all() (entries []*entry) {
 	return entries
 }
 
-// awaited returns the subjects that have a word of some kind whose body has not come.
-func (p *picture) awaited(kind cot.Kind) (subjects []string) {
+func (p *picture) subjectsThat(t trait) []string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for subject, all := range p.subjects {
-		for _, r := range all {
-			if r.word.Kind == kind && r.isAwaited() {
-				subjects = append(subjects, subject)
-				break
-			}
-		}
-	}
-	return subjects
+	return slices.Collect(maps.Keys(p.that[t]))
 }
 
 // since returns the subjects that have changed after a change, the last change's number, and word of the next.

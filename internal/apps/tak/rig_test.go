@@ -4,7 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
+	"log"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -43,6 +49,7 @@ type station struct {
 	noTurns bool // likewise, it writes what takes turns only when the test says so
 
 	stopPatience time.Duration // likewise, unless it is 0
+	gapPatience  time.Duration // likewise
 }
 
 // newStations starts devices in one island.
@@ -67,10 +74,12 @@ func (s *station) serve(authority *Authority) {
 func (s *station) serveOn(listener net.Listener) {
 	server := NewServer(s.api, s.name, s.t.Output())
 	s.server, server.Packages = server, must(Listen("127.0.0.1:0", nil))
+	server.DataDir = s.DataDir
 	if s.noTurns {
 		server.pace = time.Hour
 	}
-	server.stopPatience = cmp.Or(s.stopPatience, stopPatience)
+	server.stopPatience = cmp.Or(s.stopPatience, patience)
+	server.lookForGapsEvery = cmp.Or(s.gapPatience, lookForGapsEvery)
 	if s.hasty {
 		server.patience, server.lookForGapsEvery = 200*time.Millisecond, 200*time.Millisecond
 	}
@@ -83,6 +92,22 @@ func (s *station) serveOn(listener net.Listener) {
 		}
 	})
 	s.t.Cleanup(s.stop)
+}
+
+// serveThrough starts the server anew behind a proxy, which passes on the requests that answer has left alone.
+func (s *station) serveThrough(answer func(http.ResponseWriter, *http.Request) (isAnswered bool)) {
+	device, incident := httputil.NewSingleHostReverseProxy(must(url.Parse(s.URL))), must(http.Head(s.URL+"/v1/status")).Header.Get("Cairn-Incident")
+	device.ErrorLog = log.New(io.Discard, "", 0)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Cairn-Incident", incident); !answer(w, r) {
+			w.Header().Del("Cairn-Incident")
+			device.ServeHTTP(w, r)
+		}
+	}))
+	s.t.Cleanup(proxy.Close)
+	s.stop()
+	s.api = must(client.New(client.Config{URL: proxy.URL}))
+	s.serve(nil)
 }
 
 func (s *station) holdTurns() {

@@ -16,18 +16,22 @@ func (c *session) hadSeen(r record, word cot.Word, came time.Time) bool {
 	if c == nil {
 		return false
 	}
-	l := c.memory.recall(r.key(), r.word)
-	// A stream keeps its order. Of two connections either may have been held up, and two devices have no clock in common.
-	if l.isOwn || r.word.Owner == word.Owner && word.FollowsByClocks(r.word) || word.FollowsOwn(r.word) {
+	if c.hadSaid(r, word) {
 		return true
 	}
-	reached := c.receipts.reached(l.sent)
+	reached := c.receipts.reached(c.memory.recall(r.key(), r.word).sent)
 	if reached.IsZero() || reached.After(came) || !isTimely(word.At, came) {
 		return false
 	}
 	// A clock that seems slow may be a right one behind a backlog, so only one that is fast is believed.
 	madeBy, byDevice := word.At.Add(time.Millisecond), reading{came.Round(0), came}
 	return !madeBy.Before(byDevice.shows(reached)) && !madeBy.Before(cmp.Or(c.fastest.get(), byDevice).shows(reached))
+}
+
+// hadSaid reports whether a record is an earlier word of the client itself.
+// A stream keeps its order. Of two connections either may have been held up, and two devices have no clock in common.
+func (c *session) hadSaid(r record, word cot.Word) bool {
+	return c != nil && (c.memory.recall(r.key(), r.word).isOwn || r.word.Owner == word.Owner && word.FollowsByClocks(r.word) || word.FollowsOwn(r.word))
 }
 
 // isTimely reports whether a word's date is when it came. Any other may have waited for any time, since a backlog looks like a slow clock.

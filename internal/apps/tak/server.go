@@ -21,13 +21,14 @@ import (
 const (
 	maxSessions = 64 // further clients wait
 	retryAfter  = 2 * time.Second
-	// stopPatience is how long a stop waits for the next of what has arrived to be stored.
-	stopPatience = 20 * time.Second
+	// stopPatience is how long a stop stores what has arrived. OpenWrt kills a node after 30 s, of which a handover takes some.
+	stopPatience = 10 * time.Second
 )
 
 // Server joins TAK clients to one device.
 type Server struct {
 	Packages net.Listener // where data packages are served, if anywhere; from Listen
+	DataDir  string       // the device's, in which it keeps what a stop has had no time for
 
 	device *client.Client
 	self   string
@@ -47,7 +48,6 @@ type Server struct {
 	loaded     chan struct{} // closed once the items have been gone through
 	markLoaded func()
 	started    time.Time
-	stored     chan struct{} // an event has been, or needs no storing
 
 	fetching *semaphore.Weighted // packages for offers
 	patience time.Duration       // with a package that does not come, or that a client has stopped sending or taking
@@ -59,6 +59,7 @@ type Server struct {
 	versions        map[itemID]loaded
 	unsaved         map[string]uint64 // own items that are ahead of the catalog, with their last write's ID in the outbox
 	lastKey         map[string]string // of each own item's last write that is in the picture, while its version is not known
+	replaced        ownLog
 	pace            time.Duration
 	tracks, repeats line                 // wait for their turn on the air
 	repeatsAhead    int                  // have been written out of turn
@@ -72,7 +73,7 @@ func NewServer(device *client.Client, name string, log io.Writer) *Server {
 	s.fetching, s.patience, s.pace = semaphore.NewWeighted(packagesAtOnce), stallTimeout, pace
 	s.versions, s.unsaved, s.repeatedAt = map[itemID]loaded{}, map[string]uint64{}, map[string]time.Time{}
 	s.lastKey, s.chat, s.lookForGapsEvery = map[string]string{}, newChat(), lookForGapsEvery
-	s.stored, s.stopPatience = make(chan struct{}, 1), stopPatience
+	s.stopPatience = stopPatience
 	s.markLoaded = sync.OnceFunc(func() { close(s.loaded) })
 	return s
 }
@@ -88,6 +89,7 @@ func (s *Server) Serve(stopping context.Context, listener net.Listener) error {
 	context.AfterFunc(stopping, func() { listener.Close() })
 	workers.Go(func() { s.keepFollowing(ctx, s.follow) })
 	workers.Go(func() { s.keepFollowing(ctx, s.followChat) })
+	workers.Go(func() { s.fetchLacking(ctx, s.lackingWords, func(got client.Version) { s.takeWord(ctx, got) }) })
 	workers.Go(func() { s.watchOutbox(ctx) })
 	workers.Go(func() { s.followDevices(ctx) })
 	workers.Go(func() { s.followOtherSites(ctx) })
@@ -95,11 +97,14 @@ func (s *Server) Serve(stopping context.Context, listener net.Listener) error {
 	if s.Packages != nil {
 		workers.Go(func() { s.servePackages(ctx) })
 	}
+	for _, path := range s.unstoredFiles(ctx) {
+		sessions.Go(func() { s.report(ctx, s.storeUnstored(ctx, path)) })
+	}
 	defer func() {
 		stop()
-		workers.Go(func() { s.awaitStall(ctx); end() })
+		defer time.AfterFunc(s.stopPatience, end).Stop()
 		sessions.Wait()
-		s.report(context.WithoutCancel(ctx), errors.Join(ctx.Err(), s.writeWaiting(ctx)))
+		s.writeWaiting(ctx)
 	}()
 	for places := semaphore.NewWeighted(maxSessions); stopping.Err() == nil; {
 		if conn, err := listener.Accept(); err == nil && s.awaitPlace(stopping, places) {
@@ -114,19 +119,6 @@ func (s *Server) Serve(stopping context.Context, listener net.Listener) error {
 		}
 	}
 	return nil
-}
-
-// awaitStall returns once events are no longer being stored. A slow card makes a stop longer, and costs none of them.
-func (s *Server) awaitStall(ctx context.Context) {
-	for {
-		select {
-		case <-s.stored:
-		case <-time.After(s.stopPatience):
-			return
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 func (s *Server) report(ctx context.Context, err error) {

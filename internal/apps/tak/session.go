@@ -44,13 +44,18 @@ type session struct {
 	shown     map[shownKey]shown
 }
 
-// attend takes all that has arrived from a client, even if that has gone or stopping has ended. Only ctx cuts that short.
-func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	context.AfterFunc(ctx, func() { conn.Close() })
+// newSession has no connection for the events that a stop has left.
+func (s *Server) newSession(stopping context.Context, conn net.Conn) *session {
 	c := &session{server: s, conn: conn, stopping: stopping, wake: make(chan struct{}, 1), renamed: make(chan struct{}, 1), shown: map[shownKey]shown{}}
 	c.began, c.memory.subjects = time.Now(), map[string]map[string]lesson{}
+	return c
+}
+
+// attend takes all that has arrived from a client, even if that has gone or stopping has ended. Once ctx has, it leaves the rest for the next start.
+func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
+	c := s.newSession(stopping, conn)
+	defer context.AfterFunc(ctx, c.hangUp)()
+	ctx, stop := context.WithCancel(ctx)
 	c.receipts.socket = c.socket()
 	defer c.receipts.end()
 	defer context.AfterFunc(stopping, func() { c.socket().CloseRead() })()
@@ -63,6 +68,7 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 
 	var senders sync.WaitGroup
 	defer senders.Wait()
+	defer conn.Close()
 	defer stop()
 	if _, err := conn.Read(nil); err != nil { // which is that of its handshake
 		s.report(stopping, fmt.Errorf("%s is refused: %w", conn.RemoteAddr(), err))
@@ -81,16 +87,19 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 			c.follow(ctx)
 		}
 	})
+	var left []event
+	defer func() { s.leaveUnstored(left) }()
 	for e, err := range cot.Events(c.opened()) {
 		if err == nil {
 			c.isBusy.Store(true)
-			err = s.take(ctx, c, e)
+			if err = ctx.Err(); err == nil {
+				err = s.take(ctx, c, e.Clone())
+			}
+			if err != nil && ctx.Err() != nil {
+				left, err = append(left, e), nil
+			}
 		}
 		c.isBusy.Store(false)
-		nudge(s.stored)
-		if ctx.Err() != nil {
-			return
-		}
 		if err != nil && e.Element == nil {
 			c.complain(ctx, "An event", err)
 		} else if err != nil {

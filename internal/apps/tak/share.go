@@ -2,7 +2,6 @@ package tak
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -37,7 +36,10 @@ func (s *Server) take(ctx context.Context, c *session, e event) error {
 // share makes an event this device's word on its subject. It has no session if the device itself has made it.
 func (s *Server) share(ctx context.Context, c *session, e event) error {
 	came := time.Now()
-	<-s.loaded // or an edit would not know what it edits
+	s.learnSubject(ctx, e.Subject()) // or an edit would not know what it edits
+	if e.IsDeletion() {
+		s.nameEnded(ctx, c, e)
+	}
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
 	return writeAnywhere(func(taken []string) (string, error) {
@@ -59,10 +61,8 @@ func (s *Server) shareDraft(ctx context.Context, c *session, d draft) error {
 	next, word := d.entry, d.word
 	// Its writer gets a new date back, since it would take an event that has crossed it for the later.
 	note := func() { c.has(next, d.isRedated && d.repeated == nil) }
+	s.logReplaced(ctx, d.replaced)
 	switch {
-	case d.refusal != nil: // a script has hung up before it can be told
-		s.report(ctx, fmt.Errorf("%.2000q is refused: %w", next.Bytes(), d.refusal))
-		return d.refusal
 	case word.Kind == cot.Track && !next.isCard && (!d.isFirst || word.Holds < cot.StandsFor):
 		s.tracks.join(next, maxWaitingTracks)
 		s.repeats.leave(word.Name)
@@ -89,8 +89,8 @@ type draft struct {
 	repeated  *entry   // what stands for its writer, if it says just that
 	further   []*entry // the same in further items, which name the words that its own type has no room for
 	isRedated bool
-	isFirst   bool // of its subject
-	refusal   error
+	isFirst   bool     // of its subject
+	replaced  []*entry // the words that it takes off the map, though its writer may not have seen them
 }
 
 // draftOf makes a word that replaces only what its writer knew of, by naming it or by taking its item.
@@ -112,9 +112,11 @@ func (s *Server) draftOf(c *session, e event, came time.Time, taken []string) (d
 		return old.AddsNothingTo(word) || slices.ContainsFunc(had, old.Is) || cot.IsReplaced(old, had) || cot.IsSettled(old, words)
 	}
 	isFresh := isTimely(word.At, came)
-	givesWay, err := all.makeRoom(e, word, knew)
-	if had = append(had, givesWay...); err != nil {
-		return draft{entry: entryOf(e, word, 0), refusal: err}
+	had = append(had, all.makeRoom(e, word, knew)...)
+	for _, r := range all {
+		if r.isHere() && knew(r.word) && !r.word.AddsNothingTo(word) && r.word.Kind != cot.Ending && !cot.IsSettled(r.word, words) && !c.hadSaid(r, word) {
+			d.replaced = append(d.replaced, r.entry)
+		}
 	}
 
 	// Clients go by the time, whatever the clocks say, and so does a word that names none. A feed's new word goes ahead of those that stay.

@@ -34,7 +34,7 @@ type shown struct {
 	troubled time.Time // since when it has been outdated or disputed
 	told     string    // the uid of the notice of that
 	toldAt   time.Time
-	toldFull string // the device that it named as refusing a feed
+	toldFull string // the device that it named as having a full feed
 }
 
 // awaitStart waits until the client may be sent anything, and reports whether it is still there.
@@ -115,6 +115,8 @@ func (was shown) needsRenewal(now time.Time) bool { return !was.renew.IsZero() &
 
 // show brings the client up to date on one subject.
 func (c *session) show(key shownKey, names []string, clock clock) error {
+	c.chat.mu.Lock()
+	defer c.chat.mu.Unlock()
 	c.mu.Lock() // the view is taken under it, or it could be older than what has sets
 	v, was := key.picture.view(key.subject, names), c.shown[key]
 	trouble, isTroubled := noticeOf(v, clock)
@@ -128,8 +130,8 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 	var out event
 	if e != nil && (lasts || !v.isOutdated()) && !e.isCard && !(e.IsContact() && slices.Contains(names, e.subject)) {
 		out, isSent = was.update(v, names, clock, lasts)
-		if isSent && key.picture == c.server.shared && (isChat(e.event) || e.IsDeletion()) { // a log may have it too
-			isSent = c.chat.isNew(e.event) || e.IsDeletion()
+		if isSent && key.picture == c.server.shared {
+			out, isSent = c.besideLogs(e, out, clock)
 		}
 	}
 	var events []byte
@@ -154,6 +156,18 @@ func (c *session) show(key shownKey, names []string, clock clock) error {
 		c.offer(e)
 	}
 	return c.write(events)
+}
+
+// besideLogs returns what is sent for a word of the picture, since a log may have the same message, or another of its uid.
+func (c *session) besideLogs(e *entry, out event, clock clock) (_ event, needed bool) {
+	if !isChat(e.event) {
+		return out, !e.IsDeletion() || c.chat.passDeletion(e)
+	}
+	sent, needed := c.chat.pass(e, mention{code: codeOf(e.event), at: e.word.At}, func(log itemID) bool { return log == itemID{} })
+	if sent != e {
+		out = clock.served(sent, time.Time{})
+	}
+	return out, needed
 }
 
 // teach notes the words that the client has once a receipt is in. It is sent no repeat, but has that from the moment when it would have been.

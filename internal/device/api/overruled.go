@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -96,15 +95,17 @@ func isEvent(l core.Listed) bool {
 }
 
 // wordOf reads a body that is here, unless the catalog says enough.
+// That is no read of a client's, which a start or a pause would refuse: a put would then leave standing what its program had been served.
 func (s *Server) wordOf(l core.Listed, hasRivals bool) cot.Word {
 	word := cot.Listed(l.Owner, l.Name, item.MediaType(l.Type), l.Bytes, uint64(l.Version)).Aged(l.Age+item.SameAsOf(l.Type).Earlier, !l.AgeAtLeast && !l.AgeGuessed)
 	if l.Deleted {
 		return word.Removed()
 	}
 	if (hasRivals || !word.IsDescribed()) && l.Held == l.Version && l.Bytes <= cot.MaxStoredBytes {
-		got := s.readWhole(context.Background(), core.ReadRequest{Owner: l.Owner, Name: l.Name, Min: l.Version, HasFloor: true})
-		if e, err := cot.Parse(got.body); err == nil && got.Sealed.Version == l.Version {
-			return word.With(e)
+		if held, _, isHeld := s.device.Export(l.Owner, l.Name); isHeld && held.Version == l.Version {
+			if e, err := cot.Parse(held.Body()); err == nil {
+				return word.With(e)
+			}
 		}
 	}
 	return word
