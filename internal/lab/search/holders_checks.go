@@ -109,8 +109,9 @@ func (w *watch) checkClaims(device int, holdings []core.Holding) {
 		return
 	}
 	c := w.cardOf(device)
-	for _, h := range holdings {
-		if !h.Pinned {
+	for at, h := range holdings {
+		// A node may step several times in one instant, and the card is as the last step has left it.
+		if !h.Pinned || slices.ContainsFunc(holdings[at+1:], func(later core.Holding) bool { return later.Key == h.Key && later.Version == h.Version }) {
 			continue
 		}
 		c.copiesCount = h.State == core.Retired // a full disk that refuses a successor brings back the pin that it had ended
