@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"time"
 
 	"example.com/cairn/internal/core/cache"
@@ -76,6 +77,23 @@ func (n *Node) guardsLastCopy(i store.Index) bool {
 		}
 	}
 	return ahead < safeHolders
+}
+
+const lastCopiesEvicted = "last_copies_evicted"
+
+// noteLastCopy counts the eviction of a copy that this device guarded, and whose owner may be dead. Only a person can tell.
+func (n *Node) noteLastCopy(b store.Body) {
+	if n.cache.Duty(b.Index) == cache.Scarce && n.keeper.MayBeDead(n.store.Entry(b.Index).OwnerID) {
+		n.count(lastCopiesEvicted, 1)
+	}
+}
+
+func (n *Node) lastCopyRisks() []string {
+	if n.counters[lastCopiesEvicted] == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("Copies of silent members' or revoked devices' items that were evicted for lack of room since the start, and may have been the last: %d. "+
+		"If those devices are lost, export here, and keep their items.", n.counters[lastCopiesEvicted])}
 }
 
 // recallLastCopies precedes any eviction after a start. A stopped device that imports never reviews its duties.

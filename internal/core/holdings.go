@@ -27,7 +27,10 @@ func (h *holdings) touchDeletions() { h.touched = append(h.touched, h.deletions.
 func (n *Node) watchHoldings() {
 	h := &n.holdings
 	h.reported = map[store.Index]Holding{}
-	n.cache.Evicting = func(b store.Body) { h.evicted = append(h.evicted, b.Index) }
+	n.cache.Evicting = func(b store.Body) {
+		h.evicted = append(h.evicted, b.Index)
+		n.noteLastCopy(b)
+	}
 	n.store.OnChange = func(i store.Index) {
 		if !n.store.IsChunk(i) {
 			n.chunks.ListChanged(i)

@@ -107,7 +107,7 @@ func (n *Node) renews(i store.Index, s *item.Sealed) bool {
 	}
 	parts := chunks.Parts(s)
 	t, room := n.chunks.Count(parts), n.roomForChunks()
-	if needsOldRoom := t.ToCome() > room && t.ToCome() <= room+n.chunks.Bytes(old); t.Lacking == 0 || needsOldRoom {
+	if toCome := n.toCome(i, t); toCome > room && toCome <= room+n.chunks.Bytes(old) || t.Lacking == 0 {
 		return false
 	}
 	f := n.fetchOf(i, s.Version, parts, true)
@@ -179,6 +179,12 @@ func (n *Node) shedChunks() bool {
 	return n.chunks.Shed()
 }
 
+// toCome is about what the lacking parts of an item's current version will take. The first may pack worse than the rest,
+// so it is never more than the catalog says of the whole.
+func (n *Node) toCome(i store.Index, t chunks.Tally) int {
+	return min(t.ToCome(), max(n.store.Entry(i).ChunkBytes()-t.Stored, 0))
+}
+
 func (n *Node) roomForChunks() int { return int(max(n.view.BudgetBytes-n.cache.FixedBytes(), 0)) }
 
 // makeWayForReads lets the chunks of reads that have ended be evicted, once a waiting read or a kept item needs their room.
@@ -188,7 +194,7 @@ func (n *Node) makeWayForReads(unlisted ...*waiter) {
 	for _, w := range slices.Concat(n.reads.list, unlisted) {
 		if f := w.fetch; !w.done && f != nil && !awaited[f] {
 			t := n.chunks.Count(f.parts)
-			awaited[f], needed = true, needed+max(t.Lacking, t.ToCome())
+			awaited[f], needed = true, needed+max(t.Lacking, n.toCome(f.item, t))
 		}
 	}
 	keepLacksRoom := slices.ContainsFunc(n.fetching.list, func(f *fetch) bool { return f.ahead && f.unfit })
@@ -204,7 +210,7 @@ func (n *Node) makeWayForReads(unlisted ...*waiter) {
 func (n *Node) fitsNow(w *waiter) bool {
 	n.makeWayForReads(w)
 	f := w.fetch
-	if f.unfit = n.chunks.Count(f.parts).ToCome() > n.roomForChunks(); !f.unfit {
+	if f.unfit = n.toCome(f.item, n.chunks.Count(f.parts)) > n.roomForChunks(); !f.unfit {
 		n.fetching.due = true
 	}
 	return !f.unfit
@@ -230,7 +236,7 @@ func (n *Node) stepFetches() {
 		if room < 0 {
 			room = n.roomForChunks()
 		}
-		if f.unfit = t.ToCome() > room && n.store.Entry(f.item).OwnerID != n.self; !f.unfit && n.store.Room() > 0 {
+		if f.unfit = n.toCome(f.item, t) > room && n.store.Entry(f.item).OwnerID != n.self; !f.unfit && n.store.Room() > 0 {
 			n.askForChunks(f, t.Lacking)
 		}
 	}

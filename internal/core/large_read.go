@@ -56,6 +56,7 @@ func (n *Node) wantChunks(w *waiter) {
 		if n.now >= f.wantedUntil {
 			n.fetching.due, f.fedAt, f.doublings = true, n.now, 0
 			n.evictFor(f)
+			n.evictFilesFor(f)
 		}
 		f.wantedUntil = n.now + wantedFor
 	}
@@ -71,6 +72,42 @@ func (n *Node) evictFor(f *fetch) {
 	if n.keeper.DropThirds(lacks + spare - n.evictableBytes()); lacks <= n.evictableBytes() && n.evictCopies(lacks+spare) {
 		n.store.Reclaim()
 	}
+}
+
+// filesLacking returns how many more inodes a fetch needs than the disk has free, since each chunk takes one.
+func (n *Node) filesLacking(f *fetch) int64 {
+	lacking := -n.store.FreeFiles()
+	for _, p := range f.parts {
+		if _, here := n.chunks.Held(p); !here {
+			lacking++
+		}
+	}
+	return lacking
+}
+
+// evictFilesFor is evictFor on a disk that is short of inodes. A small copy may share its file, and then frees none.
+func (n *Node) evictFilesFor(f *fetch) {
+	const spare = 8 // for drafts, and for other copies that come meanwhile
+	lacking, evictable := n.filesLacking(f), int64(0)
+	if lacking+spare <= 0 {
+		return
+	}
+	n.settleChunks()
+	for b := range n.store.BodiesAndChunks() {
+		if b.Role == store.Copy && !n.cache.Kept(b.Index) && !b.MayBeBundled() {
+			evictable++
+		}
+	}
+	for freed := int64(0); lacking <= evictable && freed < lacking+spare; {
+		before := n.store.UsedBytes()
+		if !n.evictCopies(1) {
+			break
+		}
+		if evicted := (store.Body{Bytes: int(before - n.store.UsedBytes())}); !evicted.MayBeBundled() {
+			freed++
+		}
+	}
+	n.store.Reclaim()
 }
 
 func (n *Node) evictableBytes() (bytes int64) {
@@ -99,7 +136,7 @@ func (n *Node) awaitChunks(w *waiter) {
 	if w.WhileMoving {
 		w.deadline = max(w.deadline, movedAt+w.Wait)
 	}
-	tooFull := n.store.Free() <= int64(n.chunks.Count(f.parts).ToCome())
+	tooFull := n.store.Free() <= int64(n.toCome(f.item, n.chunks.Count(f.parts))) || n.filesLacking(f) > 0
 	staysFull := tooFull && now >= f.fedAt+stalledAfter && !n.store.Reclaiming()
 	hopeful := now < w.deadline && !staysFull && (now < n.radio.heardAt+aloneAfter || n.uplinks.Working())
 	switch {

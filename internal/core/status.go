@@ -36,7 +36,7 @@ func (n *Node) Status(clock Clock) Status {
 	s := Status{
 		Device: n.config.Identity.Device, Incident: n.config.Identity.Incident, Policy: n.config.Policy, BitsPerSecond: n.config.BitsPerSecond,
 		Level: n.news.Level(), Behind: n.behind(), Backups: custody.Backups, UsedBytes: n.usedBytes(), BudgetBytes: n.config.BudgetBytes,
-		Airtime: maps.Clone(n.radio.airtime), Counters: maps.Clone(n.counters), Risks: slices.Concat(custody.Risks, n.store.Problems(), n.mismatchRisks(), n.tooNewRisks(), n.keepRisks(), n.memoryRisks()),
+		Airtime: maps.Clone(n.radio.airtime), Counters: maps.Clone(n.counters), Risks: slices.Concat(custody.Risks, n.store.Problems(), n.mismatchRisks(), n.tooNewRisks(), n.keepRisks(), n.memoryRisks(), n.lastCopyRisks()),
 	}
 	if n.links.HasFix(now) { // after a pause, a request may come before the word that the fix is lost
 		s.Place = n.beacons.place

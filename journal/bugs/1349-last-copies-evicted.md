@@ -23,6 +23,8 @@ The first fix took more than three who left together for alive. That was a guess
 **What no rule can fix.** The copies fill more than that quarter and the tenth, or their owners are of another crew and they fill more than the tenth. Either the holders are dead, or they work on. The device has the same disk and frames in both. To keep every copy in the first, it must evict nothing of any absent owner in the second, and so could read nothing new in any long split.
 We built that, by giving such copies the whole budget. But a device that had left a living party, and read 32 notes elsewhere ten times, kept 2 of them where it keeps 18. It is not in.
 
+**So a person is told.** Status counts the guarded copies that it has had to evict, if their owner is a member that has dropped out, or is revoked (`TestStatusTellsOfLastCopiesThatHadNoRoom`). Other crews' owners are left out, since most of a district's are unheard at any time. That reports the loss, and does not prevent it.
+
 **Cost.** A note for each absent owner of something held. Members that are only away for over half an hour can have up to half of each mate's budget pinned until they are back. A copy that only one mate has is then sent once, as a repair.
 With this and the fixes of bugs 1731, 1750 and 1751, `waypoint --crews 4 --seconds 2700 --measure-from 900 --seed 17801` missed 2.96% where it had missed 2.91%. It saved 363 of 365 writes within 5 s, where it had saved all. That is one run each.
 

@@ -13,6 +13,6 @@
 | Do that in the look for copies, every five minutes | Built. The seed still failed, since the next look came after its end. That wait spares needless adoptions, and an extra is pinned already |
 | No limit on the room | On paper. Two devices that each fill half of their budgets would fill each other's, as bug 1349 says |
 
-**What is left.** On a device whose backups fill more than that quarter, an extra stays one, and still keeps its neighbours from adopting the version.
+**The rest.** On a device whose backups filled more than that quarter, an extra stayed one, and still kept its neighbours from adopting the version. A survey is now told of an extra only as of a copy. So a neighbour that has a copy adopts it, and its repair makes a backup of the extra with no transfer. An extra of which nobody has a copy stays on one disk there, as a copy would.
 
-**Tests.** `TestACopyPinnedForAWipedOwnerThatThenDiesGetsASecondHolder` failed before, and with the first option.
+**Tests.** `TestACopyPinnedForAWipedOwnerThatThenDiesGetsASecondHolder` failed before, and with the first option. `TestAnExtraKeepsNoNeighbourFromAdoptingItsVersion` has the rest.

@@ -64,7 +64,10 @@ func (o *Outbox) settle(results func() []writing.Result) (tidy bool) {
 }
 
 func (o *Outbox) end(q *queued, result writing.Result) {
-	q.Result, q.Write.Body = result, nil
+	if q.Result, q.Write.Body = result, nil; result.Cause == writing.BodyLost {
+		q.Damaged = true
+		o.noteDamage(q)
+	}
 	close(o.settled)
 	o.settled = make(chan struct{})
 }

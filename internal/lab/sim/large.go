@@ -46,7 +46,7 @@ func (s *Sim) WriteLarge(client, device, number int, body []byte, syncWithin, wa
 	}
 	c := s.Write(client, device, number, 1)
 	c.WriteRequest.Body, c.WriteRequest.LargeBytes, c.WriteRequest.Wait = list.Encode(), len(body), wait
-	c.Digest = record.DigestOf(c.WriteRequest.Body)
+	c.Digest, c.Queue = record.DigestOf(c.WriteRequest.Body), s.QueuesLarge
 	s.Step()
 	return c, nil
 }

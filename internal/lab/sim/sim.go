@@ -55,6 +55,8 @@ type Sim struct {
 	OnHoldings func(device int, holdings []core.Holding)
 	// QueuesHeld stops all outboxes from trying their writes.
 	QueuesHeld bool
+	// QueuesLarge lets the writes of WriteLarge wait in the outbox.
+	QueuesLarge bool
 	// Paths are the scenario's links over IP.
 	Paths []*Path
 

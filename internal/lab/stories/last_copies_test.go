@@ -121,3 +121,15 @@ func TestALargeLastCopyLeavesSmallOnesTheirRoom(t *testing.T) {
 		t.Errorf("it has %d of the two", held)
 	}
 }
+
+// Bug 1349. They take far more of the budget than is guarded, and their holders may as well be alive.
+func TestStatusTellsOfLastCopiesThatHadNoRoom(t *testing.T) {
+	t.Parallel()
+	for count, evicts := range map[int]bool{3: false, 28: true} {
+		s, readOthers, _ := beginWithLastCopies(t, count, false, 0)
+		s.RunFor(3 * time.Minute)
+		if readOthers(); s.risks(colleague, "may have been the last") != evicts {
+			t.Errorf("with %d last copies, status says %q", count, s.Status(colleague).Risks)
+		}
+	}
+}

@@ -104,3 +104,38 @@ func TestNoCopyGivesWayToAReadThatCannotFit(t *testing.T) { // bug 1396
 		}
 	}
 }
+
+func TestCopiesGiveWayToALargeReadOnACardWithNoInodes(t *testing.T) { // bug 3029
+	t.Parallel()
+	const copies = 28
+	body, sc := noise.Bytes(600_000), crew(4, append([]int{1000}, notes(copies, 12_000)...)...)
+	reader := addCrew(sc, 1, hill)[0]
+	s := beginUnder(t, "lru", sc)
+	s.saveLarge(body)
+	for n := range copies { // so that they need no further holder
+		s.Expect(s.ReadPatiently(colleague, 1+n), record.OK)
+		s.Expect(s.ReadPatiently(newcomer, 1+n), record.OK)
+	}
+	s.RunFor(2 * time.Minute)
+	s.walk(camp, reader)
+	for n := range copies {
+		s.Expect(s.ReadPatiently(reader, 1+n), record.OK)
+	}
+	s.RunFor(20 * time.Second)
+	s.Disk(reader).UseUpInodes()
+	s.RunFor(20 * time.Second)
+	s.expectLarge(body, reader)
+}
+
+func TestALargeBodyWhoseStartDoesNotPackIsReadIfAllOfItFits(t *testing.T) { // bug 3029
+	t.Parallel()
+	body, sc := append(noise.Bytes(900_000), make([]byte, 9_000_000)...), crew(4, 1000)
+	reader := addCrew(sc, 1, hill)[0]
+	sc.Specials = []scenario.Special{{Device: reader, CopyBudgetBytes: 3_000_000}}
+	s := beginUnder(t, "lru", sc)
+	s.saveLarge(body)
+	s.awaitFourHolders(largeItem)
+	s.walk(camp, reader)
+	s.expectLarge(body, reader)
+	s.End()
+}

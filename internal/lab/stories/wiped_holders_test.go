@@ -105,3 +105,62 @@ func TestAFullCrewOfThreeRepairsWhatASilentDeviceKept(t *testing.T) {
 
 // stepAside has a device seen to leave. One that vanishes at hand is taken for dead, and another takes its place.
 func (s story) stepAside(device int) { s.walk(mobility.Point{X: 100}, device) }
+
+// Bug 3028. Two hops away, nobody hears what the owner lists.
+func TestNoReaderPinsWhatAWipedOwnerHasBack(t *testing.T) {
+	t.Parallel()
+	const devices = 12
+	for name, staysFor := range map[string]time.Duration{"and has been seen to": 25 * time.Second, "unseen": 0} {
+		t.Run(name, func(t *testing.T) {
+			sc := unwritten(crew(devices, 1200))
+			addCrew(sc, 1, mobility.Point{X: 55, Y: 90})
+			s := begin(t, sc)
+			s.RunFor(time.Minute)
+			s.writeAll(sc, note)
+			for device := range devices {
+				s.Get(device, note)
+			}
+			s.loseDisks(owner)
+			s.RunFor(staysFor)
+			s.Place(owner, mobility.Point{X: 55, Y: 180})
+			if s.RunFor(4 * time.Minute); len(s.Holds(owner, note)) == 0 || len(s.pinnedOn(note)) > 6 {
+				t.Errorf("it is pinned on devices %v", s.pinnedOn(note))
+			}
+			s.End()
+		})
+	}
+}
+
+// Bug 1960. Backups fill the quarter of its budget in which it could make a backup of its extra.
+func TestAnExtraKeepsNoNeighbourFromAdoptingItsVersion(t *testing.T) {
+	t.Parallel()
+	const reader = 5
+	sc := crew(reader+1, 1200)
+	sc.CopyBudgetBytes = 2_000_000
+	writer := addCrew(sc, 1, hill)[0]
+	photos := addItems(sc, writer, "photos/", 3, 200_000)
+	s := beginUnder(t, "lru", unwritten(sc))
+	s.RunFor(time.Minute)
+	s.walk(harbour, reader)
+	s.writeAll(sc, note)
+	s.awaitFourHolders(note)
+	holders := s.pinnedOn(note)
+	laden := slices.IndexFunc(upTo(0, s.Devices()), func(device int) bool { return !slices.Contains(holders, device) })
+	s.Get(laden, note)
+	s.RunFor(time.Minute)
+	s.Drop = func(_ medium.Delivery, to int) bool { return to == owner }
+	s.loseDisks(holders...)
+	s.Within(2*time.Minute, "the last copy is pinned", func() bool { return len(s.pinnedOn(note)) > 0 })
+	s.Play(owner, scenario.Kill)
+	s.walk(hill, laden, writer)
+	s.saveUntilRefused(photos)
+	s.Play(writer, scenario.Kill)
+	s.walk(camp, laden)
+	s.RunFor(10 * time.Minute) // after which the owner's lost disk is no reason for a pin
+	s.walk(camp, reader)
+	if s.Get(reader, note); !slices.Equal(s.pinnedOn(note), []int{laden}) {
+		t.Fatalf("the story needs one pin, and has them on devices %v", s.pinnedOn(note))
+	}
+	s.Within(30*time.Minute, "it has a second holder", func() bool { return len(s.pinnedOn(note)) >= 2 })
+	s.End()
+}

@@ -55,6 +55,9 @@ func (s *Store) RoomSoon() int64 {
 // Free is Room however busy the disk is.
 func (s *Store) Free() int64 { return max(s.space.Bytes-reserveBytes, 0) }
 
+// FreeFiles returns how many more files the disk will take, and is very large with no sign of a limit.
+func (s *Store) FreeFiles() int64 { return s.space.Files }
+
 // Shortfall returns how much the disk lacks of the room that is left to the log and to writes.
 func (s *Store) Shortfall() int64 { return max(reserveBytes-s.space.Bytes, 0) }
 

@@ -165,4 +165,6 @@ func (s *Store) noteWritten(c *change) {
 }
 
 // MayBeBundled is false for a body that always has a file of its own.
-func (b Body) MayBeBundled() bool { return b.Bytes <= bundle.MaxMemberBytes }
+func (b Body) MayBeBundled() bool {
+	return b.Bytes <= smallCopyBytes || b.Role != Copy && b.Bytes <= bundle.MaxMemberBytes
+}

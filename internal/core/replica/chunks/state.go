@@ -107,7 +107,12 @@ func (l *Ledger) Check(parts []Part, get func(store.Index, item.Version) (*item.
 
 // MayReturn reports whether the disk has failed to read a body, or one of its chunks, that may yet turn out to be sound.
 func (l *Ledger) MayReturn(b store.Body) bool {
-	return l.read(b) == nil || slices.ContainsFunc(l.PartsOfBody(b), func(p Part) bool {
+	return l.read(b) == nil || l.MayRegain(l.PartsOfBody(b))
+}
+
+// MayRegain is MayReturn for chunks whose list need not be stored.
+func (l *Ledger) MayRegain(parts []Part) bool {
+	return slices.ContainsFunc(parts, func(p Part) bool {
 		i, known := l.Store.Find(p.Key)
 		return known && slices.ContainsFunc(l.Store.Unread(), func(chunk store.Body) bool { return chunk.Index == i })
 	})

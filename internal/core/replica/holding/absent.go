@@ -90,10 +90,15 @@ func (a *absences) isDropped(id item.DeviceID) bool {
 // Gone reports whether an owner has been revoked, has dropped out, or has long gone unheard.
 func (h *Holder) Gone(now time.Duration, id item.DeviceID) bool {
 	h.Now = now
+	_, long := h.spread.ownerless.absences.judge(id)
+	return id != h.Self && long || h.MayBeDead(id)
+}
+
+// MayBeDead is Gone without the owners of other crews that are merely unheard, as most of a district's are.
+func (h *Holder) MayBeDead(id item.DeviceID) bool {
 	last, _, _, heard := h.Host.Word(id)
 	revokedAt := h.Host.RevokedAt(id)
-	dropped, long := h.spread.ownerless.absences.judge(id)
-	return id != h.Self && (dropped || long || revokedAt > wire.LongAgo && (!heard || last <= revokedAt))
+	return id != h.Self && (h.spread.ownerless.absences.isDropped(id) || revokedAt > wire.LongAgo && (!heard || last <= revokedAt))
 }
 
 // OwnerMayLack reports whether an item's owner has lately lost its disk, and has not listed the item since. Repairs get the air before its own fetching does.

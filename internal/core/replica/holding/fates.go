@@ -7,6 +7,7 @@ import (
 	"example.com/cairn/internal/core/replica/holding/life"
 	"example.com/cairn/internal/model/history"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -221,6 +222,9 @@ func (s *Shelf) review() {
 		}
 		if displaced = append(displaced, b); !s.awaitsEvidence(b) {
 			s.Notices.Set(s.idOf(b), s.noticeOf(b))
+		}
+		if s.Notices.askAt == wire.Never && s.Notices.keepsHidden(s.idOf(b)) { // the notice has come before the body was set aside
+			s.Notices.askSoon()
 		}
 	}
 	s.clearAncestorsOfTops()

@@ -377,9 +377,6 @@ func (in *intake) keep(b store.Body, s *item.Sealed, t history.Timing) (err erro
 	if err == nil {
 		in.shelf.Date(b, t)
 		in.shelf.Announce(s, t)
-		if in.shelf.Notices.keepsHidden(in.idOf(b)) { // the notice has come first
-			in.shelf.Notices.askSoon()
-		}
 		in.onKept(b.Index)
 	}
 	return err

@@ -17,20 +17,22 @@ const adoptAfter = 3
 // A member that has lost its disk is heard, and fetches its own. What it still lacks after the promised minute is pinned as an extra.
 type ownerless struct {
 	*Device
-	shelf    *Shelf
-	partners *Partners
-	surveys  *surveys
-	absences *absences
-	lookAt   time.Duration
-	holdAt   time.Duration
-	found    []store.Body
-	unpinned map[VersionID]int // how many surveys have found no pin
+	shelf         *Shelf
+	partners      *Partners
+	surveys       *surveys
+	absences      *absences
+	lookAt        time.Duration
+	holdAt        time.Duration
+	found         []store.Body
+	unpinned      map[VersionID]int           // how many surveys have found no pin
+	heldElsewhere map[VersionID]time.Duration // when each was last known to be back with its wiped owner, or pinned
 }
 
 func newOwnerless(s *Shelf, partners *Partners, surveys *surveys) *ownerless {
 	// Devices look at different times, so that the first to adopt a version spares the others.
 	phase := time.Duration(s.Self) * time.Millisecond % auditEvery
-	return &ownerless{Device: s.Device, shelf: s, partners: partners, surveys: surveys, absences: loadAbsences(s), lookAt: s.Now + phase, holdAt: s.Now}
+	return &ownerless{Device: s.Device, shelf: s, partners: partners, surveys: surveys, absences: loadAbsences(s), lookAt: s.Now + phase, holdAt: s.Now,
+		unpinned: map[VersionID]int{}, heldElsewhere: map[VersionID]time.Duration{}}
 }
 
 // copies returns the next few of which no pin is known.
@@ -52,8 +54,8 @@ func (o *ownerless) copies() []store.Body {
 	return o.found[:min(len(o.found), bodiesPerSurvey)]
 }
 
-// adoptExtras makes backups of them, within the room that copies get. The neighbours take an extra for a backup, and so
-// would never adopt its version. It need not wait for its turn, since its repair finds any other pin before it sends a body.
+// adoptExtras makes backups of them, within the room that copies get.
+// It need not wait for its turn, since its repair finds any other pin before it sends a body.
 func (o *ownerless) adoptExtras() {
 	if len(o.shelf.extra.has) == 0 {
 		return
@@ -68,12 +70,23 @@ func (o *ownerless) adoptExtras() {
 
 // holdForWiped pins the copies that may be the last, while their owner cannot fetch them. That is mostly for lack of air, so it asks
 // nobody and seeks no second holder. Unlike a copy, a pin goes to its owner even in doubt. That one's audit releases it.
+// An owner out of direct reach lists nothing here, whatever it has. So then a survey must first have found no pin.
 func (o *ownerless) holdForWiped() {
 	var lacked []store.Body
+	surveying := len(o.found) > 0
 	for b := range o.Store.Bodies() {
 		e := o.Store.Entry(b.Index)
-		if b.Role == store.Copy && b.Version == e.Version && !e.Deleted && !o.shelf.isAbroad(e.OwnerID) && o.ownerLacks(b.Index, RepairWithin) && !o.Chunks.Lacks(b) {
+		if _, lostAt := o.Host.Starts(e.OwnerID); b.Role != store.Copy || o.Now >= lostAt+latelyFor {
+			continue
+		}
+		switch {
+		case o.Host.Lists(e.OwnerID, b.Index):
+			SetBounded(o.heldElsewhere, o.idOf(b), o.Now)
+		case !o.isLackedByWiped(b):
+		case o.Peer(e.OwnerID).ID != 0:
 			lacked = append(lacked, b)
+		case !surveying:
+			o.found = append(o.found, b)
 		}
 	}
 	left := checkBytesAtOnce
@@ -89,6 +102,17 @@ func (o *ownerless) holdForWiped() {
 			}
 		}
 	}
+}
+
+// isLackedByWiped reports whether a member that lost its disk over a minute ago may still lack a version, which is whole here.
+func (o *ownerless) isLackedByWiped(b store.Body) bool {
+	e := o.Store.Entry(b.Index)
+	_, lostAt := o.Host.Starts(e.OwnerID)
+	heldAt, held := o.heldElsewhere[o.idOf(b)]
+	if held && heldAt > lostAt+toldFor || e.SavedAt > lostAt && o.Store.Guess(b.Index) == store.Measured { // its old disk's list may linger
+		return false
+	}
+	return b.Version == e.Version && !e.Deleted && !o.shelf.isAbroad(e.OwnerID) && o.ownerLacks(b.Index, RepairWithin) && !o.Chunks.Lacks(b)
 }
 
 func (o *ownerless) isOwnerless(b store.Body) bool {
@@ -122,10 +146,16 @@ func (o *ownerless) adopt(b store.Body) {
 		return
 	}
 	o.found = Without(o.found, b)
-	if b = o.shelf.Find(id); f.isPinned() || b.Role != store.Copy || !o.isOwnerless(b) || int64(b.Bytes) > o.roomFor(b) {
-		return
+	switch b = o.shelf.Find(id); {
+	case f.isPinned():
+		SetBounded(o.heldElsewhere, id, o.Now)
+	case b.Version == 0 || b.Role != store.Copy || int64(b.Bytes) > o.roomFor(b):
+	case o.isOwnerless(b):
+		o.pin(b)
+	case o.isLackedByWiped(b):
+		o.shelf.noteExtra(b, true)
+		o.pin(b)
 	}
-	o.pin(b)
 }
 
 func (o *ownerless) pin(b store.Body) bool {

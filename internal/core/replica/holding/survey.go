@@ -125,7 +125,10 @@ func (ss *surveys) hearSurvey(m *Heard) {
 			continue
 		} else if ss.shelf.Bound(b) {
 			ss.shelf.record(b).askedAt = ss.Now
-			if here |= 1 << n; terms&termProve == 0 || !ss.shelf.isExtra(b) && ss.shelf.proves(b, ss.Now-latestSurvey) { // or else a handshake checks it, mends it or makes it a backup
+			if here |= 1 << n; ss.shelf.isExtra(b) { // it seeks no second holder, so it must keep nobody from adopting its version
+				continue
+			}
+			if terms&termProve == 0 || ss.shelf.proves(b, ss.Now-latestSurvey) { // or else a handshake checks it, or mends it
 				bound |= 1 << n
 			}
 			if !ss.shelf.isThird(b) {

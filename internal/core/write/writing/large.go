@@ -60,6 +60,9 @@ func (wr *Writer) hasSeen(b store.Body) bool {
 	return !wr.Chunks.Lacks(b) || wr.receipts.byVersion[holding.VersionID{Key: wr.KeyOf(b.Index), Version: b.Version}] != nil
 }
 
+// BodyLost is the Cause with which a write ends whose chunk has gone bad. The outbox keeps it as damaged.
+const BodyLost = "This device's disk has lost a part of the body; send it again."
+
 // hasChunks reports whether all of a write's chunks are synced and verified. If the disk has lost one, the write cannot go on.
 func (wr *Writer) hasChunks(w *write) bool {
 	switch wr.Chunks.VerifyParts(w.parts(), chunks.ThisRun, store.Awaited) {
@@ -72,7 +75,12 @@ func (wr *Writer) hasChunks(w *write) bool {
 	wr.stopPlacing(w)
 	wr.withdrawBody(w)
 	w.sealed = nil
-	wr.putOff(w, Result{Outcome: NotSaved, Reason: NoRoom, Cause: "This device's disk has lost a part of the body; send it again."})
+	lost := Result{Outcome: NotSaved, Reason: NoRoom, Cause: BodyLost}
+	if wr.Chunks.MayRegain(w.parts()) && wr.lastQueued(w.key) == w { // the card may yet give it, and no later write waits
+		wr.putOff(w, lost)
+	} else {
+		wr.finish(w, lost)
+	}
 	return false
 }
 

@@ -26,6 +26,7 @@ type Disk struct {
 	opsLeft      int // until power is lost; negative means never
 	full         bool
 	capacity     int // in blocks, or 0 for no limit
+	mostFiles    int // or 0 for no limit
 	failSyncs    bool
 	dropNames    bool
 	remounts     int
@@ -132,7 +133,9 @@ func (d *Disk) Reread(name string) ([]byte, error) {
 func (d *Disk) WriteFile(name string, data []byte) error {
 	d.spendOp()
 	f := d.files[name]
-	if f == nil {
+	if f == nil && d.mostFiles != 0 && len(d.files) >= d.mostFiles {
+		return &fs.PathError{Op: "open", Path: name, Err: syscall.ENOSPC}
+	} else if f == nil {
 		f = &file{synced: empty}
 		d.files[name] = f
 		d.unsynced = append(d.unsynced, nameChange{to: name, file: f})
@@ -145,7 +148,7 @@ func (d *Disk) WriteFile(name string, data []byte) error {
 
 // WriteParts implements disk.FS.
 func (d *Disk) WriteParts(name string, parts [][]byte) error {
-	if d.full || d.capacity != 0 || len(parts) == 0 {
+	if d.full || d.capacity+d.mostFiles != 0 || len(parts) == 0 {
 		return d.WriteFile(name, slices.Concat(parts...))
 	}
 	err := d.WriteFile(name, parts[0])
@@ -281,6 +284,9 @@ func (d *Disk) Space() disk.Space {
 	if d.full {
 		return disk.Space{Files: disk.Unlimited, Remounts: d.remounts}
 	}
+	if d.mostFiles != 0 {
+		return disk.Space{Bytes: disk.Unlimited, Files: int64(d.mostFiles - len(d.files)), Remounts: d.remounts}
+	}
 	if d.capacity != 0 {
 		return disk.Space{Bytes: int64(d.capacity-d.blocks()) * blockBytes, Files: disk.Unlimited, Remounts: d.remounts}
 	}
@@ -300,6 +306,9 @@ func (d *Disk) blocks() (used int) {
 
 // Fill leaves the disk only the blocks that it uses now. Unlike after SetFull, those that are freed can be used again.
 func (d *Disk) Fill() { d.capacity = d.blocks() }
+
+// UseUpInodes leaves the disk only as many files as it has now.
+func (d *Disk) UseUpInodes() { d.mostFiles = len(d.files) }
 
 // BytesWritten counts the content written since the disk was made.
 func (d *Disk) BytesWritten() int64 { return d.bytesWritten }
