@@ -12,6 +12,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/model/identity"
 	"example.com/cairn/internal/model/retirement"
 	"example.com/cairn/internal/storage/disk"
 )
@@ -77,6 +78,9 @@ func (s *session) retire(o retireOptions) error {
 		if err != nil {
 			return err
 		}
+		if err := s.checkOffice(incident); err != nil {
+			return err
+		}
 		sign = incident.SignOrder
 	}
 	if _, err := os.Lstat(o.out); o.out != "" && err == nil {
@@ -117,6 +121,15 @@ func (s *session) retire(o retireOptions) error {
 	return errors.Join(s.report(draft, "%s%s", describeDraft(draft, keeps, o, text != nil), outcome), err)
 }
 
+// checkOffice comes before the draft, since the bases count on any final one being signed.
+func (s *session) checkOffice(incident *identity.Incident) error {
+	status, err := s.Status(s.ctx)
+	if err == nil && status.IncidentID != incident.ID {
+		return badInput(fmt.Errorf("nothing is retired, since %w", retirement.ErrNotOffice))
+	}
+	return err
+}
+
 func describeDraft(d client.Draft, keeps []client.Plan, o retireOptions, signed bool) string {
 	var text strings.Builder
 	verb := "Would retire"
@@ -138,7 +151,7 @@ func describeDraft(d client.Draft, keeps []client.Plan, o retireOptions, signed 
 			fmt.Fprintf(&text, "Spared, %s: %d\n", why, count)
 		}
 	}
-	spared(d.Spared.Records, "as victims, hazards, worksites, urgent items, follow-ups or TAK markers")
+	spared(d.Spared.Records, "as victims, hazards or worksites on the board (record/...), urgent items, follow-ups or TAK markers")
 	spared(d.Spared.Kept, "as this base keeps them")
 	for _, keep := range keeps {
 		fmt.Fprintf(&text, "  Its keep of %s ends with: cairn keep --stop --id %s\n", describeSelection(keep), keep.ID)

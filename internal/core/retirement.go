@@ -154,6 +154,8 @@ func (n *Node) awaitsRecall(w *waiter) bool {
 		return false
 	case w.archive == bases.Asked && n.now < w.deadline:
 		w.due = min(n.now+outlookPoll, w.deadline)
+	case w.archive == bases.Asked && n.retirements.bases.IsBusy(w.key):
+		n.refuse(w, ChannelBusy)
 	default:
 		n.refuse(w, Archived)
 	}
@@ -178,7 +180,9 @@ func (n custodyHost) RetiredUpTo(name string) item.Version {
 
 func (n custodyHost) Recalls(name string) bool {
 	key := n.ownKey(name)
-	if i, known := n.store.Find(key); known && n.isShown(i) || n.RetiredUpTo(name) == 0 || n.retirements.KnowsOwnPast() {
+	i, known := n.store.Find(key)
+	known = known && n.store.Entry(i).Version > 0
+	if n.RetiredUpTo(name) == 0 || known && n.isShown(i) || n.retirements.IsWhole() || n.retirements.KnowsOwnPast() && !(known && n.keeper.LacksHighest(key)) {
 		return false
 	}
 	finding := n.retirements.bases.Seek(n.now, key)

@@ -23,7 +23,7 @@ import { reasons } from "./reasons.js";
 /**
  * The group's items are those on this device or on a member of its crew that is here.
  * @typedef {{items: number, bytes: number, held_items: number, held_bytes: number, group_items: number, group_bytes: number,
- *   unplaced: number, behind: boolean, ready: boolean, crew: Member[], missing: Item[], incident?: Incident}} Readiness
+ *   unplaced: number, behind: boolean, retired?: boolean, ready: boolean, crew: Member[], missing: Item[], incident?: Incident}} Readiness
  */
 /** @typedef {{items: number, bytes: number, group_items: number, group_bytes: number, behind: boolean}} Incident */
 /** @typedef {{prefix: string, owner: string, near: Place | null, within_m: number}} Selection */
@@ -40,7 +40,7 @@ import { reasons } from "./reasons.js";
 /**
  * @typedef {{device: string, incident: string, incident_id: string, place: Place | null, behind: boolean,
  *   group: string[], neighbours: Neighbour[], devices: Device[], risks: string[], displaced: Item[],
- *   hearing: string, strangers?: number, links?: Link[] | null, base?: {lacking: number} | null,
+ *   hearing: string, strangers?: number, links?: Link[] | null, base?: {lacking: number} | null, retirement?: {order: number},
  *   battery: {percent: number | null, left_ms: number | null, charging: boolean, low: boolean} | null, at_risk: {device: {items: number, bytes: number}},
  *   storage: {items: number, copies: number, backups: number, queued: number, used_bytes: number, budget_bytes: number}}} Status
  */

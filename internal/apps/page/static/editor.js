@@ -1,7 +1,7 @@
 // @ts-check
 // The views that write: a new item, an edit and a follow-up.
 
-import { expected, getOutbox, send } from "./api.js";
+import { expected, getOutbox, list, send } from "./api.js";
 import { bodyElement, captionElement, checksum } from "./body.js";
 import { parameter, unknownType, withParameter } from "./contenttype.js";
 import { actions, button, el, notice, show, swapButton, table } from "./dom.js";
@@ -12,7 +12,7 @@ import { extentText, parsePlace, placeText } from "./geo.js";
 import { isAlone } from "./links.js";
 import { keepFresh, refreshMs, remember, sleep } from "./live.js";
 import { Marking } from "./marking.js";
-import { queuedBody, standing, threadOf } from "./outbox.js";
+import { queuedBody, standing, threadOf, writesOf } from "./outbox.js";
 import { Reader } from "./reader.js";
 import { kindIn, spokenName, useRecordControls } from "./recordfields.js";
 import { Records, recordButtons } from "./records.js";
@@ -217,13 +217,19 @@ const contentOf = async (write) => ({ body: await queuedBody(write), place: writ
 async function latestOwn(view, name, waitSeconds) {
   const reader = new Reader(view, view.status().device, name);
   const record = await standing(reader);
-  if (!record) return { over: 0 };
-  if ("state" in record) return { ...(await contentOf(record)), over: record.idempotency_key };
+  if (!record && !(await isRetired(reader))) return { over: 0 };
+  if (record && "state" in record) return { ...(await contentOf(record)), over: record.idempotency_key };
   await reader.read(waitSeconds);
   if (reader.failure) throw reader.failure;
   if (!reader.got || reader.got.deleted) return { over: 0 };
   const { bytes, type, place, extent, urgent, version } = reader.got;
   return { body: { bytes, type }, place, extent, urgent, over: version };
+}
+
+/** Reports whether an own item is unlisted only because it was left to the bases. A read brings it back. @param {{owner: string, name: string}} item */
+async function isRetired({ owner, name }) {
+  const { items, tip } = await list({ owner, name });
+  return items.length === 0 && Boolean(tip) && !writesOf(await getOutbox(), name).some((write) => write.state === "waiting");
 }
 
 /** Unlike a version, it stays the same when a queued write is saved. @param {Content} content */

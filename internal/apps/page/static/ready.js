@@ -125,7 +125,7 @@ export async function readyView(view) {
     crew.show(readiness.crew);
     show(verdict, ...judge(asked, readiness, next, kept));
     show(plans,
-      wholeIncident(readiness),
+      wholeIncident(readiness, status()),
       next.length > 0 && el("h2", {}, "Going next"), planner.list("next", next, status()),
       kept.length > 0 && el("h2", {}, "Kept"), planner.list("keep", kept, status()));
   });
@@ -134,26 +134,27 @@ export async function readyView(view) {
 
 /** @param {Readiness} readiness @param {boolean} fetching @param {Status} status */
 function verdictNotice(readiness, fetching, { neighbours }) {
-  const { items, bytes, held_items, group_items, group_bytes, behind, ready, crew } = readiness;
+  const { items, bytes, held_items, group_items, group_bytes, behind, retired, ready, crew } = readiness;
   const bar = progress(readiness);
-  if (items === 0) return notice("warning", "No such item is known", "Check the name or the place. Crews out of reach may know more.", bar);
+  const putAway = Boolean(retired) && "Older items may have been put away at the base, and are not counted.";
+  if (items === 0) return notice("warning", "No such item is known", "Check the name or the place. Crews out of reach may know more.", putAway, bar);
   if (ready) {
-    return notice("ready", "Ready to go", bar, ...counted(crew), held_items < items && "Stay with your crew to read them all.",
+    return notice("ready", "Ready to go", bar, ...counted(crew), held_items < items && "Stay with your crew to read them all.", putAway,
       neighbours.length === 0 && "No other device is in reach, so there may be newer items.");
   }
   const catchingUp = behind && "This device is still catching up on news, so there may be more.";
   if (group_items === items) return notice("warning", "Not sure yet", bar, catchingUp);
   return notice("warning", `Not ready: ${count(items - group_items, "item")} missing`, bar, ...counted(crew),
-    `Missing: ${size(bytes - group_bytes)}. ${fetching ? "That comes as soon as it is in reach." : "Tap below to fetch it."}`, catchingUp);
+    `Missing: ${size(bytes - group_bytes)}. ${fetching ? "That comes as soon as it is in reach." : "Tap below to fetch it."}`, catchingUp, putAway);
 }
 
-/** The share is rounded down, so that only all of it is 100%. @param {Readiness} readiness */
-function wholeIncident({ incident, crew }) {
+/** The share is rounded down, so that only all of it is 100%. @param {Readiness} readiness @param {Status} status */
+function wholeIncident({ incident, crew }, { device, retirement }) {
   if (!incident || incident.items === 0) return false;
   const { items, bytes, group_items, group_bytes, behind } = incident;
   const counts = `${group_items} of its ${count(items, "item")}, ${size(group_bytes)} of ${size(bytes)}`;
   const who = crew.length > 1 ? "The crew has" : "This device has";
-  return el("div", { id: "incident" }, el("h2", {}, "The whole incident"),
+  return el("div", { id: "incident" }, el("h2", {}, retirement && !device.endsWith("@all") ? "All that is not put away at the base" : "The whole incident"),
     !behind && el("progress", { max: items, value: group_items }),
     behind
       ? el("p", {}, el("b", {}, "Not known while this device catches up on news."), ` ${who} ${counts} so far.`)

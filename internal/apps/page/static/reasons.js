@@ -7,7 +7,7 @@ export const reasons = new Map(Object.entries({
   "channel-busy": "The radio is too busy to bring it just now.",
   "only-older": "Only an older version is in reach.",
   "unknown-item": "This device has not heard of it. It may exist beyond the devices in reach.",
-  "archived": "It has been put away at the base, which is out of reach.",
+  "archived": "If there is such an item, it has been put away at the base, which is out of reach.",
   "catching-up": "This device is still catching up on news from the others.",
   "no-time": "No other device took a copy in time.",
   "alone": "No other device is in reach.",

@@ -24,7 +24,9 @@ const (
 	// plansNote has the latest plans that a base has confirmed, and wholeNote the order of which it lists all that is retired.
 	plansNote, wholeNote = "retire/plans", "retire/whole"
 	// pastNote says that this disk had all of its owner's items that the order covers, when that came.
-	pastNote  = "retire/past"
+	pastNote = "retire/past"
+	// draftNote has the text that this base has last given out to be signed, until that order or a later one comes.
+	draftNote = "retire/draft"
 	keptPlans = 8
 )
 
@@ -116,6 +118,9 @@ func (b *Book) Take(now time.Duration, signed []byte) error {
 			delete(b.recalled, key)
 			b.Store.SetNote(recallNote(key), nil)
 		}
+	}
+	if b.Pending() == nil {
+		b.Store.SetNote(draftNote, nil)
 	}
 	b.Store.SetNote(pastNote, nil)
 	if self := b.Identity.DeviceID; Totals(o, b.Store)[self] == o.Totals[self] {
@@ -216,6 +221,17 @@ func (b *Book) NotePlan(plan uint64) {
 		w.Fixed(p, 8)
 	}
 	b.Store.SetNote(plansNote, w)
+}
+
+// NoteDraft records a text that the office is about to get.
+func (b *Book) NoteDraft(text []byte) error { return b.Store.SetNote(draftNote, text) }
+
+// Pending returns that draft, or nil. The office may have signed it, and given it to devices that no base can reach.
+func (b *Book) Pending() *retirement.Order {
+	if o, err := retirement.Decode(b.Store.Note(draftNote)); err == nil && o.After(b.order.ID) {
+		return o
+	}
+	return nil
 }
 
 // NoteWhole records that this base lists all that its order retires.

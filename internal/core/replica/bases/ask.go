@@ -13,6 +13,7 @@ import (
 
 // A device that is no base goes through what is retired here, and through its pins while they crowd it or lack a partner.
 // An owner keeps its own items even then: it needs their commits to put later writes and repeats in order.
+// Of those that it lacks it keeps the names, or it would take them for new ones.
 
 const (
 	// answerWithin allows for two slow links and two syncs. A later answer is not believed.
@@ -115,6 +116,7 @@ func (b *Bases) unconfirmed() (pins []store.Index) {
 		case b.Holder.Shelf.AtBases(held) && b.asking.rested.Has(int(i)):
 		case held.Role == store.Pinned:
 			pins = append(pins, i)
+		case b.Holder.Owns(i):
 		case sums[owner] == b.Book.Order().Sums[owner] && !b.Holder.IsBusy(i):
 			b.forget(i)
 		case !behind: // or news may yet make the sum match
@@ -180,13 +182,16 @@ func (b *Bases) obey(i store.Index, c claim, v verdict) bool {
 		return false
 	case v == kept && current && c.stake == aBody && b.Holder.Owns(i):
 		b.asking.rested.Put(int(i), b.Holder.Rest(i) && retired)
+	case v == spent && current && b.Holder.Owns(i): // an old disk's. It must not forget the name, and so needs the successor
+		b.Seek(b.now, c.key)
+		return false
 	case !retired:
 		b.Holder.LeaveToBases(held)
 		b.Count("backups_left_to_bases", 1)
-	case current:
+	case current && !b.Holder.Owns(i):
 		b.forget(i)
 	default:
-		b.Holder.DropRetired(i) // the next pass asks about its name
+		b.Holder.DropRetired(i) // the next pass asks about its name, unless that is an own one
 	}
 	return true
 }

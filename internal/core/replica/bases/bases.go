@@ -72,7 +72,7 @@ type Bases struct {
 // New takes the Holder's messages of this package.
 func New(c Config, now time.Duration) *Bases {
 	b := &Bases{Config: c, isBase: item.IsBase(c.Identity.Device), now: now, calls: map[uint64]call{}, mirrors: map[item.DeviceID]*mirror{}}
-	b.way.saidAt, b.reads.sought, b.reads.sendAt = wire.LongAgo, map[item.Key]*sought{}, wire.Never
+	b.way.saidAt, b.reads = wire.LongAgo, reads{sought: map[item.Key]*sought{}, sendAt: wire.Never, answeredAt: wire.LongAgo}
 	b.mateLostAt, b.sweep = now+holding.PresumedLost, newSweep(now)
 	c.Holder.OnBases = b.hear
 	c.Holder.OnRestLost(b.lose)
@@ -118,7 +118,7 @@ func (b *Bases) Step(now time.Duration) time.Duration {
 		b.forgetOldCalls()
 		b.stepMates()
 		b.stepPlan()
-		return b.stepSweep()
+		return min(b.stepSweep(), b.stepReads())
 	}
 	return min(b.stepAsking(), b.stepReads())
 }

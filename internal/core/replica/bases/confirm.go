@@ -71,12 +71,14 @@ func (b *Bases) hearMate(op byte, m *holding.Heard, reply func([]byte)) {
 		}
 	case opPlan:
 		order, plan := retirement.ReadID(&m.Reader), m.Fixed(8)
-		agrees := m.OK() && order == b.Book.Order().ID && b.Book.IsWhole()
+		drafts := b.Book.Pending() != nil || b.plan != nil && b.plan.drafted
+		agrees := m.OK() && order == b.Book.Order().ID && b.Book.IsWhole() && !drafts
 		if agrees {
 			b.Book.NotePlan(plan)
 		}
 		b.Holder.AfterFlush(func(err error) {
 			holding.WriteFlag(&w, agrees && err == nil)
+			holding.WriteFlag(&w, drafts)
 			reply(w)
 		})
 	case opWhole:

@@ -1,6 +1,7 @@
 package bases
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -27,6 +28,7 @@ var (
 	ErrNoBase   = errors.New("this device is no base: orders are drafted on one that is enrolled as NAME@" + item.AllSites)
 	ErrNoMate   = errors.New("no second base is linked to this one, and only what two bases have confirmed can be retired")
 	ErrNotReady = errors.New("the two bases are still catching up, with the sites or with each other; try again once their status shows no risk")
+	ErrAtMate   = errors.New("the other base has drafted an order that has not come back signed, and the next must include that; give it on that base")
 	ErrChanged  = errors.New("a base has restarted, or another order or plan has come meanwhile; try again")
 )
 
@@ -164,7 +166,9 @@ func (p *planning) take(i store.Index, c claim, v verdict) {
 
 // draft sets each owner's limit at the highest version that is confirmed, and spares all below that which are not.
 func (b *Bases) draft(p *planning) {
-	d, next := &p.Draft, b.Book.Order().Next(b.Holder.NewToken())
+	// It goes over a draft that may be signed, and spares what only that selected. As its rival, it would bring back what that has outdated.
+	d, next := &p.Draft, cmp.Or(b.Book.Pending(), b.Book.Order()).Next(b.Holder.NewToken())
+	next.StoodDown = b.Book.Order().Next(0).StoodDown
 	goes := func(i store.Index) bool {
 		e := b.Store.Entry(i)
 		return p.confirmed[i] == e.Version && b.Holder.Displaced(e.Key) == 0
@@ -200,26 +204,32 @@ func (b *Bases) draft(p *planning) {
 		return
 	}
 	p.drafted, p.nextAt = true, b.now+answerWithin
-	b.Book.NotePlan(next.Plan)
-	b.Holder.AfterFlush(func(err error) {
-		if err == nil {
-			b.sharePlan(p, next.Plan, text)
-		} else if b.plan == p {
-			b.endPlan(err)
+	b.callMate(b.mate(), opPlan, func(w *wire.Writer) {
+		p.after.Write(w)
+		w.Fixed(next.Plan, 8)
+	}, func(r *wire.Reader) {
+		switch agrees, drafts := holding.ReadFlag(r), r.More() && holding.ReadFlag(r); {
+		case b.plan != p:
+		case drafts:
+			b.endPlan(ErrAtMate)
+		case !agrees:
+			b.endPlan(ErrNotReady)
+		default:
+			b.giveOut(p, next.Plan, text)
 		}
 	})
 }
 
-func (b *Bases) sharePlan(p *planning, plan uint64, text []byte) {
-	b.callMate(b.mate(), opPlan, func(w *wire.Writer) {
-		p.after.Write(w)
-		w.Fixed(plan, 8)
-	}, func(r *wire.Reader) {
-		if agrees := holding.ReadFlag(r); b.plan == p && agrees {
+// giveOut ends a draft that the mate has agreed to, once this base would remember it.
+func (b *Bases) giveOut(p *planning, plan uint64, text []byte) {
+	b.Book.NotePlan(plan)
+	noted := b.Book.NoteDraft(text)
+	b.Holder.AfterFlush(func(err error) {
+		if err = cmp.Or(noted, err); b.plan == p && err == nil {
 			p.Draft.Text = text
-			b.endPlan(nil)
-		} else if b.plan == p {
-			b.endPlan(ErrNotReady)
+		}
+		if b.plan == p {
+			b.endPlan(err)
 		}
 	})
 }

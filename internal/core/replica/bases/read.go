@@ -1,6 +1,7 @@
 package bases
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -16,7 +17,8 @@ const (
 	recallEvery = 700 * time.Millisecond
 	// A question is repeated, and its answer believed, for soughtFor after a read has last looked.
 	soughtFor = 2 * time.Second
-	maxSought = 1024
+	// Further reads than maxSought wait for a place. Each step asks about messagesAtOnce times maxClaims of them.
+	maxSought, messagesAtOnce = 4096, 4
 )
 
 // Finding is what a read knows of an item that may be retired.
@@ -31,13 +33,13 @@ const (
 )
 
 type sought struct {
-	finding           Finding
-	askedAt, lookedAt time.Duration
+	finding                    Finding
+	beganAt, askedAt, lookedAt time.Duration
 }
 
 type reads struct {
-	sought map[item.Key]*sought
-	sendAt time.Duration
+	sought             map[item.Key]*sought
+	sendAt, answeredAt time.Duration
 }
 
 // Seek has a base asked for an item, and returns what has come of that.
@@ -45,14 +47,22 @@ func (b *Bases) Seek(now time.Duration, key item.Key) Finding {
 	s := b.reads.sought[key]
 	if b.now = now; s != nil && s.finding != Asked && now < s.askedAt+soughtFor {
 		return s.finding
-	} else if !b.inReach() || b.way.flags&whole == 0 || s == nil && len(b.reads.sought) >= maxSought {
+	} else if !b.inReach() || b.way.flags&whole == 0 {
 		return Unreached
+	} else if s == nil && len(b.reads.sought) >= maxSought {
+		return Asked
 	} else if s == nil || s.finding != Asked {
-		s, b.reads.sendAt = &sought{finding: Asked, askedAt: wire.LongAgo}, now
+		s, b.reads.sendAt = &sought{finding: Asked, beganAt: now, askedAt: wire.LongAgo}, now
 		b.reads.sought[key] = s
 	}
 	s.lookedAt = now
 	return Asked
+}
+
+// IsBusy reports whether a read that has had no answer has only waited for its turn. Otherwise the base seems to have gone.
+func (b *Bases) IsBusy(key item.Key) bool {
+	s := b.reads.sought[key]
+	return s == nil || s.askedAt == wire.LongAgo || b.reads.answeredAt > s.beganAt
 }
 
 func (b *Bases) stepReads() time.Duration {
@@ -61,15 +71,22 @@ func (b *Bases) stepReads() time.Duration {
 		return rs.sendAt
 	}
 	maps.DeleteFunc(rs.sought, func(_ item.Key, s *sought) bool { return b.now > max(s.lookedAt, s.askedAt)+soughtFor })
-	var keys wire.Writer
-	for _, key := range slices.Sorted(maps.Keys(rs.sought)) {
-		if s := rs.sought[key]; s.finding == Asked && b.now >= s.askedAt+recallEvery && len(keys) < 8*maxClaims {
-			keys.Fixed(uint64(key), 8)
-			s.askedAt = b.now
+	var due []item.Key
+	for key, s := range rs.sought {
+		if s.finding == Asked && b.now >= s.askedAt+recallEvery {
+			due = append(due, key)
 		}
 	}
-	if len(keys) > 0 {
-		b.Holder.Send(b.way.base, append(b.message(opRecall, b.way.base, b.Holder.NewToken()), keys...), true)
+	slices.SortFunc(due, func(p, q item.Key) int {
+		return cmp.Or(cmp.Compare(rs.sought[p].askedAt, rs.sought[q].askedAt), cmp.Compare(p, q))
+	})
+	for keys := range slices.Chunk(due[:min(len(due), messagesAtOnce*maxClaims)], maxClaims) {
+		w := b.message(opRecall, b.way.base, b.Holder.NewToken())
+		for _, key := range keys {
+			w.Fixed(uint64(key), 8)
+			rs.sought[key].askedAt = b.now
+		}
+		b.Holder.Send(b.way.base, w, true)
 	}
 	if rs.sendAt = wire.Never; len(rs.sought) > 0 {
 		rs.sendAt = b.now + recallEvery/4
@@ -95,7 +112,7 @@ func (b *Bases) hearRecall(m *holding.Heard, reply func([]byte)) {
 }
 
 func (b *Bases) hearRecalled(m *holding.Heard) {
-	for m.More() {
+	for b.reads.answeredAt = b.now; m.More(); {
 		key, exists := item.Key(m.Fixed(8)), holding.ReadFlag(&m.Reader)
 		if s := b.reads.sought[key]; s != nil && m.OK() {
 			if s.finding, s.askedAt = Absent, b.now; exists {

@@ -69,6 +69,9 @@ func (b *Bases) HearWord(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		if m := b.mirrors[from]; base == from && m != nil {
 			m.mateIsWhole = told.flags&whole != 0
 		}
+		if base == from && (told.flags&whole != 0 || from == was.base) { // for its reads and writes, while it is not whole itself
+			b.way = told
+		}
 	case from == was.via, !b.inReach(), now > was.toldAt+tellerLasts, told.saidAt > was.saidAt+tellerLasts,
 		told.saidAt > was.saidAt-tellerLasts && (told.flags > was.flags || told.flags == was.flags && told.hops < was.hops):
 		if !b.inReach() || told.flags > was.flags {

@@ -112,7 +112,7 @@ func (wr *Writer) stepPlacing(t turn) {
 	p.Awaited = len(w.waiters) > 0
 	if w.sealed == nil && p.Ticket != 0 {
 		// The neighbour may know of a version that rules the write out. A client's deadline ends the wait for that news.
-		awaitsNews := p.Highest > t.tip.Version && p.Awaited && !w.escaped && (w.IsConditional() || w.Seen != nil || !w.ticket.IsNewIn(wr.run))
+		awaitsNews := p.Highest > t.tip.Version && !wr.staysHidden(w) && p.Awaited && !w.escaped && (w.IsConditional() || w.Seen != nil || !w.ticket.IsNewIn(wr.run))
 		if wr.Host.LevelIn(w.key) && t.goes() && !awaitsNews {
 			wr.sign(t)
 		} else {

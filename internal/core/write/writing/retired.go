@@ -24,3 +24,9 @@ func (wr *Writer) awaitsRecall(w *write) bool {
 	wr.WakeBy(wr.Now + PollEvery)
 	return true
 }
+
+// staysHidden reports whether the version that a write's neighbour knows of is retired, so that no news of it will come.
+// One that the order spares has come by then, and one that a base brings back holds the write up anyway.
+func (wr *Writer) staysHidden(w *write) bool {
+	return w.placement.Highest <= wr.Host.RetiredUpTo(w.Name) && wr.Now >= w.placement.Began+recallFirst
+}

@@ -91,9 +91,6 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		Wall: time.Unix(w.placement.Clock, 0), Random: wr.Rand.Uint64(),
 		Sent: time.Unix(min(w.placement.Clock, wr.Wall.Unix()), 0).Add(w.timing.At - wr.Now),
 	}
-	if w.ticket.IsNewIn(wr.run) && !w.ticket.Restore { // it is later than all that is retired, whatever the clock says
-		s.Highest = max(s.Highest, wr.Host.RetiredUpTo(w.Name))
-	}
 	var parents, restored []*item.Commit
 	var beside *item.Commit                       // the held version, if it stays. What that one has replaced is still in the past
 	for _, p := range slices.Backward(t.passed) { // a disk that is gone may have saved those too
@@ -101,6 +98,8 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 			parents = append(parents, &p.sealed.Commit)
 		}
 	}
+	known := s.Highest
+	s.Highest = max(known, wr.Host.RetiredUpTo(w.Name)) // nothing that is signed after an order falls under it
 	if w.again != nil {
 		c, parents = order.Again(w.again.Commit, s), []*item.Commit{w.again.Commit}
 		c.Unvouched = w.again.Revoked
@@ -121,7 +120,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		at, replaces := wr.tookOver()
 		c.Supplants = replaces && (w.timing.At >= at || strings.HasPrefix(w.IdempotencyKey, wr.Identity.KeyPrefix()) ||
 			t.verdict == order.Over && t.tip.Commit != nil && t.tip.Commit.Supplants && wr.Identity.Signed(t.tip.Commit))
-		restored = wr.markRestored(w, &c, s.Highest)
+		restored = wr.markRestored(w, &c, known)
 		c.Name = w.Name
 		wr.nameOvertaken(t, &c, parents, beside)
 		if t := w.ticket; t.IsNewIn(t.Run) && t.Run.ID != 0 && !t.Restore || slices.ContainsFunc(parents, wr.isAfterUnmarked) {
