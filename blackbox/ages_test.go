@@ -71,24 +71,18 @@ func (s *sample) restartAda() *Exchange {
 	return s.named[""]
 }
 
-// awaitBobUntil has ada restart without her backup, and vouch for nothing until she refuses her item.
-func (s *sample) awaitBobUntil(at Millis) {
-	s.restartAda()
-	s.leave(120, bob)
-	s.named["final"].Checked = s.named["final"].Age
-	s.doubt(at, ada, hazard)
-}
-
 // checkAfterUnsetClock has a device show at 140 s that it has just been level with ada, by an item that is younger than cy's start.
 func (s *sample) checkAfterUnsetClock(device int) {
 	s.unsetClock()
 	s.checkBy(device, 140)
 }
 
-// checkBy has a device show that it has just been level with ada, by an item that she wrote 5 s before.
-func (s *sample) checkBy(device int, at Millis) {
-	s.put("", at-5, closed, 20, Exchange{Status: http.StatusCreated, Version: 85})
-	s.get("", at, device, closed, Exchange{NoFloor: true, Version: 85, Age: 5 * second, Checked: second, Content: sampleBody(20)})
+// checkBy has a device show that it has just been level with ada, by an item that she wrote 5 s before. Its number is below the hazard's.
+func (s *sample) checkBy(device int, at Millis) { s.checkByVersion(device, at, 5, 15) }
+
+func (s *sample) checkByVersion(device int, at, age Millis, version int64) {
+	s.put("", at-age, closed, 20, Exchange{Status: http.StatusCreated, Version: version})
+	s.get("", at, device, closed, Exchange{NoFloor: true, Version: version, Age: age * second, Checked: second, Content: sampleBody(20)})
 }
 
 // checkByAnUndatedWrite gives the hazard's edit a key and no date, and returns it.
@@ -98,9 +92,9 @@ func (s *sample) checkByAnUndatedWrite() *Exchange {
 	return s.named["edit"]
 }
 
-func (s *sample) checkAfterRestart(at Millis) {
+func (s *sample) checkAfterRestart() {
 	s.restartAda()
-	s.checkBy(dee, at)
+	s.checkByVersion(dee, 150, 7, 85)
 }
 
 // editAfterCheck has bob level with ada at 89 s. Cy is off from 100 to 105 s.
@@ -113,7 +107,7 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 	checkEdges(t, []edge{
 		{"a device that has been level does not join again", "needless-doubt", broken, func(s *sample) {
 			s.checkBy(bob, 90)
-			s.get("", 95, bob, closed, Exchange{Joining: true, Version: 85, Age: 10 * second, Checked: second, Content: sampleBody(20)})
+			s.get("", 95, bob, closed, Exchange{Joining: true, Version: 15, Age: 10 * second, Checked: second, Content: sampleBody(20)})
 		}},
 		{"nor does it say so of a write", "needless-doubt", broken, func(s *sample) {
 			s.get("", 135, ada, hazard, Exchange{NoFloor: true, Version: 20, Age: 100 * second, Content: sampleBody(2)})
@@ -122,12 +116,12 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 		{"a read that is sent just before a start reaches the new process", "needless-doubt", kept, func(s *sample) {
 			s.checkBy(bob, 90)
 			s.Faults = append(s.Faults, Fault{At: 91 * second, Kind: "kill", Device: bob}, Fault{At: 95*second + 1, Kind: "start", Device: bob})
-			s.get("", 95, bob, closed, Exchange{Joining: true, Version: 85, Age: 10 * second, Checked: second, Content: sampleBody(20)})
+			s.get("", 95, bob, closed, Exchange{Joining: true, Version: 15, Age: 10 * second, Checked: second, Content: sampleBody(20)})
 		}},
 		{"one that is sent as its process is killed does not", "needless-doubt", broken, func(s *sample) {
 			s.checkBy(bob, 90)
 			s.Faults = append(s.Faults, Fault{At: 95 * second, Kind: "kill", Device: bob}, Fault{At: 99 * second, Kind: "start", Device: bob})
-			s.get("", 95, bob, closed, Exchange{Joining: true, Version: 85, Age: 10 * second, Checked: second, Content: sampleBody(20)})
+			s.get("", 95, bob, closed, Exchange{Joining: true, Version: 15, Age: 10 * second, Checked: second, Content: sampleBody(20)})
 		}},
 		{"a check outlasts the disk that it was made with", "needless-doubt", broken, func(s *sample) {
 			other := s.checkWithDee()
@@ -162,18 +156,20 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 			s.doubt(150, ada, hazard)
 		}},
 		{"but not sooner", "needless-doubt", broken, func(s *sample) { s.leaveUnconfirmed(110, hazard); s.doubt(150, ada, hazard) }},
-		{"an owner that has restarted may await its holders", "needless-doubt", kept, func(s *sample) { s.restartAda(); s.doubt(150, ada, hazard) }},
-		{"until it has vouched for an earlier version", "needless-doubt", broken, func(s *sample) {
-			s.restartAda().Checked = 0
+		{"an owner that has restarted may doubt what an earlier run wrote", "needless-doubt", kept, func(s *sample) { s.restartAda(); s.doubt(205, ada, hazard) }},
+		{"also after a marked check", "needless-doubt", kept, func(s *sample) {
+			read := s.restartAda()
+			read.Checked, read.CheckedAtLeast = 0, true
 			s.doubt(150, ada, hazard)
 		}},
-		{"or has been for 60 s with its holders", "needless-doubt", broken, func(s *sample) { s.restartAda(); s.doubt(205, ada, hazard) }},
-		{"all of them", "needless-doubt", kept, func(s *sample) { s.restartAda(); s.leave(120, bob); s.doubt(205, ada, hazard) }},
-		{"and with its last neighbours", "needless-doubt", kept, func(s *sample) { s.restartAda(); s.leave(136, cy); s.doubt(205, ada, hazard) }},
-		{"but no others", "needless-doubt", broken, func(s *sample) { s.restartAda(); s.leave(120, cy); s.doubt(205, ada, hazard) }},
-		{"or has waited for 30 minutes", "needless-doubt", broken, func(s *sample) { s.awaitBobUntil(1950) }},
-		{"but no less", "needless-doubt", kept, func(s *sample) { s.awaitBobUntil(1930) }},
-		{"and never for one that it has saved since", "needless-doubt", broken, func(s *sample) {
+		{"or a repeat that it has saved since", "needless-doubt", kept, func(s *sample) {
+			s.restartAda()
+			s.put("", 142, hazard, 20, Exchange{Version: 25})
+			s.put("", 143, hazard, 21, Exchange{Status: http.StatusServiceUnavailable})
+			s.put("", 145, hazard, 21, Exchange{Version: 26})
+			s.doubt(150, ada, hazard)
+		}},
+		{"but no new write", "needless-doubt", broken, func(s *sample) {
 			s.restartAda()
 			s.put("", 145, hazard, 20, Exchange{Version: 25})
 			s.doubt(150, ada, hazard)
@@ -187,7 +183,7 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 		{"also on the device whose clock it was", "needless-doubt", broken, func(s *sample) {
 			s.poll("", 24, cy, nil, Entry{Item: hazard, Version: 20})
 			s.checkAfterUnsetClock(cy)
-			s.get("", 190, cy, closed, Exchange{Version: 85, Age: 55 * second, Checked: second, Content: sampleBody(20)})
+			s.get("", 190, cy, closed, Exchange{Version: 15, Age: 55 * second, Checked: second, Content: sampleBody(20)})
 			s.doubt(195, cy, hazard)
 		}},
 		{"or the device has given it", "needless-doubt", broken, func(s *sample) {
@@ -204,9 +200,13 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 			s.get("", 145, dee, hazard, Exchange{Version: 20, Age: 135 * second, Checked: 135 * second, Content: sampleBody(1)})
 			s.doubt(150, dee, hazard)
 		}},
-		{"word of a run that awaits a holder covers no earlier write", "needless-doubt", kept, func(s *sample) { s.checkAfterRestart(150); s.doubt(155, dee, hazard) }},
-		{"but its own", "needless-doubt", broken, func(s *sample) { s.checkAfterRestart(150); s.doubt(155, dee, closed) }},
-		{"and all, once it has been for 60 s with its holders", "needless-doubt", broken, func(s *sample) { s.checkAfterRestart(210); s.doubt(215, dee, hazard) }},
+		{"a run's word covers no earlier write", "needless-doubt", kept, func(s *sample) { s.checkAfterRestart(); s.doubt(155, dee, hazard) }},
+		{"but its own", "needless-doubt", broken, func(s *sample) { s.checkAfterRestart(); s.doubt(155, dee, closed) }},
+		{"and later ones, though the device has never served them", "needless-doubt", broken, func(s *sample) {
+			s.checkAfterRestart()
+			s.put("", 144, hazard, 21, Exchange{Version: 86})
+			s.doubt(155, dee, hazard)
+		}},
 		{"a version that came after the check may have a guessed age", "needless-doubt", kept, func(s *sample) { s.editAfterCheck(95); s.doubt(110, bob, hazard) }},
 		{"but only across a restart", "needless-doubt", broken, func(s *sample) { s.editAfterCheck(107); s.doubt(110, bob, hazard) }},
 		{"and not one that came before", "needless-doubt", broken, func(s *sample) { s.editAfterCheck(85); s.doubt(110, bob, hazard) }},

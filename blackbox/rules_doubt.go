@@ -8,9 +8,6 @@ import (
 // trustedNews is how long after it had all of an owner's news a device surely does not doubt that owner's items.
 const trustedNews = 50 * second
 
-// holdersAwaited is how long after its start an owner may wait for the news of a holder.
-const holdersAwaited = 30 * 60 * second
-
 // checkDoubt: the air carries all news in 60 s, so after the calm no device is catching up or in doubt.
 func (c *checker) checkDoubt(x *Exchange) {
 	if x.Kind == kindRead && x.Status != noAnswer && x.Sent >= c.AuditAt {
@@ -24,7 +21,7 @@ func (c *checker) showsLevel(x *Exchange) bool {
 }
 
 // checkDoubtedItems: a process that has got level doubts only what it must. That is never a read with older=ok,
-// its own items if it knows all their versions, or those of an owner that it has lately been level with. After a pause it has to get level again.
+// its own items if this run has written them, or those that an owner has lately vouched for. After a pause it has to get level again.
 // Nor does it refuse a write as catching up, unless it has lost a disk.
 func (c *checker) checkDoubtedItems() {
 	type process struct{ device, session, pauses int }
@@ -47,10 +44,10 @@ func (c *checker) checkDoubtedItems() {
 		}
 		if proof := level[from.process]; x.Kind == kindRead && proof != nil && proof.End < x.Sent {
 			own := x.Device == from.owner
-			if x.Reason == "catching-up" && !x.OlderOK && (own && (c.mayBeSavedUnknown(served[from], x) || c.mayAwaitHolders(served[from], x)) || c.mayBeOfAnyAge(served[from], x)) {
+			if x.Reason == "catching-up" && !x.OlderOK && (own && c.mayBeSavedUnknown(served[from], x) || c.mayBeOfAnyAge(served[from], x)) {
 				continue
 			}
-			if x.OlderOK || own && c.diskKnowsLatest(x) {
+			if x.OlderOK || own && c.runKnowsLatest(x) {
 				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", proof)
 			} else if last := c.vouching(served[from], x); last != nil {
 				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", last)
@@ -68,37 +65,45 @@ func (c *checker) checkDoubtedItems() {
 	}
 }
 
-// diskKnowsLatest reports whether no disk that an owner has lost can have edited the item that x reads. That is so
-// once its present disk has saved a new write of it, numbered above all versions of the owner's that may be from the lost ones.
-func (c *checker) diskKnowsLatest(x *Exchange) bool {
-	if !c.lostDisk(x.Device, 0, x.End) {
-		return true
+// runKnowsLatest reports whether no earlier run of an owner can have edited the item that x reads. That is so once its present run has
+// saved a new write of it, numbered above all that may be from earlier ones: of that item, or after a lost disk of any.
+// A repeat need not count as new.
+func (c *checker) runKnowsLatest(x *Exchange) bool {
+	var running Millis
+	if c.session(x.Device, x.Sent) > 0 {
+		running = c.runningSince(x.Device, x.Sent)
 	}
-	running := c.runningSince(x.Device, c.lastLoss(x.Device, x.End).to)
-	isNew := func(w *write) bool { return w != nil && w.tries[0].Sent >= running }
-	var saved int64
-	for _, w := range c.stories[x.Item].writes {
-		if isNew(w) && w.ack != nil && w.ack.End < x.Sent {
-			saved = max(saved, w.ack.Version)
+	isNew := func(w *write) bool { return w != nil && w.tries[0].Kind == kindWrite && w.tries[0].Sent >= running }
+	writes := c.stories[x.Item].writes
+	var saved *Exchange
+	for _, w := range writes {
+		if isNew(w) && w.ack == w.tries[0] && w.ack.End < x.Sent && (saved == nil || w.ack.Version > saved.Version) {
+			saved = w.ack
 		}
 	}
-	mayBeLost := func(s *story, number int64) bool {
-		v := s.versions[number]
-		return number >= saved && (v == nil || !isNew(v.write))
+	repeatedSince := func(w *write) bool {
+		first := w.tries[0]
+		return (first.refused() || first.Status == noAnswer) && slices.ContainsFunc(w.tries[1:], func(try *Exchange) bool {
+			return !try.refused() && try.End > saved.Sent && try.Sent < x.End && (w.ack == nil || w.ack.Version > saved.Version)
+		})
 	}
-	if saved == 0 {
+	if saved == nil || slices.ContainsFunc(writes, repeatedSince) {
 		return false
 	}
+	mayBeEarlier := func(s *story, number int64) bool {
+		v := s.versions[number]
+		return number >= saved.Version && (v == nil || !isNew(v.write))
+	}
 	for _, s := range c.stories {
-		if s.Owner != x.Device {
+		if s.Owner != x.Device || s.number != x.Item && !c.lostDisk(x.Device, 0, x.End) {
 			continue
 		}
 		for number, v := range s.versions {
-			if v.first.End < x.End && mayBeLost(s, number) {
+			if v.first.End < x.End && mayBeEarlier(s, number) {
 				return false
 			}
 		}
-		if slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.maybeFrom < x.End && mayBeLost(s, h.Version) }) {
+		if slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.maybeFrom < x.End && mayBeEarlier(s, h.Version) }) {
 			return false
 		}
 	}
@@ -114,45 +119,6 @@ func (c *checker) mayBeSavedUnknown(served []*Exchange, x *Exchange) bool {
 		}
 		return w.began < x.End && w.tries[0].Sent+trustedNews < x.End && (w.ack == nil || w.ack.End > x.Sent) && !slices.ContainsFunc(served, known)
 	})
-}
-
-// mayAwaitHolders reports whether an owner that has restarted may still lack a holder's news, which alone would show an image that was put back.
-// It has had that once it has vouched for a version from before the start, or has been for 60 s with each holder. It needs none for a version that it has saved since.
-func (c *checker) mayAwaitHolders(served []*Exchange, x *Exchange) bool {
-	session := c.session(x.Device, x.Sent)
-	if session == c.session(x.Device, 0) {
-		return false
-	}
-	start := c.lives[x.Device].starts[session-1]
-	running := c.runningSince(x.Device, x.Sent) // a write counts from when it was handed over, which may be before that
-	saved := func(w *write) bool { return w.began >= running && w.ack != nil && w.ack.End < x.Sent }
-	vouched := func(read *Exchange) bool {
-		return read.End < x.Sent && read.Checked < read.Age && read.End-read.Age+ageTolerance(read.Age) < start
-	}
-	if x.Sent > running+holdersAwaited+faultLag || slices.ContainsFunc(c.stories[x.Item].writes, saved) || slices.ContainsFunc(served, vouched) {
-		return false
-	}
-	unheard := func(holder int) bool { return !c.together(x.Device, holder, span{running, x.Sent}) }
-	return slices.ContainsFunc(c.possibleHolders(x.Device, c.lives[x.Device].off[session-1]), unheard)
-}
-
-// possibleHolders returns the devices that an owner's disk may name as holders at the end of a time off:
-// those that have ever listed a backup of its items, and its last neighbours, to which one may have been on its way.
-func (c *checker) possibleHolders(owner int, off span) (holders []int) {
-	for _, s := range c.stories {
-		for _, pin := range s.pins {
-			if s.Owner == owner && pin.maybeFrom <= off.to {
-				holders = append(holders, pin.device)
-			}
-		}
-	}
-	for device, track := range c.Tracks {
-		if c.near(placeAt(track, off.from), placeAt(c.Tracks[owner], off.from)) {
-			holders = append(holders, device)
-		}
-	}
-	slices.Sort(holders)
-	return slices.DeleteFunc(slices.Compact(holders), func(device int) bool { return device == owner })
 }
 
 // mayBeOfAnyAge reports whether a device may know only a lower bound for the age of an item, which no owner's word then covers.
@@ -190,27 +156,27 @@ func (c *checker) mayBeOfAnyAge(served []*Exchange, x *Exchange) bool {
 }
 
 // vouching returns one of a process's earlier reads of an owner's items which shows that x may not be doubted, or nil.
-// A disk that came after a loss may know nothing of the successors of older versions, and nor may a run that awaits a holder.
-// So their word covers only those as young as their own.
+// Only the run that wrote a version knows all its successors. So that run's word covers no lower number, and a marked check nothing.
 func (c *checker) vouching(served []*Exchange, x *Exchange) *Exchange {
 	for _, last := range slices.Backward(served) {
 		if last.Sent+trustedNews < x.End {
 			break
 		}
 		// A time that is only the version's age says nothing of the owner's other items.
-		if last.End >= x.Sent || last.Checked >= last.Age || c.checkedIsBound(last) || x.End >= last.Sent-last.Checked+trustedNews {
+		if last.End >= x.Sent || last.Checked >= last.Age || last.CheckedAtLeast || x.End >= last.Sent-last.Checked+trustedNews {
 			continue
 		}
-		s := c.stories[last.Item]
+		checkedAt, s := last.Sent-last.Checked, c.stories[x.Item]
 		asYoung := func(own *Exchange) bool {
-			return own.Item == x.Item && own.End < x.Sent && (own == last || own.Sent-own.Age-ageTolerance(own.Age) > last.End-last.Age)
+			return own.Item == x.Item && own.End < x.Sent && (own == last || own.Version > last.Version && own.Sent-own.Age-ageTolerance(own.Age) > last.End-last.Age)
 		}
-		awaited := func(at Millis) bool {
-			return c.mayAwaitHolders([]*Exchange{last}, &Exchange{Device: s.Owner, Item: x.Item, Sent: at, End: last.End})
+		// The device then had all that the owner had saved, if the owner had lost nothing.
+		savedSince := func(w *write) bool {
+			return w.ack != nil && w.ack.Version >= last.Version && w.ack.End+ageTolerance(last.Checked) < checkedAt
 		}
-		checkedAt := last.Sent - last.Checked
-		whole := !c.lostDisk(s.Owner, 0, s.versions[last.Version].first.End) && !awaited(checkedAt) && !awaited(last.End)
-		if (whole || slices.ContainsFunc(served, asYoung)) && !c.mayBeNewAndGuessed(x, checkedAt) {
+		unwritten := !s.Exists && !slices.ContainsFunc(s.writes, func(w *write) bool { return w.began < last.End })
+		known := !c.lostDisk(s.Owner, 0, last.End) && slices.ContainsFunc(s.writes, savedSince)
+		if (known || unwritten || slices.ContainsFunc(served, asYoung)) && !c.mayBeNewAndGuessed(x, checkedAt) {
 			return last
 		}
 	}

@@ -32,4 +32,4 @@ The change spares no more versions from doubt, so we take the lower miss for cha
 ## What is left
 
 - A wiped owner tells a dated repeat from before its disk by that disk's age. If it has restarted with a clock that jumped ahead, it vouches for the repeat. That check has the mark.
-- Doubt spares a version on a marked check too, as the black box's `needless-doubt` demands. A stale answer then takes an image, an edit away from all earlier holders, a holder of it that no longer knows of that run, and news that is stuck for a minute.
+- Doubt spared a version on a marked check too, which gave stale answers. [It no longer does](bugs/1321-doubt-spares-on-an-images-word.md#the-exact-rule), so for doubt the third option above has won.

@@ -40,9 +40,10 @@ func (n *Node) latestAt(i store.Index) time.Duration {
 	if n.store.Guess(i).AtLeast() { // it may be older than all that its owner vouches for
 		return wire.LongAgo
 	}
-	vouchedAt, byItsRun := n.vouchedAt(i)
-	if !byItsRun && (n.news.HadForgotten(e.OwnerID, vouchedAt) || n.news.MayBeForgottenAfar(e.OwnerID)) {
-		vouchedAt = wire.LongAgo
+	// Only the run that wrote a version knows all its successors. Any later one may be on an image of the card, and cannot tell.
+	vouchedAt := n.presence.VouchedByItsRunAt(e.OwnerID, e.Version)
+	if e.OwnerID == n.self && (n.isOfThisRun(i) || e.Version > n.memory.earlier) {
+		vouchedAt = n.now
 	}
 	if at, signed := n.signedAt[i]; signed && n.doubted != nil && e.OwnerID == n.self {
 		vouchedAt = min(vouchedAt, at) // a neighbour may have had it since, and so saved it

@@ -6,7 +6,6 @@ import (
 
 	"example.com/cairn/internal/core/cache"
 	"example.com/cairn/internal/core/catalog/news"
-	"example.com/cairn/internal/core/peers/presence"
 	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/core/transport/exchange"
 	"example.com/cairn/internal/core/transport/transfer"
@@ -200,8 +199,6 @@ func (n uplinkHost) Fetch(i store.Index, deadline time.Duration) {
 		n.exchange.Seek(n.now, i, deadline)
 	}
 }
-
-func (n uplinkHost) Vouching() presence.Vouching { return n.vouching() }
 
 func (n uplinkHost) BesideLink() bool { return n.exchange.BesideLink() }
 

@@ -13,3 +13,16 @@
 **Cost.** A start beside twins can take as long as beside any neighbour whose news is slow.
 
 **Test.** `TestAStartBetweenTwinsGetsTheNewsOfBoth` failed on 4 seeds of 4, and passes on 30. The search's seed passes at f04b7324 with only this change.
+
+## A running device
+
+**Fixed.** What was left is a wrong answer. Between twins of which one had an edit, whose notices were lost, a device served the old version past the minute on 6 seeds of 6 in the simulator. Each state of the other closed the gap.
+
+Each run of a name that is heard by turns now has a clock of its own (`news/twins.go`). After 40 s it raises an alarm on all owners, if that run has proved that it is live, which a recording cannot.
+We did not make a claim, since those go by name: whoever hears only the other twin would answer it.
+
+**Cost.** While a twin's news is stuck, its island refuses all that nobody vouches for. The frames are unchanged.
+
+**Left.** Twins that no one device hears both of look like one device, so a claim on one can still be answered for the other. That was read, and not played.
+
+**Test.** `TestADeviceBetweenTwinsServesNoOldCopy`.

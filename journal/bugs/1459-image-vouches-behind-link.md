@@ -15,3 +15,5 @@
 **Cost.** While a link is 40 s behind, a site refuses its own devices' items from before their last start, as it does all others. The spans take 20 bytes for each restarted owner, once on such a connection.
 
 **Tests.** `TestNoSiteServesOnTheWordOfAnImageBehindALinksBacklog` and `TestNoSiteServesOnTheWordOfAnImageWhileAnothersRadioHoldsTheEditUp` failed before, in all cases.
+
+The spans and the rule for linked sites have since given way to [one rule for all sites](1321-doubt-spares-on-an-images-word.md#the-exact-rule).

@@ -21,3 +21,11 @@ until it has crossed, or is itself 40 s late. This was read, and not played.
 
 **Test.** `TestDoubtCountsFromWhenNewsEnteredTheIsland` in `internal/news` plays five rows of up to 20 hops on 100 seeds each. All five failed before.
 So did `TestNewsThatCrawlsAlongARowLeavesNoOldCopyServed` in the stories.
+
+## Opposite backlogs
+
+**Struck.** [Claims](../claims.md) have replaced the alarms, and one that may be about other news is put off by 6 s at most, and only if it first arrives late.
+`TestNewsThatIsStuckBothWaysLeavesNoOldCopyServed` has a row of seven, in which each has old news that the one before it lacks. It passes on 20 seeds with no change.
+
+Its first form failed, because it dropped whole frames. A device that is ahead adds a reminder to each state, so that cut the links. It now takes only the news out of a frame.
+A trace of those failures did show the second cause of [bug 3202](3202-unheard-start-ignores-doubt.md).

@@ -86,7 +86,12 @@ func TestDoubtSparesWhatIsNotInDoubt(t *testing.T) {
 	for n, device := range []int{colleague, newcomer, 4} {
 		sc.Items = append(sc.Items, scenario.Item{Owner: device, Name: "notes/" + string(rune('a'+n)), Bytes: 3000, Exists: true})
 	}
+	earlier := addItems(sc, newcomer, "earlier/", 1, 3000)[0]
 	s := begin(t, sc)
+	for _, n := range []int{own, neighbours, distant} {
+		s.Save(sc.Items[n].Owner, n)
+	}
+	s.RunFor(2 * time.Minute)
 	for n := range sc.Items {
 		s.Get(colleague, n)
 	}
@@ -99,7 +104,8 @@ func TestDoubtSparesWhatIsNotInDoubt(t *testing.T) {
 	s.Expect(s.Read(colleague, colleague, note), record.CatchingUp)
 	s.Expect(s.Read(colleague, colleague, distant), record.CatchingUp)
 	s.Get(colleague, own)
-	s.Get(colleague, neighbours) // its owner shows that it has nothing more
+	s.Get(colleague, neighbours)                                       // its owner shows that it has nothing more
+	s.Expect(s.Read(colleague, colleague, earlier), record.CatchingUp) // which it cannot know of an earlier run's write
 	older := s.Read(colleague, colleague, note)
 	older.ReadRequest.OlderOK, older.Unrecorded = true, true
 	s.Expect(older, record.OK)

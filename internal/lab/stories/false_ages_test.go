@@ -155,6 +155,8 @@ func TestDoubtSparesWhatAnOwnerVouchedForBeforeItLostItsDisk(t *testing.T) {
 	sc := crew(4, 3000)
 	sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: "notes/b", Bytes: 3000, Exists: true})
 	s := begin(t, sc)
+	s.Save(newcomer, neighbours) // only the run that wrote a version vouches for it
+	s.RunFor(2 * time.Minute)
 	s.Get(colleague, note)
 	s.Get(colleague, neighbours)
 	s.Drop = func(frame medium.Delivery, to int) bool {
@@ -228,6 +230,9 @@ func TestAnOwnerInDoubtServesNothingUnderAWriteThatANeighbourMayHaveSaved(t *tes
 	t.Parallel()
 	const other = 1
 	s := begin(t, crew(2, 3000, 3000))
+	s.Save(owner, other) // or the owner could vouch for neither
+	s.Save(owner, note)
+	s.RunFor(2 * time.Minute)
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		return to == owner && s.knows(backup, note) > s.knows(owner, note) && s.bringsNews(frame)
 	}

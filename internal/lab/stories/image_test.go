@@ -18,7 +18,26 @@ func (s story) servesOlderThan(edit *sim.Call, device int) bool {
 
 func TestADeviceInDoubtDoesNotServeOnTheWordOfAnImage(t *testing.T) { // bug 1321
 	t.Parallel()
-	s := begin(t, crew(4, 3000))
+	s := serveBesideAnImage(t, 0)
+	s.MayBreak("survives/late-repair", "all of the colleague's custody messages are lost", colleague).AtMost(1)
+	s.End()
+}
+
+func TestADeviceInDoubtDoesNotServeOnTheWordOfAnImageThatHasForgottenMuch(t *testing.T) { // bug 1321
+	t.Parallel()
+	const created = 100
+	s := serveBesideAnImage(t, created)
+	s.MayBreak("survives/late-repair", "all of the colleague's custody messages are lost").AtMost(1 + created)
+	s.End()
+}
+
+// serveBesideAnImage has the owner forget an edit and so many new items. Only the colleague has those, and its news is stuck.
+func serveBesideAnImage(t *testing.T, created int) story {
+	sc := crew(4, 3000)
+	for _, n := range addItems(sc, owner, "notes/", created, 20) {
+		sc.Items[n].Exists = false
+	}
+	s := begin(t, sc)
 	s.Expect(s.ReadPatiently(newcomer, note), record.OK)
 	s.walk(hill, colleague)
 	s.Play(owner, scenario.Kill, scenario.Snapshot)
@@ -26,6 +45,9 @@ func TestADeviceInDoubtDoesNotServeOnTheWordOfAnImage(t *testing.T) { // bug 132
 	s.Play(owner, scenario.Start)
 	s.RunFor(10 * time.Second)
 	edit := s.Save(owner, note)
+	for n := range created {
+		s.Save(owner, 1+n)
+	}
 	s.Play(owner, scenario.Kill, scenario.Rollback)
 	s.Place(owner, camp)
 	s.Play(owner, scenario.Start)
@@ -45,6 +67,5 @@ func TestADeviceInDoubtDoesNotServeOnTheWordOfAnImage(t *testing.T) { // bug 132
 			t.Errorf("device %d still serves a version before %d", device, edit.Version)
 		}
 	}
-	s.MayBreak("survives/late-repair", "all of the colleague's custody messages are lost", colleague).AtMost(1)
-	s.End()
+	return s
 }

@@ -150,8 +150,12 @@ func (n *News) hearClaims(now time.Duration, from claims.Teller, t warnings) {
 // tellerOf describes a neighbour whose state has just come.
 func (n *News) tellerOf(now time.Duration, from item.DeviceID, theirs *state) claims.Teller {
 	inFlight := theirs.mass > n.order.mass && now < n.gaps.included[from].at+silentAfter
+	metAt := n.metAt(now, from)
+	if l := n.Links.Link(from); l != nil && l.OneWay() { // its claims have crossed all the same
+		metAt = max(now-l.Age, n.start.at)
+	}
 	return claims.Teller{
-		ID: from, At: now, Alike: inFlight || n.lacksTheSame(now, theirs), MetAt: n.metAt(now, from),
+		ID: from, At: now, Alike: inFlight || n.lacksTheSame(now, theirs), MetAt: metAt,
 		Reaches: n.Links.Crowded() || !n.leadsBeyond(from), Hears: !theirs.copied,
 	}
 }

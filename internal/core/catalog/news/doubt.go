@@ -81,12 +81,9 @@ func (n *News) Behind() bool { return n.verdict.behindFor > behindAfter || n.InD
 
 func (n *News) late() bool { return n.verdict.behindFor > overdueAfter }
 
-// NearsDoubt reports whether news has been lacking for half of the time that doubt takes.
-func (n *News) NearsDoubt() bool { return n.verdict.behindFor > claims.MakeAfter }
-
 // InDoubt reports whether the device Doubts any owner's items. Only Tick changes it.
 func (n *News) InDoubt() bool {
-	return !n.doubted.IsEmpty() || len(n.beyondAsking)+len(n.deafAhead) > 0
+	return !n.doubted.IsEmpty() || len(n.beyondAsking) > 0
 }
 
 // Doubts reports that the device may have lacked news of an owner's items for so long that its copies may not be served.
@@ -102,7 +99,7 @@ func (n *News) judge(now time.Duration) {
 	v, before := &n.verdict, n.verdict.doubted
 	*v = verdict{behindFor: n.lateness.age(now)}
 	v.add(now, now-n.start.lateBy(now), ofAnyOwner)
-	n.claims.Tellings, n.claims.Jammed, n.deafAhead = n.tellings, n.jam > 0, n.deafAhead[:0]
+	n.claims.Tellings, n.claims.Jammed = n.tellings, n.jam > 0
 	n.reviewFarEnds(now)
 	n.reviewQuotes(now)
 	n.claims.Review(now)
@@ -116,11 +113,11 @@ func (n *News) judge(now time.Duration) {
 		}
 	}
 	n.pressGaps(now, lasting)
+	n.weighTwinGaps(now)
 	n.weighFarEnds(now, v)
 	// Gaps come and go with their links, so a doubt lasts while any that may hide the same news is overdue.
 	v.doubted = v.doubted.Or(before.And(v.overdue))
 	n.weighClaims(now)
-	n.weighForgotten(now)
 	n.keepTelling()
 	n.planTelling(now)
 }

@@ -127,7 +127,7 @@ func (t *lateness) sweep(now time.Duration) {
 func (n *News) witness(now time.Duration) witness {
 	t := &n.lateness
 	if now >= t.last.at+min(lateAfter*time.Duration(n.tellings), maxClaim) {
-		return n.forgottenWitness(now)
+		return witness{}
 	}
 	e := n.Store.Entry(t.index)
 	return witness{e.Key, e.Version, t.waited(now, t.index)}

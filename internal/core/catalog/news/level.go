@@ -72,6 +72,7 @@ func (n *News) Resume(now time.Duration) {
 	n.start, n.lookups = newStart(now, n.Rand), lookups{}
 	n.start.streamed = n.fills()
 	clear(n.lifelines)
+	clear(n.twinGaps)
 	n.claims.Resume(now)
 	for _, g := range n.gaps.list {
 		g.excuse(now) // it was in no island meanwhile

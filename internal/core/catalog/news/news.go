@@ -11,7 +11,6 @@ import (
 
 	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/core/peers/link"
-	"example.com/cairn/internal/core/peers/presence"
 	"example.com/cairn/internal/model/identity"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
@@ -57,8 +56,6 @@ type Config struct {
 	Connecting func(now, since time.Duration) bool
 	// Proven reports whether a neighbour is known not to be a recording.
 	Proven func(item.DeviceID) bool
-	// Dissents, unless nil, returns the owners whose word keeps differing from this catalog.
-	Dissents func() []presence.Dissent
 	// Learned is called after the catalog's version of an item has risen, to one that has been in the island since a time.
 	Learned func(now, since time.Duration, i store.Index)
 	// Telling is called for each notice that this device is about to send first, or in answer, unless it is part of a backlog.
@@ -101,7 +98,6 @@ type News struct {
 	lifelines map[item.DeviceID]*lifeline
 	claims    claims.Table
 	lateness  lateness
-	forgotten forgotten
 	calls     calls
 	tallies   tallies
 	probes    probes
@@ -133,11 +129,11 @@ type News struct {
 	verdict        verdict       // the same
 	doubted        claims.Owners // the same
 	doubtsAllUntil time.Duration
-	fullUntil      time.Duration   // see full.go
-	retellings     int             // of the state, that are owed ahead of the next beacon
-	wantsProof     bool            // of the sender of the last state
-	deafAhead      []item.DeviceID // neighbours that have more, and have long heard nobody
-	beyondAsking   []claims.Claim  // that cast doubt, on a subject that hears no question
+	fullUntil      time.Duration // see full.go
+	retellings     int           // of the state, that are owed ahead of the next beacon
+	wantsProof     bool          // of the sender of the last state
+	twinGaps       map[run]twinGap
+	beyondAsking   []claims.Claim // that cast doubt, on a subject that hears no question
 }
 
 // New starts with the catalog in the store.
@@ -151,7 +147,7 @@ func New(c Config, now time.Duration) *News {
 	n.tallies = tallies{askedAt: wire.LongAgo, sentAt: wire.LongAgo}
 	n.lifelines, n.tellings = map[item.DeviceID]*lifeline{}, 1
 	n.filling = filling{askedAt: wire.LongAgo, mergingAt: wire.LongAgo}
-	n.feedingAt, n.forgotten.lacked = wire.LongAgo, map[item.DeviceID]lateVersion{}
+	n.feedingAt, n.twinGaps = wire.LongAgo, map[run]twinGap{}
 	n.noteGuesses()
 	return n
 }

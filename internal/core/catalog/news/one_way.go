@@ -27,14 +27,11 @@ func (s *spell) holds(now time.Duration) bool { return s.near && now < s.until }
 func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
 	s, renews := &g.unheard, false
 	if l != nil {
-		steady := n.Links.Steady(l) || n.Links.HeardWell(l)
-		if !l.HearsAnybody() && steady && l.OneWay() && g.richer && now > g.since+doubtAfter {
-			n.deafAhead = append(n.deafAhead, g.peer)
-		}
-		if !l.HearsAnybody() || !l.Unheard() { // one that hears nobody recites what it holds
+		if !l.Unheard() {
 			*s = spell{}
 			return
 		}
+		steady := n.Links.Steady(l) || n.Links.HeardWell(l)
 		near := steady || n.Links.Close(l)
 		if renews = now < g.heardAt+silentAfter && (near || l.Age < judgedAfter); renews {
 			if now >= s.until {
@@ -64,8 +61,8 @@ func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
 	}
 }
 
-// mayBeBeyondAsking reports whether an owner's news may have long been on a device that hears no question. One that
-// hears nobody recites what it holds. One that hears others sees no need to, so it may hold that of any lot which its tallies do not clear.
+// mayBeBeyondAsking reports whether an owner's news may have long been on a device that hears no question.
+// It may hold that of any lot which its tallies do not clear, whatever it has recited.
 func (n *News) mayBeBeyondAsking(owner item.DeviceID, v item.Version) bool {
-	return slices.Contains(n.deafAhead, owner) || slices.ContainsFunc(n.beyondAsking, func(c claims.Claim) bool { return v < c.Below && c.Lacking.Has(owner) })
+	return slices.ContainsFunc(n.beyondAsking, func(c claims.Claim) bool { return v < c.Below && c.Lacking.Has(owner) })
 }

@@ -122,7 +122,6 @@ func (n *News) hearQuote(now time.Duration, q quote) {
 			return
 		}
 	}
-	n.noteLacked(q.witness)
 	known := n.gaps.quoted[q.peer]
 	switch {
 	case known == nil && len(n.gaps.quoted) >= keptQuotes, q.heardAt <= now-maxClaim, known != nil && q.heardAt <= known.heardAt:

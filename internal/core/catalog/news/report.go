@@ -59,7 +59,7 @@ func (g *gap) leads(now time.Duration, mass uint64) bool {
 
 // SendBeacon is SendLevel for a beacon.
 func (n *News) SendBeacon(now time.Duration) {
-	n.tallies.beacons += b2i(len(n.Links.Neighbours()) > 0) // or it recites
+	n.tallies.beacons++
 	n.SendLevel(now)
 }
 
@@ -260,11 +260,11 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader, 
 	n.hearTally(now, from, tallied)
 	if g := n.gaps.byPeer[from]; g != nil && n.Proven(from) && late.waited > 0 {
 		g.witness = lateVersion{late, max(now-late.waited, n.metAt(now, from)), now}
-		n.noteLacked(g.witness)
 	}
 	list, hasClaims := readClaims(now, fields)
 	warns := hasClaims || head&(hasAlarm|hasQuotes|hasOneWayWord) != 0
-	if n.noteUnproven(now, from, warns || head&hasWitness != 0); warns && n.Proven(from) {
+	isTwin := n.hearTwinState(now, from, &theirs, includes)
+	if n.noteUnproven(now, from, warns || isTwin || head&hasWitness != 0); warns && (n.Proven(from) || n.cannotProve(from)) {
 		teller := n.tellerOf(now, from, &theirs)
 		if !hasClaims {
 			list = n.claimsIn(now, teller, quotes, alike, everywhere)
@@ -281,6 +281,12 @@ func (n *News) noteUnproven(now time.Duration, from item.DeviceID, warns bool) {
 	g, l := n.gaps.byPeer[from], n.Links.Link(from)
 	matters := warns || g != nil && !g.live && now > g.since+behindAfter
 	n.wantsProof = matters && l != nil && l.Quality() >= usableLink && !n.Proven(from)
+}
+
+// cannotProve reports whether a neighbour would hear no challenge. Its warnings count as they are, as its gap does.
+func (n *News) cannotProve(id item.DeviceID) bool {
+	l := n.Links.Link(id)
+	return l != nil && l.Unheard()
 }
 
 // WantsProof reports whether the state that has just been heard is worth a challenge to its sender.

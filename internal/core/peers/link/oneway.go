@@ -15,7 +15,6 @@ func (f *filter) faintBit(id item.DeviceID) faintSet { return 1 << (f.hash(id) >
 // reply is what a neighbour's filters say of this device.
 type reply struct {
 	oneWay bool
-	hears  bool // any device at all
 	regard Regard
 	// A filter can list a device by chance, so it takes two in a row to end a spell of being unheard.
 	unheard, listed bool
@@ -26,7 +25,6 @@ func (t *Table) noteReply(now time.Duration, l *Link, f *filter, faint faintSet)
 	r := &l.reply
 	// A filter that lists only some leaves out good links too.
 	r.regard = Regard{f.has(t.self) || f.partial && l.Good(), now}
-	r.hears = faint != 0 || f.bits != [maxFilterBytes]byte{}
 	listed := f.has(t.self) || faint&f.faintBit(t.self) != 0
 	if !listed && !r.unheard {
 		r.unheard, r.unheardSince = true, now
@@ -41,9 +39,6 @@ func (l *Link) OneWay() bool { return l.reply.oneWay }
 
 // Unheard reports whether the neighbour's last word is that it does not hear this device. That may yet turn out to be OneWay.
 func (l *Link) Unheard() bool { return l.reply.unheard }
-
-// HearsAnybody reports whether the neighbour has last said that it hears some device.
-func (l *Link) HearsAnybody() bool { return l.reply.hears }
 
 // HeardWell reports whether the neighbour's frames arrive as on a good link, whether or not it hears this device.
 func (t *Table) HeardWell(l *Link) bool { return float64(l.delivery.quality) >= goodQuality*t.par }

@@ -164,7 +164,9 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		}
 	}
 	sender.noteDisk(now, sender.session, disk)
-	t.hearWord(now, sender, check{vouching, now}, level)
+	if level { // an owner's word is a check only if this device has all of its teller's news
+		t.noteCheck(sender, check{vouching, now})
+	}
 	t.noteRun(now, from, sender, sender.session, now)
 	if sender.name == "" && len(name) > 0 && item.IDOf(string(name)) == from && item.CheckOwner(string(name)) == nil {
 		sender.name = string(name)
@@ -207,6 +209,8 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		d.hearTrouble(now, heardAt, ReadVitals(fields, heardAt), readSilence(fields), told)
 		d.pace.follow(now, d.heardAt)
 		t.noteRun(now, from, d, session, heardAt)
-		t.hearWord(now, d, checked, level)
+		if level {
+			t.noteCheck(d, checked)
+		}
 	}
 }

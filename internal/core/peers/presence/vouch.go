@@ -50,10 +50,8 @@ var noCheck = check{at: wire.LongAgo}
 
 // ledger is what this device's catalog has had of one owner's items, and what that owner has said of it. Both are oldest first.
 type ledger struct {
-	states       []state
-	checks       []matched
-	word         check         // its latest, whether or not it counts
-	differsSince time.Duration // since when none has agreed
+	states []state
+	checks []matched
 	// A straggler has come after a version with a higher number, as a repeat does that stands where it was first sent.
 	highest    item.Version
 	stragglers []item.Version // the latest
@@ -102,7 +100,7 @@ type matched struct {
 func (t *Table) Listed(owner item.DeviceID, version item.Version, sum uint32) {
 	l := t.ledgers[owner]
 	if l == nil {
-		l = &ledger{word: noCheck, differsSince: wire.Never}
+		l = &ledger{}
 		t.ledgers[owner] = l
 	} else if l.states[len(l.states)-1].sum == sum {
 		l.highest = max(l.highest, version) // a start lists them all with one sum
@@ -125,51 +123,6 @@ func (t *Table) Listed(owner item.DeviceID, version item.Version, sum uint32) {
 
 func appendLatest[T any](list []T, latest T, limit int) []T {
 	return append(slices.Delete(list, 0, max(len(list)+1-limit, 0)), latest)
-}
-
-// Dissent is an owner whose word has kept differing from the catalog for longer than news takes.
-type Dissent struct {
-	Owner item.DeviceID
-	From  item.Version // what it may have forgotten is not below this
-	Since time.Duration
-}
-
-// hearWord takes an owner's word, which is a check if this device has all of its teller's news.
-func (t *Table) hearWord(now time.Duration, d *device, c check, level bool) {
-	if level {
-		t.noteCheck(d, c)
-	}
-	l := t.ledgers[d.id]
-	if l == nil || c.at <= l.word.at {
-		return
-	}
-	if at := l.stateOf(c.Sum); at == len(l.states)-1 || at >= 0 && c.Sum != l.word.Sum {
-		l.differsSince = wire.Never
-	} else {
-		l.differsSince = min(l.differsSince, now)
-	}
-	l.word = c
-}
-
-// Dissents returns those that have lately been heard of.
-func (t *Table) Dissents(now time.Duration) (dissents []Dissent) {
-	for _, d := range t.list {
-		if l := t.ledgers[d.id]; l != nil && l.word.at-worthAiring > l.differsSince && now < l.word.at+time.Minute {
-			dissents = append(dissents, Dissent{d.id, l.word.Run, l.differsSince})
-		}
-	}
-	return dissents
-}
-
-// Vouchings returns the owners' words that are recent enough to spare their versions from doubt, or soon may be again.
-func (t *Table) Vouchings(now time.Duration) map[item.DeviceID]Vouching {
-	words := map[item.DeviceID]Vouching{}
-	for owner, l := range t.ledgers {
-		if now < l.word.at+2*time.Minute {
-			words[owner] = l.word.Vouching
-		}
-	}
-	return words
 }
 
 func (l *ledger) stateOf(sum uint32) int {
@@ -199,7 +152,7 @@ func (t *Table) match(d *device) {
 		m.Disk = m.Run
 	}
 	l.checks = slices.DeleteFunc(l.checks, func(old matched) bool {
-		return old.Disk >= m.Disk && old.below <= m.below && old.straggled <= m.straggled
+		return old.Disk >= m.Disk && old.Run >= m.Run && old.below <= m.below && old.straggled <= m.straggled
 	})
 	l.checks = appendLatest(l.checks, m, maxChecks)
 }
@@ -214,12 +167,23 @@ func (t *Table) CheckedAt(id item.DeviceID) time.Duration {
 
 // VouchedAt returns when its owner last vouched for a version in the catalog, or wire.LongAgo, and whether the run that wrote it did.
 func (t *Table) VouchedAt(owner item.DeviceID, version item.Version) (at time.Duration, byItsRun bool) {
+	c := t.lastCheck(owner, version, func(v Vouching) item.Version { return v.Disk })
+	return c.at, c != noCheck && version >= c.Run
+}
+
+// VouchedByItsRunAt is VouchedAt for the word of that run alone.
+func (t *Table) VouchedByItsRunAt(owner item.DeviceID, version item.Version) time.Duration {
+	return t.lastCheck(owner, version, func(v Vouching) item.Version { return v.Run }).at
+}
+
+// lastCheck returns the latest that has had a version, and covers it by the lowest number that from gives.
+func (t *Table) lastCheck(owner item.DeviceID, version item.Version, from func(Vouching) item.Version) check {
 	if l := t.ledgers[owner]; l != nil {
 		for _, c := range slices.Backward(l.checks) {
-			if c.Disk <= version && l.had(c.extent, version) {
-				return c.at, version >= c.Run
+			if from(c.Vouching) <= version && l.had(c.extent, version) {
+				return c.check
 			}
 		}
 	}
-	return wire.LongAgo, false
+	return noCheck
 }

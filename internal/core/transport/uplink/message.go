@@ -32,7 +32,7 @@ const (
 	kindAgain    // filling.go
 	kindListPart // long_list.go
 	kindListHad
-	kindSpans // forgotten.go
+	kindSpans // earlier releases send it, and it is skipped
 	kindCamp  // camp.go
 	kinds     // this and any higher are a later release's
 )
@@ -41,7 +41,7 @@ const (
 const kindAbroad, kindFeeds = kind(wire.Abroad), kind(wire.Feeds)
 
 func (k kind) known() bool {
-	return k < kinds || k == kindAbroad || k == kindFeeds || k == kindAtHand || k.isOfRetirement()
+	return k < kinds && k != kindSpans || k == kindAbroad || k == kindFeeds || k == kindAtHand || k.isOfRetirement()
 }
 
 const (
@@ -204,8 +204,6 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader, fi
 		u.hearStanding(l, sentAt, r, fields)
 	case kindNotices:
 		u.hearNotices(l, sentAt, r)
-	case kindSpans:
-		u.hearSpans(l, r)
 	case kindName:
 		u.hearNames(l, r)
 	case kindSums, kindList, kindLacked, kindTurnEnd, kindAgain:

@@ -196,12 +196,7 @@ func (u *Uplinks) Learned(now, since time.Duration, i store.Index, urgent bool) 
 		to = place{urgentNews, true}
 	}
 	for _, l := range u.open {
-		if !u.Sites.Tells(l.Peer.Device, i) {
-			continue
-		}
-		if e := u.Store.Entry(i); l.heardSpans[e.OwnerID].has(e.Version) {
-			l.backlog.add(since, i, place{max(to.lane, ownNews), to.named})
-		} else if l.backlog != nil {
+		if l.backlog != nil && u.Sites.Tells(l.Peer.Device, i) {
 			u.addDue(l.backlog, since, i, to)
 		}
 	}

@@ -57,7 +57,6 @@ func (s *standing) dueAt(l *link) time.Duration {
 func (u *Uplinks) Tick(now time.Duration) {
 	u.reviewBase()
 	u.reviewCallers(now)
-	u.tellSpans(now)
 	for l := range u.working {
 		p := l.backlog.oldest()
 		if p != nil && p.waited(now) > lagsAfter {

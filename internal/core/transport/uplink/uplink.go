@@ -73,8 +73,6 @@ type Host interface {
 	HearCamp(from item.DeviceID, isBase bool, message []byte)
 	// Fetch seeks an item by radio for a far end: for a read that waits until the deadline, or if that has passed, for its Worth.
 	Fetch(i store.Index, deadline time.Duration)
-	// Vouching is this device's word on its own items.
-	Vouching() presence.Vouching
 	// BesideLink reports whether a neighbour has a working link.
 	BesideLink() bool
 	// Withholds reports whether a copy may be outdated, and so must not be sent.
@@ -140,8 +138,7 @@ type link struct {
 	told     presence.Told
 	wordsAt  time.Duration
 
-	toldSpans, heardSpans numberSpans
-	campParts             []byte // of a message that is not yet whole
+	campParts []byte // of a message that is not yet whole
 
 	errands  []errand // short messages that go first
 	mail     mail
