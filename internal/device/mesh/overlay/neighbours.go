@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 
 const (
 	// Guests are neighbours that no chooser has given. They stay while they have another chooser.
-	maxGuests, guestFor = 2, 3*announceEvery + time.Second
+	// There is room for maxGuests of each island, and for maxIslands unless the network is jammed. Beyond that they take turns.
+	maxGuests, maxIslands, guestFor = 2, 8, 3*announceEvery + time.Second
 	// A pair that has failed is avoided for so long.
 	maxUnreached, unreachedFor = 48, 5 * time.Minute
 )
@@ -20,6 +22,8 @@ type neighbour struct {
 	path       *pace.Path
 	seated     bool
 	guestUntil time.Duration
+	guestFrom  choice.ID     // its chooser
+	turnUntil  time.Duration // after that it gives way to another guest
 	apartSince time.Duration // when it last named this device's chooser, or came
 	answeredAt time.Duration // or when it came
 	reviewedAt time.Duration
@@ -73,18 +77,47 @@ func (o *Overlay) noteIslander(c contact) {
 	}
 }
 
-// entertain takes a guest, or keeps one longer, and reports whether there was room.
-func (o *Overlay) entertain(c contact) bool {
-	guests := 0
+// entertain takes a guest from an island, or keeps one longer, and reports whether there was room.
+func (o *Overlay) entertain(c contact, from choice.ID) bool {
+	n := o.neighbour(c.id)
+	if n == nil || o.now >= n.guestUntil {
+		if !o.makeRoomForGuest(from) {
+			return false
+		}
+		n = o.meet(c)
+		n.turnUntil = o.now + guestFor
+	}
+	if n.guestUntil, n.guestFrom = o.now+guestFor, from; !n.seated {
+		n.contact = c // it may have a new address
+	}
+	return true
+}
+
+func (o *Overlay) makeRoomForGuest(from choice.ID) bool {
+	var all []*neighbour
+	alike := 0
 	for _, n := range o.neighbours {
-		if n.id != c.id && o.now < n.guestUntil {
-			guests++
+		if o.now >= n.guestUntil {
+			continue
+		}
+		if all = append(all, n); n.guestFrom == from {
+			alike++
 		}
 	}
-	if guests < maxGuests {
-		o.meet(c).guestUntil = o.now + guestFor
+	switch {
+	case alike >= maxGuests: // those join the two islands already
+		return false
+	case len(all) < maxGuests, len(all) < maxGuests*maxIslands && !o.jammed():
+		return true
+	case o.jammed():
+		return false
 	}
-	return guests < maxGuests
+	longest := slices.MinFunc(all, func(a, b *neighbour) int { return cmp.Compare(a.turnUntil, b.turnUntil) })
+	if o.now < longest.turnUntil+o.spread(announceEvery) { // or the same one could always be next to ask
+		return false
+	}
+	longest.guestUntil = o.now
+	return true
 }
 
 func (o *Overlay) reviewNeighbours() {

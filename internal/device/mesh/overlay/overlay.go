@@ -103,6 +103,7 @@ type Overlay struct {
 	rivals        map[choice.ID]rival
 	spell         spell
 	remembered    []memory
+	moved         bool // it has had another address since it last heard an announcement, so whoever has it as a seed may have lost it
 	droppedAt     time.Duration
 	partialUntil  time.Duration // a device of the island has been seen to be no neighbour
 	// Dropped counts envelopes that were forged, malformed or of another incident.
@@ -153,6 +154,7 @@ func (o *Overlay) Step(now time.Duration, s Standing) {
 	}
 	if s.Address != o.standing.Address { // as at the start
 		o.following.reportAt, o.announceAt = now, now+o.rankIn(startWithin)
+		o.moved = len(o.remembered) > 0
 	} else if !slices.Equal(s.Crew, o.standing.Crew) {
 		o.following.reportAt = now
 	}
@@ -286,10 +288,10 @@ func (o *Overlay) hearFresh(m *message, age time.Duration) {
 	case answer:
 		o.hearAnswer(m, o.now-age)
 	case visit:
-		if o.entertain(m.from) {
+		if o.entertain(m.from, m.chooser.id) {
 			o.reply(talk, m, message{kind: host})
 		}
 	case host:
-		o.entertain(m.from)
+		o.entertain(m.from, m.chooser.id)
 	}
 }

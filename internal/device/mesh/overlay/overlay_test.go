@@ -284,7 +284,7 @@ func TestTablesStayBoundedAmongCountlessDevices(t *testing.T) {
 			d.Hear(n.now, seal.Close(m.encode()))
 		}
 	}
-	if len(d.choosing.followers) != MaxDevices || len(d.remembered) != MaxDevices || len(d.knocked) != maxKnocks || len(d.ways) > maxWays || len(d.uses) > maxAddresses || len(d.rivals) != maxRivals || len(d.neighbours) != maxGuests || !d.State().Full {
+	if len(d.choosing.followers) != MaxDevices || len(d.remembered) != MaxDevices || len(d.knocked) != maxKnocks || len(d.ways) > maxWays || len(d.uses) > maxAddresses || len(d.rivals) != maxRivals || len(d.neighbours) != maxGuests*maxIslands || !d.State().Full {
 		t.Errorf("%d followers, %d addresses, %d knocks, %d rivals, %d neighbours", len(d.choosing.followers), len(d.remembered), len(d.knocked), len(d.rivals), len(d.neighbours))
 	}
 }

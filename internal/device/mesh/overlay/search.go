@@ -65,7 +65,7 @@ func (o *Overlay) announce() {
 		}
 		o.send(talk, from.Toward(discovery.Everyone), message{kind: announce})
 	}
-	if len(o.standing.Seeds) == 0 {
+	if len(o.standing.Seeds) == 0 && !o.moved {
 		return // on a bridged mesh, each knock at a device that has gone would flood a question for its hardware address
 	}
 	for _, seed := range o.standing.Seeds {
@@ -108,10 +108,14 @@ func (o *Overlay) answersFor(c contact) bool {
 // hearAnnouncer tells a higher chooser of this one. If another chooser stays all the same, the network does not
 // route between the two, and those who reach both must join their islands.
 func (o *Overlay) hearAnnouncer(m *message) {
-	if m.chooser.id == o.following.chooser.id {
+	if o.moved = false; m.chooser.id == o.following.chooser.id {
 		return
 	}
 	o.spell.note(o.now)
+	if n := o.neighbour(m.from.id); n != nil && o.now < n.guestUntil && len(o.rivals) >= maxRivals {
+		delete(o.rivals, m.from.id) // its answers keep it a guest, and others wait for a place
+		return
+	}
 	visits := true // it may be long before a follower is heard again
 	if m.chooser == m.from {
 		if visits = o.now > o.noteRival(m)+rivalAfter+o.patience(); o.invites() {
@@ -142,7 +146,7 @@ func (o *Overlay) noteRival(m *message) (since time.Duration) {
 
 // hearOtherKey lets frames pass between two devices of which one lacks a revocation, so that their cores can hand it over.
 func (o *Overlay) hearOtherKey(m *message) {
-	if m.kind != knock && !o.chooses() && len(o.standing.Seeds) == 0 || !o.entertain(m.from) {
+	if m.kind != knock && !o.chooses() && len(o.standing.Seeds) == 0 || !o.entertain(m.from, m.chooser.id) {
 		return
 	}
 	o.open(m.from.V4, guestFor) // it cannot answer
