@@ -27,14 +27,44 @@ func hashOfName(owner, name string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])>>12 + 1
 }
 
+// Programs may race for a place in the row, and a floor keeps only the higher hash. So each place has two more notes, which let at most one through.
+func gateOf(place ItemID) (bid, shut ItemID) {
+	bid, shut = place, place
+	bid.Name, shut.Name = place.Name+" bid", place.Name+" shut"
+	return bid, shut
+}
+
+// statusNotes has 0 for a place that nobody has won.
 func (c *Client) statusNotes(record ItemID) (hashes []uint64, _ error) {
 	for {
-		hash, err := c.config.Floors.Raise(statusNote(record, len(hashes)), 0)
-		if err != nil || hash == 0 {
+		place := statusNote(record, len(hashes))
+		hash, err := c.config.Floors.Raise(place, 0)
+		if _, shut := gateOf(place); err == nil && hash == 0 {
+			if isShut, err := c.config.Floors.Raise(shut, 0); err != nil || isShut == 0 {
+				return hashes, err
+			}
+		} else if err != nil {
 			return hashes, err
 		}
 		hashes = append(hashes, hash)
 	}
+}
+
+// win reports whether a hash has a place to itself. A higher bid either comes before the last look here, or finds the gate shut.
+func (c *Client) win(place ItemID, hash uint64) (bool, error) {
+	floors := c.config.Floors
+	bid, shut := gateOf(place)
+	if _, err := floors.Raise(bid, hash); err != nil {
+		return false, err
+	}
+	if isShut, err := floors.Raise(shut, 0); err != nil || isShut != 0 {
+		return false, err
+	}
+	if _, err := floors.Raise(shut, 1); err != nil {
+		return false, err
+	}
+	highest, err := floors.Raise(bid, 0)
+	return err == nil && highest <= hash, err
 }
 
 var followUpName = regexp.MustCompile(`(?s)^(.+)/@([^/]+)/([^/]+)$`) // NAME/@OWNER/LABEL
@@ -51,8 +81,12 @@ func (c *Client) noteStatus(id ItemID) error {
 	}
 	record, hash := ItemID{id.Incident, parts[2], parts[1]}, hashOfName(id.Owner, id.Name)
 	hashes, err := c.statusNotes(record)
-	if err == nil && !slices.Contains(hashes, hash) {
-		_, err = c.config.Floors.Raise(statusNote(record, len(hashes)), hash)
+	for n := len(hashes); err == nil && !slices.Contains(hashes, hash); n++ {
+		var won bool
+		if won, err = c.win(statusNote(record, n), hash); won {
+			_, err = c.config.Floors.Raise(statusNote(record, n), hash)
+			break
+		}
 	}
 	return err
 }
@@ -130,7 +164,7 @@ func (c *Client) lacksSeenStatus(incident string, r Record) (lacks bool, _ error
 	}
 	hashes, err := c.statusNotes(ItemID{incident, r.Owner, r.Name})
 	return lacks || slices.ContainsFunc(hashes, func(hash uint64) bool {
-		return !slices.ContainsFunc(heard, func(h schema.Heard) bool { return hashOfName(h.Owner, h.Name) == hash })
+		return hash != 0 && !slices.ContainsFunc(heard, func(h schema.Heard) bool { return hashOfName(h.Owner, h.Name) == hash })
 	}), err
 }
 
