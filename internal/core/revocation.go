@@ -23,7 +23,8 @@ var ErrRivalRevocation = revoke.ErrRival
 // revocations is the node's part in shutting out lost devices.
 type revocations struct {
 	*revoke.Guard
-	signers map[store.Index]signer // of revoked names' items, so that a listing reads each body only once
+	signers   map[store.Index]signer   // of revoked names' items, so that a listing reads each body only once
+	relayedAt map[string]time.Duration // by replacedNote: when word of a revoked name first came that was later than that
 }
 
 type signer struct {
@@ -34,7 +35,7 @@ type signer struct {
 
 func (n *Node) startRevocations() {
 	seed := sha256.Sum256(append([]byte("exchange keys\n"), n.config.Seed[:]...))
-	n.revocations.signers = map[store.Index]signer{}
+	n.revocations.signers, n.revocations.relayedAt = map[store.Index]signer{}, map[string]time.Duration{}
 	n.revocations.Guard = revoke.New(revoke.Config{
 		Identity: n.config.Identity, Store: n.store, Cipher: n.radio.cipher, Out: &n.radio.out,
 		Rand: rand.New(rand.NewChaCha8(seed)), Neighbours: func() int { return len(n.links.Neighbours()) },
@@ -62,13 +63,18 @@ func (n *Node) Revoke(clock Clock, r identity.Revocation) (Revoking, error) {
 }
 
 // noteReplacements remembers each name that has been heard since its key was revoked. A neighbour must have the new radio
-// key for that, but word of the revoked device itself may go on for a while, from devices that got the list later.
+// key for that, but word of the revoked device itself may come from devices that lack the list. That goes the other way as the word comes,
+// so only word that goes on after that counts.
 func (n *Node) noteReplacements() {
 	for _, revoked := range n.revocations.List().Revoked {
 		id := item.IDOf(revoked.Device)
 		last, _, _, heard := n.presence.Word(id)
-		if since, l := n.revocations.RevokedAt(id), n.links.Link(id); l != nil && l.HeardAt() > since || heard && last > since+vouchedFor {
-			_ = n.store.SetNote(replacedNote(revoked), []byte{1}) // the notes have room for every device
+		since, note := n.revocations.RevokedAt(id), replacedNote(revoked)
+		relayedAt, relayed := n.revocations.relayedAt[note]
+		if l := n.links.Link(id); l != nil && l.HeardAt() > since || heard && relayed && last > relayedAt+vouchedFor {
+			_ = n.store.SetNote(note, []byte{1}) // it is short
+		} else if heard && !relayed && last > since {
+			n.revocations.relayedAt[note] = n.now
 		}
 	}
 }
