@@ -87,7 +87,7 @@ func (n transferHost) DeltaArrived(now time.Duration, ref transfer.Ref) {
 
 // admit stores a verified body of the catalog's version, if it is needed or the cache welcomes it.
 func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
-	if n.holdsCurrent(i) {
+	if n.keeper.HeedCommit(&s.Commit); n.holdsCurrent(i) {
 		return true
 	}
 	e := n.store.Entry(i)

@@ -255,6 +255,7 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 	if n.heldByDisk(w, i, passing) {
 		return true
 	}
+	n.keeper.HeedCommit(&s.Commit)
 	result := ReadResult{ID: w.id, Sealed: s, Joining: !n.news.Level(), Age: max(n.now-savedAt, 0), Checked: n.checked(i), Displaced: n.keeper.Displaced(e.Key), Conflict: n.keeper.Notices.Conflict(e.Key)}
 	result.Caveats, result.Recycle = n.caveats(i, version, savedAt), recycle
 	if w.servedBy != nil && s.IsLarge() {

@@ -282,6 +282,8 @@ func (a *arbiter) describe(s order.Saved) order.Saved {
 	}
 	if r != nil && r.version != 0 {
 		s.Ticket, s.Doubt = &r.ticket, a.writer.doubtOf(r)
+	} else {
+		s.HeldUp = s.Beside().Missed
 	}
 	s.Commit = a.writer.withListed(s.Commit)
 	return s

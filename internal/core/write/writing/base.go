@@ -63,23 +63,30 @@ func (t tip) isNothing() bool {
 	return t.Version == 0 && (t.receipt == nil || t.receipt.ending == emptied)
 }
 
-// standsFor reports whether a number names a tip. One that Tip gave for a waiting write also names those that the
-// disk had met before, since one of them is left on top if that write is never saved.
+// standsFor reports whether a number names a tip. One that Tip gave for a waiting write also names those that were
+// saved or waiting before it, since one of them is left on top if that write is never saved.
 func (wr *Writer) standsFor(base item.Version, by *receipt, t tip) bool {
 	if base == 0 || t.Is(base) {
 		return base != 0
 	}
 	r := wr.receipts.first(func(r *receipt) bool { return r.isUnsavedBase(base, by) })
-	return r != nil && (t.Ticket != nil && t.Ticket.Seq < r.ticket.Seq || wr.standsFor(r.ticket.Base, r, t))
+	return r != nil && (t.Ticket != nil && t.Ticket.Seq < r.ticket.Seq && t.receipt.joinedAt < r.ticket.Seq || wr.standsFor(r.ticket.Base, r, t))
 }
 
 func (r *receipt) isUnsavedBase(base item.Version, of *receipt) bool {
 	return r.key == of.key && r.ending != saved && r.ticket.Seq < of.ticket.Seq && base != 0 && (r.ticket.Ceiling() == base || r.version == base)
 }
 
-// mayEraseAhead reports whether a deletion names the last of the writes ahead of it, if there are any.
+// mayEraseAhead reports whether a deletion names the last of the writes ahead of it, and none of those has to keep what it goes over.
 func (wr *Writer) mayEraseAhead(w *write) bool {
-	ahead := wr.ahead(w)
+	ahead, over := wr.ahead(w), wr.tip(w.key)
+	for _, before := range ahead {
+		if t := wr.judge(before, over); t.misses {
+			return false
+		} else if t.goes() {
+			over = before.asTip()
+		}
+	}
 	return len(ahead) == 0 || wr.mayErase(w, ahead[len(ahead)-1].asTip())
 }
 

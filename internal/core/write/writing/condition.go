@@ -109,10 +109,17 @@ func (wr *Writer) namedBase(r Request) item.Version {
 	}
 	if highest := wr.Highest(key); slices.Contains(r.OrMatch, highest) || r.IfMatch == highest {
 		return highest
-	} else if r.IfMatch > highest && order.IsPast(r.IfMatch, wr.Wall) {
-		return r.IfMatch
+	} else if named := r.highestNamed(); named > highest && order.IsPast(named, wr.Wall) {
+		return named
 	}
 	return 0
+}
+
+func (r *Request) highestNamed() item.Version {
+	if r.Seen == nil {
+		return r.IfMatch
+	}
+	return slices.Max(append([]item.Version{r.IfMatch}, r.Seen.Versions...))
 }
 
 // Tip returns the number that stands for an item's last write, saved or not, or 0.

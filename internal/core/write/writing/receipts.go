@@ -62,6 +62,7 @@ type receipt struct {
 	hasBase    bool           // it is no plain overwrite
 	base       item.Version   // that its client has named
 	missed     bool           // it was signed beside over, which it had not named, or was queued behind such a write
+	joinedAt   uint64         // the Seq of the item's last ticket when it came into its queue behind later ones, or 0. The disk notes only whether it did
 	settles    []item.Version // the conflicts that the owner knew of when it met the write as new
 
 	lastBefore order.Ticket // what its ticket was drawn above. It is not noted on the disk
@@ -268,9 +269,11 @@ func (r *receipt) flags() []*bool {
 	return []*bool{&r.ticket.Restore, &r.ticket.Unset, &r.cancels, &r.undoesSent, new(bool), new(bool)}
 }
 
-// laterFlags share one byte.
+const joinedLateBit = 1 << 7
+
+// laterFlags share one byte with that.
 func (r *receipt) laterFlags() []*bool {
-	return []*bool{&r.missed, new(bool), new(bool), &r.sawOver, new(bool), &r.follows, &r.isEdit, new(bool)}
+	return []*bool{&r.missed, new(bool), new(bool), &r.sawOver, new(bool), &r.follows, &r.isEdit}
 }
 
 func (r *receipt) encode() (w wire.Writer) {
@@ -297,6 +300,9 @@ func (r *receipt) encode() (w wire.Writer) {
 	w.Raw(r.about[:])
 	w.Uint(r.ticket.Connection)
 	var bits byte
+	if r.joinedAt != 0 {
+		bits = joinedLateBit
+	}
 	for n, flag := range r.laterFlags() {
 		if *flag {
 			bits |= 1 << n
@@ -333,6 +339,9 @@ func (r *receipt) decode(note []byte) (ok bool) {
 	if copy(r.about[:], in.Raw(len(r.about))); in.More() { // format 4 ended here
 		r.ticket.Connection = in.Uint(math.MaxUint64)
 		bits := in.Byte()
+		if bits&joinedLateBit != 0 {
+			r.joinedAt = math.MaxUint64
+		}
 		for n, flag := range r.laterFlags() {
 			*flag = bits>>n&1 != 0
 		}

@@ -122,6 +122,9 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 			t.verdict == order.Over && t.tip.Commit != nil && t.tip.Commit.Supplants && wr.Identity.Signed(t.tip.Commit))
 		restored = wr.markRestored(w, &c, known)
 		c.Name = w.Name
+		if t.verdict == order.Beside && t.tip.Version != 0 {
+			c.SetBeside(item.Beside{Version: t.tip.Version, Missed: t.misses})
+		}
 		wr.nameOvertaken(t, &c, parents, beside)
 		if t := w.ticket; t.IsNewIn(t.Run) && t.Run.ID != 0 && !t.Restore || slices.ContainsFunc(parents, wr.isAfterUnmarked) {
 			c.Extra = c.Extra.With(item.TagAfterUnmarked, "")

@@ -1,0 +1,13 @@
+# 3203. A queued deletion erased a saved version that nobody had named
+
+**Fixed.** **Found** by a model testing writes from outside, on real processes.
+
+**Showed** on a lone device. A write that had missed a colleague's was queued, and then taken back by a deletion. The colleague's text ended on no disk, unflagged.
+
+**Cause.** A deletion dropped all waiting writes if it named the last of them, and then took their place without their duty to keep what they had missed.
+
+**Fix** (`writing/base.go`). It drops them only if none of them misses what it goes over. Otherwise they have their turns, which already kept the conflict. Nothing else was tried.
+
+**Cost.** In that case the write that was taken back may be saved before its deletion.
+
+**Test.** `TestAQueuedDeletionErasesNothingThatTheWriteBeforeItHadToKeep`.
