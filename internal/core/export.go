@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core/replica/chunks"
+	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
 )
@@ -45,6 +46,11 @@ func (n *Node) Witnesses(s *item.Sealed) []byte { return n.keeper.Shelf.ExportWi
 
 // TakeWitnesses follows the import of that version.
 func (n *Node) TakeWitnesses(witnesses []byte) { n.keeper.Shelf.ImportWitnesses(witnesses) }
+
+// TakeDisplaced follows the import of an item of which the export's device told its readers so.
+func (n *Node) TakeDisplaced(key item.Key, version item.Version, conflict bool) {
+	n.keeper.ImportNotice(holding.VersionID{Key: key, Version: version}, conflict)
+}
 
 // Damage describes what has been found wrong with the folder since the start.
 func (n *Node) Damage() []string { return n.store.Problems() }

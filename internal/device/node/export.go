@@ -52,6 +52,11 @@ func (d *Device) TakeWitnesses(witnesses []byte) {
 	d.do(func(core.Clock) { d.core.TakeWitnesses(witnesses) })
 }
 
+// TakeDisplaced follows the import of an item that has a displaced version.
+func (d *Device) TakeDisplaced(key item.Key, version item.Version, conflict bool) {
+	d.do(func(core.Clock) { d.core.TakeDisplaced(key, version, conflict) })
+}
+
 // IsAccepted reports whether that is a sound device's word on this version.
 func (d *Device) IsAccepted(sealed, acceptance []byte) bool {
 	return look(d, func(core.Clock) bool { return d.core.IsAccepted(sealed, acceptance) })

@@ -34,6 +34,16 @@ type Gaps struct {
 	Abroad    bool            `json:"other_sites,omitempty"` // it may lack other sites' items, whose news stays there
 	// Unconfirmed counts its own items with a later write that it has signed, and that another device may have saved.
 	Unconfirmed int `json:"unconfirmed,omitempty"`
+	// Disputes has the items with a displaced version, whoever holds that. An import tells its readers of them too.
+	Disputes []Dispute `json:"disputes,omitempty"`
+}
+
+// Dispute is an item whose owner has written over a version unseen.
+type Dispute struct {
+	Owner     string       `json:"owner"`
+	Name      string       `json:"name"`
+	Displaced item.Version `json:"displaced"`
+	Conflict  bool         `json:"conflict"` // that may be the later
 }
 
 // Gap is what an export may lack of one owner's items.

@@ -74,7 +74,7 @@ func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (res
 	defer d.UseFile()()
 	result.Reasons = []string{}
 	var all []taken
-	_, err = readVersions(file, d.Identity().IncidentID, func(_ int, head versionHead, sealed []byte, intact bool) error {
+	contents, err := readVersions(file, d.Identity().IncidentID, func(_ int, head versionHead, sealed []byte, intact bool) error {
 		age, flags := head.ageOnImport(d.Wall()), flags
 		if age.AtLeast {
 			flags = append(slices.Clip(flags), core.AgeAtLeast)
@@ -103,6 +103,11 @@ func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (res
 		}
 		return nil
 	})
+	for _, gaps := range contents.Gaps {
+		for _, dispute := range gaps.Disputes {
+			d.TakeDisplaced(item.KeyOf(dispute.Owner, dispute.Name), dispute.Displaced, dispute.Conflict)
+		}
+	}
 	var diskErr error
 	excess := d.Unbudgeted()
 	for some := range slices.Chunk(all, securedAtOnce) {
