@@ -112,6 +112,10 @@ func (r *restorer) giveBack() error {
 			if e.Owner != r.device.Device || r.ahead.has(it.Name) || listed.Version > e.Version {
 				return nil
 			}
+			// A base may have a later version or a deletion, and the order would hide this one as if it were that.
+			if hidden, err := r.hiddenVersion(listed, it.Name); err != nil || hidden == 0 && r.mayBeRetired(listed) {
+				return err
+			}
 			signed := e.Signed(body)
 			if signed != nil && (listed.Version < e.Version || !listed.Held) {
 				lacked = append(lacked, it)

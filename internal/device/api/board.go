@@ -37,7 +37,7 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 			records = append(records, record)
 		}
 	}
-	records, ended := g.withEnded(t, append(records, g.deletedRecords(t, others)...))
+	records, ended := g.withEnded(t, append(g.withoutTakenOver(records), g.deletedRecords(t, others)...))
 	sums := schema.BoardOf(records)
 	sums.Behind, sums.OtherSites = coverageJSON(g.Coverage)
 	if sums.Unplaced, sums.Ended = g.Unplaced, ended; !asCSV {
