@@ -191,6 +191,35 @@ func TestAnAreaLosesAnItemThatHasLeftIt(t *testing.T) { // bug 3049
 	s.Within(time.Minute, "it has left the area", lists(0))
 }
 
+func TestConflictsOfNamesThatASiteLacksAreToldAtOnceAndLeaveItsLinkIdle(t *testing.T) { // bug 3044
+	t.Parallel()
+	const conflicts = 40
+	sc := namedSites(simtest.Together, notes(conflicts, 100)...)
+	for n := range sc.Items {
+		sc.Items[n].Exists = false
+	}
+	s := beginFed(t, sc)
+	s.walk(hill, colleague)
+	s.editMany(0, conflicts)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.walk(hill, owner)
+	s.Play(owner, scenario.Start)
+	s.RunFor(10 * time.Second)
+	s.editMany(0, conflicts)
+	s.walk(camp, owner, colleague)
+	s.RunFor(2 * time.Minute)
+	before := s.Paths[1].Carried
+	s.RunFor(time.Minute)
+	if carried := s.Paths[1].Carried[0] + s.Paths[1].Carried[1] - before[0] - before[1]; carried > 24_000 {
+		t.Errorf("the idle link has carried %d bytes in a minute", carried)
+	}
+	for number := range 5 {
+		if got := s.Expect(s.ReadPatiently(eastReader, number), record.OK); got.ReadResult.Displaced == 0 {
+			t.Errorf("the first read of item %d does not tell of its displaced version", number)
+		}
+	}
+}
+
 func TestReadyAtASiteWithNoLinkSaysThatItMayLackOtherSitesItems(t *testing.T) { // bug 3048
 	t.Parallel()
 	s := beginFed(t, namedSites(simtest.Together, 2000))

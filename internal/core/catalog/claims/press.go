@@ -129,6 +129,8 @@ func (t *Table) Renew(now time.Duration, subject item.DeviceID, lasts time.Durat
 		case !e.leads(now) || e.Subject != subject && !e.follow(now, subject):
 		case e.OneWay:
 			t.renew(now, e, now, ripe, now+Lasts, false)
+		case e.Subject != subject: // whoever still hears the subject itself renews it before this device would end it
+			t.renew(now, e, now, ripe, now+max(lasts, RenewEvery*3/2), true)
 		default:
 			t.renew(now, e, now, ripe, now+lasts, true)
 		}

@@ -299,3 +299,17 @@ func TestThoseWhoHaveAnsweredAClaimAreNotAskedAgainWhereItsNewsIsStuckNext(t *te
 	r.run(time.Second)
 	r.expect(t, DoubtAfter-2*time.Second, none, none, none, Of(ada))
 }
+
+func TestWhoLosesOnlyATellerEndsNoClaimThatAnotherRenews(t *testing.T) { // bug 3380
+	const teller item.DeviceID = 200
+	follower := newRow(2).devices[1]
+	c := Claim{Subject: holder, First: start - DoubtAfter, AsOf: start, Lacking: Of(ada), Below: item.MaxVersion, Renewed: start, Ripe: true}
+	follower.Hear(start, Teller{ID: follower.id - 1, At: start, Alike: true}, c)
+	c.Lacking = none
+	follower.Hear(start, Teller{ID: teller, At: start}, c)
+	follower.Renew(start+RenewEvery, teller, time.Second)
+	nextRenewal := start + 2*RenewEvery + time.Second
+	if follower.Review(nextRenewal); !follower.doubted(nextRenewal).Has(ada) {
+		t.Error("it has ended before another could renew it")
+	}
+}

@@ -28,7 +28,7 @@ func (n *News) beyondAfar(peer item.DeviceID, at time.Duration) claims.Owners {
 }
 
 func (n *News) reviewFarEnds(now time.Duration) {
-	for _, f := range n.farEndsOfLate(now) {
+	for _, f := range n.farEndsThatCount(now) {
 		if f.theirsAt > f.levelAt && n.includes(&f.theirs) {
 			f.levelAt = f.theirsAt
 		}
@@ -39,12 +39,12 @@ func (n *News) reviewFarEnds(now time.Duration) {
 }
 
 func (n *News) weighFarEnds(now time.Duration, v *verdict) {
-	for _, f := range n.farEndsOfLate(now) {
+	for _, f := range n.farEndsThatCount(now) {
 		behind, heardAt := f.Behind(now), min(now, f.lastHeard)
 		if behind == 0 {
 			continue
 		}
-		g := claims.Gap{Peer: f.subject(), From: max(f.levelAt, f.metAt) + now - heardAt, HeardAt: heardAt}
+		g := claims.Gap{Peer: f.subject(), From: max(f.levelAt, f.metAt) + now - f.clock(now), HeardAt: heardAt}
 		if heardAt < f.statedAt+farSlack { // a claim that reached further would be of all owners until the next state
 			g.HeardAt = min(heardAt, f.statedAt)
 		}
@@ -52,8 +52,8 @@ func (n *News) weighFarEnds(now time.Duration, v *verdict) {
 			g.Late = []claims.Late{{Since: now - behind, At: f.late.namedAt}}
 		}
 		v.add(now, g.From, func(at time.Duration) claims.Owners { return n.beyond(f.subject(), at) })
-		// The clock of one that has parted stands still.
-		if v.behindFor = max(v.behindFor, behind); behind > doubtAfter || now < heardAt+claims.RenewEvery {
+		// The clock of one that has parted stands still, unless its news is nearly due.
+		if v.behindFor = max(v.behindFor, behind); behind > doubtAfter || now < f.clock(now)+claims.RenewEvery {
 			n.claims.Press(now, g)
 			n.claims.Renew(now, f.subject(), renewalLasts)
 		}

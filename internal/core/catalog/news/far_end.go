@@ -17,6 +17,9 @@ const (
 	farSlack = 8 * time.Second
 	// returnsWithin is how soon a link works again if only its connection has broken, even over the slowest path.
 	returnsWithin = 15 * time.Second
+	// The radio may keep a device in one island with a far end whose link is cut, through another link. The news then comes that way, or causes
+	// doubt within a minute. News that had been lacking for runsOnAfter is due before that, so its clock runs on for that minute.
+	runsOnAfter = time.Minute - doubtAfter
 )
 
 // FarEnd is what is known of the catalog at the far end of a working link.
@@ -43,14 +46,27 @@ type FarEnd struct {
 	lackingAt time.Duration
 	// When it was last heard, and when its connection ended. Both are wire.Never while that is open.
 	lastHeard, partedAt time.Duration
+	hadOtherWays        bool // this device had a neighbour or another link then
 }
 
 // Behind returns how long a far end may have had an edit that has not arrived, or 0 if its last word is that it has none.
 func (f *FarEnd) Behind(now time.Duration) time.Duration {
-	if behind := min(now, f.lastHeard) - f.lackedFrom(); behind > farSlack {
+	if behind := f.clock(now) - f.lackedFrom(); behind > farSlack {
 		return behind
 	}
 	return 0
+}
+
+// clock returns up to when its news counts as lacking.
+func (f *FarEnd) clock(now time.Duration) time.Duration {
+	if f.runsOn(now) {
+		return now
+	}
+	return min(now, f.lastHeard)
+}
+
+func (f *FarEnd) runsOn(now time.Duration) bool {
+	return f.hadOtherWays && f.lastHeard-f.lackedFrom() > runsOnAfter && now < f.lastHeard+time.Minute
 }
 
 // lackedFrom may be before the far end had the news itself, which may have been late already.
@@ -95,7 +111,7 @@ func (f *FarEnd) succeed(old *FarEnd) {
 // metAgain returns the metAt of a far end that has parted, and may have been in reach again since a time.
 // Only a time in which the path cannot have worked is excused.
 func (f *FarEnd) metAgain(since time.Duration) time.Duration {
-	if outage := since - f.lastHeard; outage > 0 {
+	if outage := since - f.lastHeard; outage > 0 && !f.runsOn(since) {
 		return f.lackedFrom() + outage
 	}
 	return f.metAt
@@ -133,6 +149,7 @@ func (n *News) Meet(peer item.DeviceID, since, openedAt time.Duration) *FarEnd {
 func (n *News) Part(now, lastHeard time.Duration, f *FarEnd) {
 	n.awaitRedial(now, f)
 	n.farEnds = slices.DeleteFunc(n.farEnds, func(other *FarEnd) bool { return other == f })
+	f.hadOtherWays = len(n.farEnds)+len(n.Links.Neighbours()) > 0
 	if f.lastHeard, f.partedAt = lastHeard, now; !n.handOn(f) {
 		n.parted = append(n.parted, f)
 	}
@@ -151,8 +168,13 @@ func (n *News) handOn(old *FarEnd) (taken bool) {
 
 // farEndsOfLate returns the far ends that are linked, and those that may be about to be again.
 func (n *News) farEndsOfLate(now time.Duration) []*FarEnd {
-	n.parted = slices.DeleteFunc(n.parted, func(f *FarEnd) bool { return !f.mayReturn(now) })
-	return slices.DeleteFunc(slices.Concat(n.farEnds, n.parted), func(f *FarEnd) bool { return now-returnsWithin > f.lastHeard })
+	return slices.DeleteFunc(n.farEndsThatCount(now), func(f *FarEnd) bool { return now-returnsWithin > f.lastHeard })
+}
+
+// farEndsThatCount also has those whose clock runs on.
+func (n *News) farEndsThatCount(now time.Duration) []*FarEnd {
+	n.parted = slices.DeleteFunc(n.parted, func(f *FarEnd) bool { return !f.mayReturn(now) && !f.runsOn(now) })
+	return slices.DeleteFunc(slices.Concat(n.farEnds, n.parted), func(f *FarEnd) bool { return now-returnsWithin > f.lastHeard && !f.runsOn(now) })
 }
 
 // metAfar returns since when a link has led to a device, if one does.

@@ -11,7 +11,7 @@ import (
 // Learned takes the news that an item has a higher version, or was deleted.
 // News is unsigned, so by itself it never releases a pinned body.
 func (h *Holder) Learned(now time.Duration, i store.Index) {
-	h.Notices.takeEarly(now, h.KeyOf(i))
+	h.Notices.learned(now, h.KeyOf(i))
 	if e := h.Store.Entry(i); e.OwnerID == h.Self || h.Shelf.keepsAny(i) || e.Deleted || h.holdsDeleted(i) {
 		h.learned = append(h.learned, i)
 		h.WakeBy(now)

@@ -69,7 +69,7 @@ func newNotices(d *Device) *notices {
 	n := &notices{Device: d, States: map[VersionID]notice{}, KeptOf: map[item.Key][]item.Version{}, highest: map[item.Key]item.Version{}, summaryAt: wire.Never, askAt: wire.Never}
 	n.keptAt, n.hearsay, n.revokedKeys = map[VersionID]time.Duration{}, map[VersionID]bool{}, d.heededKeys()
 	n.settlings = settlings{sendAt: wire.Never, askAt: wire.Never}
-	n.start = levelling{askAt: wire.Never, early: map[item.Key][]earlyNotice{}}
+	n.start = levelling{askAt: wire.Never}
 	for note, value := range d.Store.Notes(NoticeNotes) {
 		if id, ok := ParseNoteName(NoticeNotes, note); ok {
 			if state, heard := readNote(value); heard || state == hidden {

@@ -15,16 +15,12 @@ const (
 	greetedWithin = 150 * time.Millisecond
 	// A device that has been silent for awaitedFor has gone. That spans six beacons: a lossy link loses three in a row too often.
 	awaitedFor = 18 * time.Second
-	maxEarly   = noticeShares * noticesPerPage
 )
 
 // levelling is a start's wait for the notices of others.
 type levelling struct {
 	awaited []*awaited // the next to be asked is first
 	askAt   time.Duration
-	// early are those whose items the catalog does not have yet.
-	early      map[item.Key][]earlyNotice
-	earlyCount int
 }
 
 // awaited are the notices of one neighbour or far end.
@@ -40,11 +36,6 @@ type lackedShare struct {
 	of    *share
 	sum   uint32
 	pages int // that have come
-}
-
-type earlyNotice struct {
-	version item.Version
-	state   notice
 }
 
 func (a *awaited) done() bool { return a.summed && len(a.lacking) == 0 }
@@ -162,35 +153,12 @@ func (n *notices) notePage(from item.DeviceID, s *share, page int, sum uint32, l
 	n.endWaits()
 }
 
-// keepEarly puts a notice aside until its item comes, if a start is waiting, and reports whether it has.
-func (n *notices) keepEarly(id VersionID, state notice) bool {
-	s, e := &n.start, earlyNotice{id.Version, state}
-	if slices.Contains(s.early[id.Key], e) {
-		return true
-	}
-	if len(s.awaited) == 0 || s.earlyCount >= n.Rows(maxEarly) {
-		return false
-	}
-	s.early[id.Key], s.earlyCount = append(s.early[id.Key], e), s.earlyCount+1
-	return true
-}
-
-// takeEarly follows an item's news at once, so that no read comes between.
-func (n *notices) takeEarly(now time.Duration, key item.Key) {
-	for _, e := range n.start.early[key] {
-		n.Now, n.start.earlyCount = now, n.start.earlyCount-1
-		n.take(VersionID{key, e.version}, e.state)
-	}
-	delete(n.start.early, key)
-}
-
 // stepStart has those that are waited for sum up again, in turn. A summary or a share may have been lost, and would not be sent again unasked.
 func (n *notices) stepStart() {
 	s, at := &n.start, n.firstAwaited(n.Now)
 	if at < 0 {
 		if s.askAt = wire.Never; n.Host.Level() {
-			s.awaited, s.earlyCount = nil, 0
-			clear(s.early)
+			s.awaited = nil
 		}
 		return
 	}

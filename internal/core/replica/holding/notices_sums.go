@@ -15,6 +15,8 @@ const (
 	soonestSummary, latestSummary = 2 * time.Second, 16 * time.Second
 	// It lets others go first for up to shareDelay, since one device's sending serves all who hear it.
 	shareDelay = time.Second
+	// maxUnlisted is for how many more items than its catalog has a device keeps notices.
+	maxUnlisted = noticeShares * noticesPerPage
 )
 
 func sumOfNotices(encoded []byte) uint32 { return crc32.ChecksumIEEE(encoded) | 1 }
@@ -134,17 +136,21 @@ func (n *notices) hearSummary(m *Heard) {
 	}
 }
 
+// hasRoomFor is true also of names that the catalog lacks, within a bound. A retired name or another site's may never come,
+// or only with the body that is read. Without its notices the sums would never agree, and that first read would not be told.
+func (n *notices) hasRoomFor(key item.Key) bool {
+	return n.Highest(key) != 0 || n.highest[key] != 0 || len(n.highest) < n.Store.Len()+n.Rows(maxUnlisted)
+}
+
 func (n *notices) hearShare(m *Heard) {
 	s, page, theirs := &n.shares[m.Byte()%noticeShares], int(m.Uint(1<<20)), m.Rest()
 	before, count, tookAll := s.sum, 0, true
 	for r := wire.NewReader(theirs); r.More(); count++ {
-		switch id, state := readVersionID(&r), min(notice(r.Byte()), hidden); {
-		case !r.OK() || n.shareOf(id) != s:
-			tookAll = false
-		case n.Highest(id.Key) != 0, n.Store.HasRule() && len(n.States) < n.Store.Len()+maxEarly: // a retired name never comes
+		id, state := readVersionID(&r), min(notice(r.Byte()), hidden)
+		if r.OK() && n.shareOf(id) == s && n.hasRoomFor(id.Key) {
 			n.take(id, state)
-		default:
-			tookAll = n.keepEarly(id, state) && tookAll
+		} else {
+			tookAll = false
 		}
 	}
 	if tookAll {

@@ -53,9 +53,6 @@ func (n *notices) dropHearsay() {
 			}
 		}
 	}
-	for key, early := range n.start.early {
-		n.start.early[key] = slices.DeleteFunc(early, func(e earlyNotice) bool { return e.state > Kept })
-	}
 }
 
 // uncover goes back to the state that hearsay has covered, if any, or an ended conflict would be one again.

@@ -63,6 +63,14 @@ func (n *notices) askForSettlingsSoon() {
 	s.askAt, s.askEvery = min(s.askAt, n.After(soonestSettlingAsk)), soonestSettlingAsk
 }
 
+// learned follows an item's news. Without its owner's name no signature could be checked, so none has been asked for.
+func (n *notices) learned(now time.Duration, key item.Key) {
+	if slices.ContainsFunc(n.KeptOf[key], func(v item.Version) bool { return n.hearsay[VersionID{key, v}] && n.settling(VersionID{key, v}) == nil }) {
+		n.Now = now
+		n.askForSettlingsSoon()
+	}
+}
+
 func (n *notices) stepSettlings() {
 	s := &n.settlings
 	if n.Now >= s.sendAt {
@@ -83,7 +91,7 @@ func (n *notices) askForSettlings() {
 	var lacking []VersionID
 	for at := range n.shares {
 		for _, id := range n.shares[at].ids {
-			if n.States[id] == Settled && n.hearsay[id] && n.settling(id) == nil {
+			if n.States[id] == Settled && n.hearsay[id] && n.Highest(id.Key) != 0 && n.settling(id) == nil {
 				lacking = append(lacking, id)
 			}
 		}
