@@ -92,7 +92,6 @@ func (s *Server) Serve(stopping context.Context, listener net.Listener) error {
 	workers.Go(func() { s.fetchLacking(ctx, s.lackingWords, func(got client.Version) { s.takeWord(ctx, got) }) })
 	workers.Go(func() { s.watchOutbox(ctx) })
 	workers.Go(func() { s.followDevices(ctx) })
-	workers.Go(func() { s.followOtherSites(ctx) })
 	workers.Go(func() { s.sharePaced(stopping) })
 	if s.Packages != nil {
 		workers.Go(func() { s.servePackages(ctx) })

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -173,6 +174,53 @@ func startBehindAHubThatLacksNews(t *testing.T, hasRadio bool) {
 		t.Errorf("it is level, though its hub lacks the news of %d items", left)
 	}
 	s.Close()
+}
+
+// Bug 1260. The van's neighbour has an old disk too, so only the hub's backlog has the van's later roster.
+func TestAVanAmongNeighboursWritesOnlyOnceItsFarEndHasItsNews(t *testing.T) {
+	t.Parallel()
+	sc := sitesWithLongNames(manySurveys + 1)
+	sc.Links = nil
+	hub := addBase(sc, westVan, eastVan)
+	sc.Links[0].BitsPerS = core.MinLinkBitsPerSecond
+	for n := range sc.Items {
+		sc.Items[n].Exists = false
+	}
+	sc.Items[roster].Owner = eastVan
+	for n := 0; item.KeyOf(sc.NameOf(eastVan), sc.Items[roster].Name)>>58 != 63; n++ { // a comparison finds the last keys last
+		sc.Items[roster].Name = fmt.Sprint("roster", n)
+	}
+	s := onDemand(t, sc)
+	all := func(faults ...scenario.FaultKind) {
+		for _, device := range append(upTo(eastReader, eastVan+1), hub) {
+			s.Play(device, faults...)
+		}
+	}
+	s.RunFor(10 * time.Second)
+	old := s.Save(eastVan, roster)
+	s.awaitNews(time.Minute, owner, old)
+	all(scenario.Kill, scenario.Snapshot)
+	all(scenario.Start)
+	s.RunFor(20 * time.Second)
+	later := s.Save(eastVan, roster)
+	s.awaitNews(time.Minute, owner, later)
+	s.RunFor(10 * time.Second)
+	all(scenario.Kill, scenario.Rollback)
+	s.editMany(0, manySurveys)
+	s.Play(hub, scenario.Wipe, scenario.Start)
+	s.RunFor(15 * time.Second) // so that the west has queued all that the hub lacks
+	for device := eastReader; device <= eastVan; device++ {
+		s.Play(device, scenario.Start)
+	}
+	s.Within(time.Minute, "the van is level", func() bool { return s.Status(eastVan).Level })
+	if s.listedAt(eastVan, roster) >= later.Version {
+		t.Fatal("the news has come, so this shows nothing")
+	}
+	stale := s.Edit(eastVan, roster)
+	stale.WriteRequest.IfMatch = item.Version(old.Version)
+	s.Expect(stale, record.NotSaved)
+	s.awaitNews(3*time.Minute, eastVan, later)
+	s.Within(3*time.Minute, "it saves again", func() bool { return s.Await(s.Edit(eastVan, roster)).Outcome == record.Saved })
 }
 
 func TestWordOfADisplacedVersionDoesNotWaitForAllTheNews(t *testing.T) { // bug 1259

@@ -29,7 +29,7 @@ func (n *News) beyondAfar(peer item.DeviceID, at time.Duration) claims.Owners {
 
 func (n *News) reviewFarEnds(now time.Duration) {
 	for _, f := range n.farEndsThatCount(now) {
-		if f.theirsAt > f.levelAt && n.includes(&f.theirs) {
+		if n.heedOtherWays(now, f); f.theirsAt > f.levelAt && n.includes(&f.theirs) {
 			f.levelAt = f.theirsAt
 		}
 		if f.levelAt = max(f.levelAt, n.claims.ClearedAt(f.subject())); !n.lacks(f.late.witness) {

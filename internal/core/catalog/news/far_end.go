@@ -18,8 +18,9 @@ const (
 	// returnsWithin is how soon a link works again if only its connection has broken, even over the slowest path.
 	returnsWithin = 15 * time.Second
 	// The radio may keep a device in one island with a far end whose link is cut, through another link. The news then comes that way, or causes
-	// doubt within a minute. News that had been lacking for runsOnAfter is due before that, so its clock runs on for that minute.
-	runsOnAfter = time.Minute - doubtAfter
+	// doubt within a minute. News that had been lacking for runsOnAfter is due before that, so its clock runs on: for claimComesIn,
+	// in which a claim on that way is made and crosses the site, and if there is any such claim for the whole minute.
+	runsOnAfter, claimComesIn = time.Minute - doubtAfter, claims.MakeAfter + 15*time.Second
 )
 
 // FarEnd is what is known of the catalog at the far end of a working link.
@@ -44,9 +45,10 @@ type FarEnd struct {
 	// It was met before this device was level; and when it, or one beyond it, last lacked news that its own start waits for.
 	ofStart   bool
 	lackingAt time.Duration
+	passed    bool // the start may have gone on without that news, which has yet to come
 	// When it was last heard, and when its connection ended. Both are wire.Never while that is open.
 	lastHeard, partedAt time.Duration
-	hadOtherWays        bool // this device had a neighbour or another link then
+	runsOnFor           time.Duration // after lastHeard; see runsOnAfter
 }
 
 // Behind returns how long a far end may have had an edit that has not arrived, or 0 if its last word is that it has none.
@@ -66,7 +68,7 @@ func (f *FarEnd) clock(now time.Duration) time.Duration {
 }
 
 func (f *FarEnd) runsOn(now time.Duration) bool {
-	return f.hadOtherWays && f.lastHeard-f.lackedFrom() > runsOnAfter && now < f.lastHeard+time.Minute
+	return f.runsOnFor > 0 && f.lastHeard-f.lackedFrom() > runsOnAfter && now < f.lastHeard+f.runsOnFor
 }
 
 // lackedFrom may be before the far end had the news itself, which may have been late already.
@@ -149,7 +151,9 @@ func (n *News) Meet(peer item.DeviceID, since, openedAt time.Duration) *FarEnd {
 func (n *News) Part(now, lastHeard time.Duration, f *FarEnd) {
 	n.awaitRedial(now, f)
 	n.farEnds = slices.DeleteFunc(n.farEnds, func(other *FarEnd) bool { return other == f })
-	f.hadOtherWays = len(n.farEnds)+len(n.Links.Neighbours()) > 0
+	if len(n.farEnds)+len(n.Links.Neighbours()) > 0 {
+		f.runsOnFor = claimComesIn
+	}
 	if f.lastHeard, f.partedAt = lastHeard, now; !n.handOn(f) {
 		n.parted = append(n.parted, f)
 	}
@@ -160,7 +164,8 @@ func (n *News) handOn(old *FarEnd) (taken bool) {
 	for _, f := range n.farEnds {
 		if f.peer == old.peer {
 			f.succeed(old)
-			f.ofStart, taken = f.ofStart || old.ofStart && !n.isMatched(old), true
+			f.passed = f.passed || old.passed
+			f.ofStart, taken = f.ofStart || old.ofStart && !n.isMatched(old) || old.passed, true
 		}
 	}
 	return taken
@@ -169,6 +174,13 @@ func (n *News) handOn(old *FarEnd) (taken bool) {
 // farEndsOfLate returns the far ends that are linked, and those that may be about to be again.
 func (n *News) farEndsOfLate(now time.Duration) []*FarEnd {
 	return slices.DeleteFunc(n.farEndsThatCount(now), func(f *FarEnd) bool { return now-returnsWithin > f.lastHeard })
+}
+
+// heedOtherWays looks whether news is stuck on some other way than the link that has been cut.
+func (n *News) heedOtherWays(now time.Duration, f *FarEnd) {
+	if f.runsOn(now) && slices.ContainsFunc(n.claims.Open(now), func(c claims.Claim) bool { return c.Subject != f.subject() }) {
+		f.runsOnFor = time.Minute
+	}
 }
 
 // farEndsThatCount also has those whose clock runs on.

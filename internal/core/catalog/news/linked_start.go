@@ -26,7 +26,7 @@ func (n *News) lackingAt(now time.Duration, but *FarEnd) time.Duration {
 	at := wire.LongAgo
 	for _, f := range n.farEndsOfLate(now) {
 		switch {
-		case but != nil && f.peer == but.peer || !f.ofStart || n.isMatched(f):
+		case but != nil && f.peer == but.peer || !f.ofStart || n.isMatched(f) && !f.passed:
 		case f.levelAt < max(n.start.at, f.settledAt):
 			return now
 		default:
@@ -53,14 +53,21 @@ func readLacking(sentAt time.Duration, r *wire.Reader) time.Duration {
 }
 
 // waitsThrough reports whether a far end's word does not count yet, for the news that it lacks. That may be of this device's own items.
-// One with a neighbour saves by radio, and so waits only until there is doubt.
+// One with a neighbour saves by radio, and so waits only until there is doubt, which guards its reads. Its writes go on waiting.
 func (n *News) waitsThrough(now time.Duration, f *FarEnd) bool {
 	return f.lackingAt > wire.LongAgo && (len(n.Links.Neighbours()) == 0 || now < n.start.at+overdueAfar)
 }
 
+// mayLackOwn reports whether the start has gone on without news that a far end has yet to get.
+func (n *News) mayLackOwn(now time.Duration) bool {
+	return slices.ContainsFunc(n.farEnds, func(f *FarEnd) bool { return f.passed }) ||
+		slices.ContainsFunc(n.parted, func(f *FarEnd) bool { return f.passed && f.mayReturn(now) })
+}
+
 // LevelWith takes a far end's word that it is settled, or has been waited for long enough. Its news up to then is still awaited.
 func (n *News) LevelWith(now, sentAt time.Duration, f *FarEnd) {
-	if n.waitsThrough(now, f) {
+	lacks := f.ofStart && f.lackingAt > wire.LongAgo
+	if f.passed = lacks && f.settledAt < n.start.at || f.passed && (lacks || f.OwesOwn); n.waitsThrough(now, f) {
 		return
 	}
 	if f.settledAt < n.start.at {

@@ -92,7 +92,7 @@ func (n *News) LevelIn(now time.Duration, key item.Key) bool {
 // LevelToWrite is LevelIn for an own item that is to be written, which may be new.
 func (n *News) LevelToWrite(now time.Duration, key item.Key) bool {
 	if n.start.level || n.awaitsFarEnds(now, nil) {
-		return n.Level()
+		return n.Level() && !n.mayLackOwn(now)
 	}
 	l := n.lookUp(now, key)
 	l.writtenAt = now
