@@ -7,8 +7,9 @@ import (
 
 // followUpIndex ties the catalog's follow-ups to the names that they follow. It is brought up to date when it is asked.
 type followUpIndex struct {
-	items    int                      // of the catalog that it has looked at
-	byRecord map[string][]store.Index // by how the record's name looks, whoever owns that
+	items    int                        // of the catalog that it has looked at
+	byRecord map[string][]store.Index   // by how the record's name looks, whoever owns that
+	byOwner  map[fullName][]store.Index // likewise, with its owner. All crews may number their victims from 1
 	recordOf map[store.Index]fullName
 }
 
@@ -20,13 +21,17 @@ func (n *Node) followUpIndex(walk *stride) *followUpIndex {
 		if owner, name, ok := item.Followed(n.store.Name(i)); ok {
 			if f.byRecord == nil {
 				f.byRecord, f.recordOf = map[string][]store.Index{}, map[store.Index]fullName{}
+				f.byOwner = map[fullName][]store.Index{}
 			}
 			record := fullNameOf(owner, name)
 			f.byRecord[record.look], f.recordOf[i] = append(f.byRecord[record.look], i), record
+			f.byOwner[looksOf(owner, name)] = append(f.byOwner[looksOf(owner, name)], i)
 		}
 	}
 	return f
 }
+
+func looksOf(owner, name string) fullName { return fullNameOf(item.Look(owner), item.Look(name)) }
 
 // followUpsTo returns the follow-ups to any owner's item of this name, deleted ones too.
 func (n *Node) followUpsTo(name string) []store.Index {
@@ -48,7 +53,7 @@ func (n *Node) find(owner, name string) (store.Index, bool) {
 // recordPlace returns the place of the item that a follow-up is about. An area that has a record has its follow-ups too.
 func (n *Node) recordPlace(followUp store.Index) item.Place {
 	if record, follows := n.followUpIndex(nil).recordOf[followUp]; follows {
-		if i, known := n.find(record.owner, record.name); known && n.exists(i) {
+		if i, known := n.find(record.owner, record.name); known { // a record's deletion keeps its place
 			return n.store.Place(i)
 		}
 	}
@@ -67,10 +72,14 @@ func (n *Node) placeFor(s Selection, i store.Index) item.Place {
 	return own
 }
 
-// FollowUps lists the follow-ups to any owner's item of this name, deleted ones too.
-func (n *Node) FollowUps(clock Clock, name string) (followUps []Listed) {
+// FollowUps lists the follow-ups to an item, deleted ones too. With no owner it takes those to any owner's item of that name.
+func (n *Node) FollowUps(clock Clock, owner, name string) (followUps []Listed) {
 	n.at(clock)
-	for _, i := range n.followUpsTo(name) {
+	all := n.followUpsTo(name)
+	if owner != "" {
+		all = n.threads.byOwner[looksOf(owner, name)]
+	}
+	for _, i := range all {
 		if n.isShown(i) {
 			followUps = append(followUps, n.listed(i))
 		}

@@ -142,3 +142,12 @@ func FuzzAnyBodyGivesARowThatHoldsNoFormula(f *testing.F) {
 		}
 	})
 }
+
+// Bug 3068.
+func TestASpreadsheetTakesNoIDForAnotherNumber(t *testing.T) {
+	for id, want := range map[string]string{"007": "'007", "1E5": "'1E5", "3-4": "'3-4", "1.10": "'1.10", "1234567890123456": "'1234567890123456", "7": "7", "7b": "7b", "B 4": "B 4"} {
+		if got := asText(id); got != want {
+			t.Errorf("%s is written as %s", id, got)
+		}
+	}
+}

@@ -55,8 +55,19 @@ func WriteCSV(to io.Writer, board schema.Board) error {
 // formula finds where a cell could start one. Some spreadsheets part a row at semicolons, tabs or line ends, whatever is quoted.
 var formula = regexp.MustCompile(`(^|[;\t\r\n])((?:[\p{Z}"]|[^\P{C}\t\r\n])*[-=+@\x{ff0d}\x{ff1d}\x{ff0b}\x{ff20}])`)
 
-// asText keeps a spreadsheet from taking a person's words for a formula.
-func asText(words string) string { return formula.ReplaceAllString(words, "$1'$2") }
+// A spreadsheet takes what is numeric for a number, a date or a time, and shows only a plain number as it was written.
+var (
+	numeric     = regexp.MustCompile(`^\s*[.,]?[0-9][0-9.,:/\- ]*([eE][-+]?[0-9]+|%)?\s*$`)
+	plainNumber = regexp.MustCompile(`^(0|[1-9][0-9]{0,10})$`)
+)
+
+// asText keeps a spreadsheet from taking a person's words for a formula, or 007 for 7.
+func asText(words string) string {
+	if numeric.MatchString(words) && !plainNumber.MatchString(words) {
+		return "'" + words
+	}
+	return formula.ReplaceAllString(words, "$1'$2")
+}
 
 // Doubts says what a reader must know before relying on a record's row.
 func Doubts(r schema.Record) (doubts []string) {

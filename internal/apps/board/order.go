@@ -86,15 +86,28 @@ func (o order) replaces(i, j int) bool {
 	later, w := o.words[i], o.words[j]
 	// Ages that have come through different starts may be off by any time between them.
 	areComparable := later.saw == nil || later.guess == w.guess || later.By == w.By
-	wasSaidLater := areComparable && o.isLater(i, j) && later.AgeMs+later.mended.Milliseconds() <= w.AgeMs
+	wasSaidLater := areComparable && o.isLaterEverywhere(i, j) && later.AgeMs+later.mended.Milliseconds() <= w.AgeMs
 	return o.answers(i, j) || later.rank >= w.rank && later.Status != cancelled && !o.stepsBack[j] && !o.saw[j][i] && wasSaidLater
+}
+
+// isLaterEverywhere is isLater with a margin between two writers. Each device has its own ages, so a margin on those alone would have boards differ at its edge.
+// The clocks in the versions are the same for all, and they decide unless they are wrong, or a word has waited in an outbox.
+func (o order) isLaterEverywhere(i, j int) bool {
+	const byClocksFromMs, byAgesFromMs = 2000, 2500 // the clocks count whole seconds
+	later, w := o.words[i], o.words[j]
+	byClocks := later.first != 0 && w.first != 0 && clocksApartMs(later, w) >= byClocksFromMs
+	return o.isLater(i, j) && (later.saw == nil || later.By == w.By || byClocks || w.AgeMs-later.AgeMs > byAgesFromMs)
+}
+
+func clocksApartMs(later, w word) int64 {
+	return (int64(later.first>>item.VersionRandomBits) - int64(w.first>>item.VersionRandomBits)) * 1000
 }
 
 // isLater reports whether the ages show word i to be later than word j.
 // Where neither is measured, the clocks that numbered their versions must bear that out.
 func (o order) isLater(i, j int) bool {
 	later, w := o.words[i], o.words[j]
-	byClocksMs := (int64(later.first>>item.VersionRandomBits) - int64(w.first>>item.VersionRandomBits)) * 1000
+	byClocksMs := clocksApartMs(later, w)
 	clocksAgree := later.first != 0 && w.first != 0 && byClocksMs >= 0
 	switch offMs := w.AgeMs - later.AgeMs - byClocksMs; {
 	case i >= j, later.unsureMs > 0, w.AgeMs-w.unsureMs < later.AgeMs:

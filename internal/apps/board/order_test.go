@@ -291,3 +291,25 @@ func TestAnAgeThatWasOnlySignedHidesNoLaterFind(t *testing.T) {
 		}
 	}
 }
+
+// Bug 3229. Each device has its own ages.
+func TestAllDevicesAgreeOnTwoMarksHoweverCloseTheyWere(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		k := newTalk("bo", "cy")
+		k.now = time.Duration(rapid.IntRange(0, 999).Draw(t, "start")) * time.Millisecond
+		k.say("cy", "found", false)
+		apart := time.Duration(rapid.IntRange(0, 5000).Draw(t, "apart")) * time.Millisecond
+		k.now += apart - 10*time.Second
+		k.say("bo", "evacuated", false)
+		k.meet("bo", "cy")
+		k.now += time.Minute
+		shown := map[string]bool{}
+		for _, offMs := range []int64{-500, 0, 500} {
+			k.age = func(s *spoken, it *schema.Item) { it.AgeMs += ms(s.by == "bo", offMs) }
+			shown[k.shown("bo")] = true
+		}
+		if len(shown) > 1 || apart < time.Second && shown["evacuated"] || apart > 2*time.Second && !shown["evacuated"] {
+			t.Fatalf("%v apart, the boards show %v", apart, shown)
+		}
+	})
+}

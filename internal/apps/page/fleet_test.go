@@ -45,3 +45,13 @@ func TestTheFleetsScreenHasTheWorstOfThousandsFirst(t *testing.T) {
 		t.Errorf("the client gives %+v first", first)
 	}
 }
+
+// Bug 3068.
+func TestTheFleetsAgesGoOnWhileTheDeviceIsSilent(t *testing.T) {
+	ada, _ := newPair(t)
+	b := ada.open("fleet")
+	b.see("Heard of")
+	ada.Stop()
+	b.await(`(Date.now = ((now) => () => now() + 600_000)(Date.now), true)`)
+	b.await(`/Heard of 1\d.min/.test(document.body.innerText)`)
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,11 +15,7 @@ import (
 
 // A device appends its clients' messages to a log. The server keeps only the logs' names. Each session reads the bodies from the device.
 
-const (
-	chatPrefix = "tak-chat/"
-	// An earlier release reads no logs. Chat goes as single items for earlierFor after word of such a device, which is looked for every earlierEvery.
-	earlierFor, earlierEvery = 24 * time.Hour, time.Minute
-)
+const chatPrefix = "tak-chat/"
 
 func isChat(e event) bool { return strings.HasPrefix(e.Type(), "b-t-f") }
 
@@ -29,22 +24,21 @@ func isReceipt(e event) bool { return e.Type() == "b-t-f-d" || e.Type() == "b-t-
 
 // chatLog is where to find the latest body of a log.
 type chatLog struct {
-	change  uint64    // the number of its last
-	version uint64    // that the device holds
-	queued  uint64    // the ID that its last write had in the outbox, or 0
-	latest  uint64    // that the device has heard of
-	bytes   int       // the most that it is known to have
-	made    time.Time // when its latest message came to its device, by this one's clock
-	isTimed bool      // that was measured
-	heard   time.Time // when this run first heard of it
+	change    uint64    // the number of its last
+	version   uint64    // that the device holds
+	queued    uint64    // the ID that its last write had in the outbox, or 0
+	latest    uint64    // that the device has heard of
+	bytes     int       // the most that it is known to have
+	made      time.Time // when its latest message came to its device, by this one's clock
+	isTimed   bool      // that was measured
+	isRevoked bool
+	heard     time.Time // when this run first heard of it
 }
 
 // chat is all the logs.
 type chat struct {
-	writing    sync.Mutex // guards the next three
-	own        ownLog
-	hasEarlier bool
-	lookedAt   time.Time
+	writing sync.Mutex // guards own
+	own     ownLog
 
 	receipts lately[bool] // that some log has
 
@@ -72,6 +66,7 @@ func (c *chat) note(id itemID, news chatLog) {
 		log.bytes, log.made, log.isTimed = news.bytes, news.made, news.isTimed
 	}
 	log.version, log.queued, log.latest = max(log.version, news.version), max(log.queued, news.queued), max(log.latest, news.latest)
+	log.isRevoked = news.isRevoked
 	c.logs[id] = log
 	close(c.changed)
 	c.changed = make(chan struct{})
@@ -115,7 +110,7 @@ func (s *Server) shareChat(ctx context.Context, c *session, e event) error {
 	// Only a word of the picture can replace another, such as the deletion of an earlier message with this uid.
 	s.learnSubject(ctx, e.Subject())
 	var err error
-	if stands := s.shared.stands(e.Subject()); stands != nil && !stands.Says(e) || s.hasEarlierRelease(ctx) {
+	if stands := s.shared.stands(e.Subject()); stands != nil && !stands.Says(e) {
 		err = s.share(ctx, c, e)
 	} else {
 		err = s.appendChat(ctx, e)
@@ -124,18 +119,6 @@ func (s *Server) shareChat(ctx context.Context, c *session, e event) error {
 		s.chat.receipts.put(receiptCode(e), true)
 	}
 	return err
-}
-
-// hasEarlierRelease takes a device that has never told its vitals for one.
-func (s *Server) hasEarlierRelease(ctx context.Context) bool {
-	if c := s.chat; time.Since(c.lookedAt) >= earlierEvery {
-		fleet, err := s.device.Fleet(ctx)
-		c.hasEarlier = err != nil || slices.ContainsFunc(fleet.Devices, func(d client.FleetDevice) bool {
-			return d.Vitals == nil && d.HeardMs != nil && millis(*d.HeardMs) < earlierFor && d.State != client.FleetRevoked
-		})
-		c.lookedAt = time.Now()
-	}
-	return s.chat.hasEarlier
 }
 
 func (s *Server) appendChat(ctx context.Context, e event) error {
@@ -180,7 +163,7 @@ func (c *chat) hear(_ context.Context, listed client.Item) error {
 		c.forget(id)
 	} else if listed.Bytes <= cot.MaxStoredBytes {
 		made := time.Now().Add(-firstAge(millis(listed.AgeMs), listed.SameAs))
-		c.note(id, chatLog{version: listed.HeldVersion, latest: listed.Version, bytes: listed.Bytes, made: made, isTimed: !listed.AgeAtLeast && !listed.AgeGuessed})
+		c.note(id, chatLog{version: listed.HeldVersion, latest: listed.Version, isRevoked: listed.Revoked, bytes: listed.Bytes, made: made, isTimed: !listed.AgeAtLeast && !listed.AgeGuessed})
 	}
 	return nil
 }

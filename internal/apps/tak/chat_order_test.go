@@ -63,11 +63,9 @@ func TestChatWaitsForTheEndOfTheLogBeforeUntilItsClientHasBeenTold(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStations(t, "ada", "bo", "cy")
-			awaitVitals(s)
 			s[0].connect().say(s, chatTexts(0, 2, "")...)
 			first := s[0].chatLogs()[0].Name
 			detail := next(s[0])
-			awaitVitals(s)
 			s[0].connect().say(s, chatText(2, detail))
 			s[1].gapPatience, s[2].hasty = time.Hour, true
 			release := s[1].withholdLog(first)
@@ -85,7 +83,6 @@ func TestChatWaitsForTheEndOfTheLogBeforeUntilItsClientHasBeenTold(t *testing.T)
 // Bug 3300.
 func TestOneClientsChatKeepsItsOrderThoughItsClockIsPutBack(t *testing.T) {
 	s := newStations(t, "ada", "bo")
-	awaitVitals(s)
 	s[0].connect().say(s, eventText("GeoChat.crew.000", "b-t-f", time.Now().Add(time.Hour), ""), chatText(1, ""))
 	s[1].connect().hasChatInOrder(2)
 }
@@ -95,7 +92,6 @@ func TestAClientEndsWithTheLastTextOfAUidInWhateverOrderTheLogsCome(t *testing.T
 	for name, bosClock := range map[string]time.Duration{"right clocks": 0, "a slow clock": -time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			s := newStations(t, "ada", "bo", "cy")
-			awaitVitals(s)
 			listener := s[2].connect()
 			s[0].connect().say(s, siren("evacuate", time.Now()))
 			listener.see(sirenUID, "evacuate")
@@ -116,7 +112,6 @@ func TestAClientEndsWithTheLastTextOfAUidInWhateverOrderTheLogsCome(t *testing.T
 // Bug 2190.
 func TestADeletionEndsNoMessageThatWasSentBeyondASplit(t *testing.T) {
 	s := newStations(t, "ada", "bo", "cy")
-	awaitVitals(s)
 	s[0].connect().say(s, siren("drill", time.Now()))
 	atAda, atBo := s[0].connect(), s[1].connect()
 	atAda.see(sirenUID, "drill")
@@ -142,7 +137,6 @@ func TestADeletionEndsNoMessageThatWasSentBeyondASplit(t *testing.T) {
 // Bug 3067.
 func TestAReceiptIsStoredOnceWhereverAndWheneverItIsRepeated(t *testing.T) {
 	s := newStations(t, "ada", "bo")
-	awaitVitals(s)
 	receipt := func(kind, lat string) string {
 		return strings.Replace(eventText("m1", kind, time.Now(), `<__chatreceipt messageId="m1"/>`), "53.55", lat, 1)
 	}

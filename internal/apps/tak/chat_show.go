@@ -255,7 +255,11 @@ func (r *chatReader) sendMessage(m message) error {
 		return nil
 	}
 	if e, needed := r.chat.pass(m.entry, m.mention, func(other itemID) bool { return r.follows(m.log, other) }); needed {
-		return r.send(r.itsClock().served(e, time.Time{}))
+		out := r.itsClock().served(e, time.Time{})
+		if r.logs[m.log].isRevoked && !isReceipt(out) {
+			fromLost.addTo(out, false)
+		}
+		return r.send(out)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/apps/cot"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
 )
@@ -53,35 +54,32 @@ func (p *phone) hasChat(first, end int) {
 	}
 }
 
-// meetEarlierRelease has the server find a device that has never told its vitals.
-func (s *station) meetEarlierRelease() {
-	s.serveThrough(func(w http.ResponseWriter, r *http.Request) bool {
+// storeSingly stores messages as items of their own, as 68afbae6 does beside a device that it takes for an earlier one.
+func (s *station) storeSingly(texts ...string) {
+	for _, text := range texts {
+		must(0, s.server.share(s.t.Context(), nil, must(cot.Parse([]byte(text)))))
+	}
+}
+
+// Bug 3226.
+func TestChatGoesToALogBesideADeviceThatHasNotToldItsVitals(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[0].serveThrough(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.URL.Path == "/v1/fleet" {
-			io.WriteString(w, `{"devices": [{"name": "old", "state": "unknown", "heard_ms": 5000, "vitals": null}]}`)
+			io.WriteString(w, `{"devices": [{"name": "new", "state": "unknown", "heard_ms": 500, "vitals": null}]}`)
 		}
 		return r.URL.Path == "/v1/fleet"
 	})
-}
-
-// awaitVitals keeps a device that has only just been heard from passing for one of an earlier release.
-func awaitVitals(stations []*station) {
-	for _, s := range stations {
-		eventually(s.t, "all have told their vitals", func() bool {
-			told := 0
-			for _, d := range must(s.api.Fleet(s.t.Context())).Devices {
-				if d.Vitals != nil {
-					told++
-				}
-			}
-			return told == len(stations)
-		})
+	s[0].connect().say(s, siren("block A", time.Now()), siren("block B", time.Now()))
+	late := s[1].connect()
+	if late.see(sirenUID, "block B"); len(late.about(sirenUID)) != 2 {
+		t.Errorf("a later client gets %q", late.texts(sirenUID))
 	}
 }
 
 func TestChatDoesNotTakeAnItemForEachMessage(t *testing.T) { // bug 1387
 	const messages = 150
 	s := newStations(t, "ada", "bo")
-	awaitVitals(s)
 	sender, early := s[0].connect(), s[1].connect()
 	sender.say(s, chatTexts(0, messages, strings.Repeat("<pad/>", 50))...)
 	s[1].connect().hasChat(0, messages)
@@ -99,7 +97,6 @@ func TestChatDoesNotTakeAnItemForEachMessage(t *testing.T) { // bug 1387
 
 func TestChatOutlastsBeingAloneARestartAndALostDisk(t *testing.T) {
 	s := newStations(t, "ada", "bo")
-	awaitVitals(s)
 	listener := s[1].connect()
 	s[0].connect().say(s, chatTexts(0, 3, "")...)
 	s[0].MoveTo(1)
@@ -126,15 +123,14 @@ func TestChatOutlastsBeingAloneARestartAndALostDisk(t *testing.T) {
 
 func TestChatIsShownOnceHoweverItWasStored(t *testing.T) {
 	s := newStations(t, "ada", "bo", "cy")
-	awaitVitals(s)
-	s[2].meetEarlierRelease()
 	listener, texts := s[0].connect(), chatTexts(0, 4, "")
 	s[0].connect().say(s, texts[0], texts[0], texts[1])
 	s[1].connect().say(s, texts[1])
-	s[2].connect().say(s, texts[1], texts[2])
+	s[2].storeSingly(texts[1], texts[2])
+	merge(0, s...)
 	s[1].connect().say(s, texts[2], texts[3])
 	if singles := s[0].items(); len(singles) != 2 {
-		t.Errorf("beside an earlier release, two messages take %d items", len(singles))
+		t.Errorf("two single messages take %d items", len(singles))
 	}
 	listener.hasChat(0, 4)
 	s[1].connect().hasChat(0, 4)
@@ -142,7 +138,6 @@ func TestChatIsShownOnceHoweverItWasStored(t *testing.T) {
 
 func TestChatForOneClientWaitsForItAndWhatIsDeletedStaysAway(t *testing.T) {
 	s := newStations(t, "ada", "bo")
-	awaitVitals(s)
 	sender := s[0].connect()
 	sender.say(s, chatText(0, ""), chatText(1, ""), chatText(2, `<marti><dest callsign="Medic"/></marti>`))
 	sender.say(s, deletion("GeoChat.crew.000", time.Now().Add(time.Second)))
@@ -165,7 +160,6 @@ func TestChatForOneClientWaitsForItAndWhatIsDeletedStaysAway(t *testing.T) {
 // Bug 2190. A script may send all its messages under one uid.
 func TestChatUnderAUidThatIsUsedAgainEndsWithItsLastText(t *testing.T) {
 	s := newStations(t, "ada", "bo")
-	awaitVitals(s)
 	const uid = "GeoChat.siren"
 	script, listener := s[0].connect(), s[1].connect()
 	listener.settle()
@@ -196,7 +190,6 @@ func TestChatUnderAUidThatIsUsedAgainEndsWithItsLastText(t *testing.T) {
 // Bug 2191. The old disk's outbox has an earlier body of the log, which is refused and stays there.
 func TestAnOldDisksOutboxHidesNoLaterChat(t *testing.T) {
 	s := newStations(t, "ada", "bo")
-	awaitVitals(s)
 	s[0].connect().say(s, chatText(0, ""))
 	s[0].MoveTo(1)
 	alone, image := s[0].connect(), t.TempDir()
@@ -249,7 +242,6 @@ func (p *phone) isToldOnce(words string) string {
 func TestAClientIsToldOnceWhoseChatIsMissingAndGetsItWhenItComes(t *testing.T) {
 	s := newStations(t, "ada", "bo", "cy", "newcomer")
 	ada, bo, cy, newcomer := s[0], s[1], s[2], s[3]
-	awaitVitals(s)
 	newcomer.MoveTo(2)
 	sender := ada.connect()
 	sender.say(s[:3], chatTexts(0, 5, "")...)
@@ -282,9 +274,9 @@ func TestAClientIsToldOnceWhoseChatIsMissingAndGetsItWhenItComes(t *testing.T) {
 
 func TestAClientIsToldOfAMissingMessageThatIsAnItemOfItsOwn(t *testing.T) {
 	s := newStations(t, "ada", "bo", "cy")
-	s[0].meetEarlierRelease()
 	s[2].MoveTo(1)
-	s[0].connect().say(s[:2], chatTexts(0, 2, "")...)
+	s[0].storeSingly(chatTexts(0, 2, "")...)
+	merge(0, s[:2]...)
 	s[2].learnOf(s[0].items()...)
 	away := s[2].connect()
 	away.isToldOnce(`Chat from the device "ada" is missing`)

@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/apps/cot"
+	"example.com/cairn/internal/device/api/schema"
 )
 
 // A client's report of itself is split in two. Who it is changes seldom, and is an item: its card.
@@ -23,10 +24,12 @@ const (
 )
 
 func (s *Server) takeOwnReport(ctx context.Context, c *session, report event) error {
+	position := newEntry(report.Clone(), "", 0)
 	s.attached.Store(c, report.Get("uid"))
 	c.setClock(report)
-	s.showPosition(newEntry(report.Clone(), "", 0))
+	s.showPosition(position)
 	if place, _ := report.Point(); place != (client.Place{}) {
+		c.position.Store(position)
 		if err := s.device.TellPlace(ctx, place); err != nil {
 			return err
 		}
@@ -56,6 +59,32 @@ func (s *Server) takeOwnReport(ctx context.Context, c *session, report event) er
 	return nil
 }
 
+// detachGateway takes back the position that a client has given its device, since that has turned out to be somebody else's.
+func (s *Server) detachGateway(ctx context.Context, c *session) error {
+	first := c.position.Swap(nil)
+	if first == nil {
+		return nil
+	}
+	s.attached.Delete(c)
+	s.passing.remove(itemID{name: keyOf(first.subject)})
+	var last *entry
+	for other := range s.attached.Range {
+		if e := other.(*session).position.Load(); e != nil && (last == nil || e.made.After(last.made)) {
+			last = e
+		}
+	}
+	if last == nil {
+		return nil
+	}
+	place, _ := last.Point()
+	return s.device.TellPlace(ctx, place)
+}
+
+func hasPlace(e event) bool {
+	place, _ := e.Point()
+	return place != client.Place{}
+}
+
 func (e *entry) hasDeparted() bool { return e.Find("detail/"+cardTag, departed) != "" }
 
 // markDeparted tells the other devices of the clients that are no longer connected here.
@@ -82,6 +111,7 @@ func (s *Server) showPosition(e *entry) {
 
 // followDevices shows each other device where it was last heard: as the clients that it has, or else by its name.
 func (s *Server) followDevices(ctx context.Context) {
+	var revoked []schema.Revoked
 	for {
 		select {
 		case <-ctx.Done():
@@ -89,18 +119,19 @@ func (s *Server) followDevices(ctx context.Context) {
 		case <-s.joined:
 		case <-time.After(lookEvery):
 		}
-		if s.sessions.Load() > 0 {
-			s.report(ctx, s.showDevices(ctx))
+		if s.sessions.Load() == 0 {
+			continue
+		}
+		status, err := s.device.Status(ctx)
+		if s.report(ctx, err); err == nil {
+			s.tellIfBehind(status)
+			s.showDevices(status)
+			s.report(ctx, s.followRevocations(ctx, status.Revoked, &revoked))
 		}
 	}
 }
 
-func (s *Server) showDevices(ctx context.Context) error {
-	status, err := s.device.Status(ctx)
-	if err != nil {
-		return err
-	}
-	s.tellIfBehind(status)
+func (s *Server) showDevices(status client.Status) {
 	cards := map[string][]event{}
 	for _, e := range s.shared.standsOn(s.shared.subjectsThat(haveCards)) {
 		if e.isCard && !e.hasDeparted() {
@@ -125,7 +156,6 @@ func (s *Server) showDevices(ctx context.Context) error {
 			s.showAt(card.Clone(), device)
 		}
 	}
-	return nil
 }
 
 func (s *Server) showAt(card event, device client.Device) {

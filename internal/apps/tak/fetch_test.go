@@ -34,7 +34,6 @@ func TestAClientGetsChatAndMarkersThatNoKeepBrings(t *testing.T) {
 		device.ServeHTTP(holdingNothing{w}, r)
 		return true
 	})
-	awaitVitals(s)
 	listener := cy.connect()
 	listener.settle()
 	s[0].connect().say(s[:2], chatText(0, ""), marker("gas", "leak", time.Now()))

@@ -124,7 +124,7 @@ func (s *Server) load(ctx context.Context, listed client.Item) (err error) {
 	id := itemID{listed.Owner, listed.Name}
 	was, r := s.versions[id], s.shared.item(id)
 	readable := listed.HeldVersion > was.read && listed.Bytes <= cot.MaxStoredBytes
-	if listed.Version < was.known || listed.Version == was.known && !readable && listed.DisplacedVersion == r.displaced {
+	if listed.Version < was.known || listed.Version == was.known && !readable && listed.DisplacedVersion == r.displaced && listed.Revoked == r.isRevoked {
 		return nil
 	}
 	if s.versions[id] = (loaded{listed.Version, was.read}); listed.Deleted {
@@ -135,7 +135,7 @@ func (s *Server) load(ctx context.Context, listed client.Item) (err error) {
 		r.isBroken = listed.Bytes > cot.MaxStoredBytes
 		r.word = agedAs(cot.Listed(id.owner, id.name, listed.Type, listed.Bytes, listed.Version), listed)
 	}
-	if r.displaced = listed.DisplacedVersion; readable {
+	if r.displaced, r.isRevoked = listed.DisplacedVersion, listed.Revoked; readable {
 		var got client.Version
 		if got, err = s.device.Get(ctx, id.owner, id.name, client.ReadOptions{OlderOK: true, Wait: s.readWait()}); err == nil {
 			s.versions[id] = loaded{max(got.Version, listed.Version), got.Version}
@@ -196,7 +196,7 @@ func (s *Server) takeAway(id itemID, deletion client.Item) {
 		rest.word = agedAs(cot.Listed(id.owner, id.name, deletion.Type, 0, 0), deletion).Removed()
 	}
 	left := recordOf(rest)
-	left.displaced = deletion.DisplacedVersion
+	left.displaced, left.isRevoked = deletion.DisplacedVersion, deletion.Revoked
 	s.shared.put(left)
 }
 

@@ -104,6 +104,10 @@ func noticeOf(v view, clients clock) (_ event, needed bool) {
 	case !first.isHere() && first.word.Kind == cot.Emergency:
 		text = fmt.Sprintf("There is an emergency, %.80q, at the device %q. Its latest details have not come yet.", name, first.word.Owner)
 	}
+	if replaced := v.replacedByLost(); replaced != "" {
+		id += lostMark
+		text += fmt.Sprintf(" The word on %.80q is from a lost device: %s. It has replaced this, which may still hold: %s.", name, first.describe(), replaced)
+	}
 	// Such a word is among the others only once a holder has rescued it, and that may be out of reach.
 	for _, r := range slices.SortedFunc(slices.Values(v.all), func(a, b record) int { return cmp.Compare(a.displaced, b.displaced) }) {
 		if r.displaced != 0 {
@@ -155,6 +159,8 @@ func caveatOf(v view) caveat {
 		return outdated
 	case len(v.standing) > 1 && v.shown.hasLabel():
 		return disputed
+	case v.standing[0].isOfLost():
+		return fromLost
 	}
 	return caveat{}
 }
@@ -173,12 +179,12 @@ func (c caveat) addTo(e event, hasLabel bool) {
 
 // dropCaveats takes them out of a client's edit of such an event.
 func dropCaveats(e event) {
-	for _, c := range []caveat{outdated, disputed} {
+	for _, c := range []caveat{outdated, disputed, fromLost} {
 		if callsign, marked := strings.CutSuffix(e.Find("detail/contact", "callsign"), c.afterCallsign); marked {
 			e.Detail("contact").CreateAttr("callsign", callsign)
 		}
-	}
-	if remarks, marked := strings.CutPrefix(remarksOf(e), outdated.beforeRemarks); marked {
-		e.Detail("remarks").SetText(remarks)
+		if remarks, marked := strings.CutPrefix(remarksOf(e), c.beforeRemarks); marked && c.beforeRemarks != "" {
+			e.Detail("remarks").SetText(remarks)
+		}
 	}
 }

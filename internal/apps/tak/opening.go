@@ -20,13 +20,16 @@ func (c *session) opened() io.Reader {
 	c.isBusy.Store(true)
 	c.conn.SetReadDeadline(time.Now().Add(firstWord))
 	defer c.conn.SetReadDeadline(time.Time{})
-	report, isAwaited := c.server.reportIn(opening[:size])
+	report, isAwaited, isGateway := c.server.reportIn(opening[:size])
 	for isAwaited && err == nil && size < maxOpening {
 		var more int
 		more, err = c.Read(opening[size:])
 		size += more
-		report, isAwaited = c.server.reportIn(opening[:size])
+		report, isAwaited, isGateway = c.server.reportIn(opening[:size])
 	}
+	c.mu.Lock()
+	c.isGateway = isGateway
+	c.mu.Unlock()
 	if report.Element != nil {
 		c.introduce(report)
 	}
@@ -38,8 +41,7 @@ func (c *session) opened() io.Reader {
 }
 
 // reportIn returns a client's first report, unless it is a gateway. One is awaited only for a word on a subject that a known client has spoken on.
-func (s *Server) reportIn(opening []byte) (report event, isAwaited bool) {
-	isGateway := false
+func (s *Server) reportIn(opening []byte) (report event, isAwaited, isGateway bool) {
 	for e, err := range cot.Events(bytes.NewReader(opening)) {
 		switch {
 		case err != nil || e.IsForServer() || e.IsEcho():
@@ -54,7 +56,7 @@ func (s *Server) reportIn(opening []byte) (report event, isAwaited bool) {
 		}
 	}
 	if isGateway {
-		return event{}, false
+		return event{}, false, true
 	}
-	return report, isAwaited && report.Element == nil
+	return report, isAwaited && report.Element == nil, false
 }

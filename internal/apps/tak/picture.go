@@ -60,6 +60,7 @@ type record struct {
 	word      cot.Word // of its latest version
 	entry     *entry   // the latest that is here, or nil
 	displaced uint64   // the version that its owner has written over unseen, or 0
+	isRevoked bool     // the key that has signed it
 	isBroken  bool     // its latest version is no event, so there is nothing to wait for
 }
 
@@ -100,7 +101,8 @@ func (all records) standing() (standing records) {
 // view is what one client is to be told of a subject.
 type view struct {
 	subject  string
-	all      records // also those for others
+	names    []string // the client's
+	all      records  // also those for others
 	standing records
 	shown    *entry    // that of the record that stands, or else the best that is here, or nil
 	last     time.Time // the latest time of any word, which the client may have
@@ -217,7 +219,7 @@ func (p *picture) records(subject string) records {
 func (p *picture) view(subject string, names []string) view {
 	p.mu.Lock()
 	all := records(slices.Collect(maps.Values(p.subjects[subject])))
-	v := view{subject: subject, all: slices.Clone(all), changed: p.latest[subject].at}
+	v := view{subject: subject, names: names, all: slices.Clone(all), changed: p.latest[subject].at}
 	p.mu.Unlock()
 	all = slices.DeleteFunc(all, func(r record) bool { return r.entry != nil && !r.entry.isFor(names) })
 	v.standing, v.last = all.standing(), all.lastTime()

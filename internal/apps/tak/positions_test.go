@@ -94,3 +94,28 @@ func TestClientsAreToldWhileTheirDeviceLacksNews(t *testing.T) {
 		t.Error("they are not told for just as long as it lasts")
 	}
 }
+
+// Bug 3227.
+func TestAGatewayDoesNotMoveItsDevice(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[0].LoseFix()
+	isAt := func(lat float64) func() bool {
+		return func() bool {
+			place := must(s[0].api.Status(t.Context())).Place
+			return place != nil && place.Lat == lat
+		}
+	}
+	afar := func(uid string) string { return strings.Replace(report(uid, uid), "53.55", "53.75", 1) }
+	medic, gateway := s[0].connect(), s[0].connect()
+	eventually(t, "the phone gives the position", func() bool { medic.send(report("medic", "Medic")); return isAt(53.55)() })
+	medic.settle()
+	gateway.send(afar("boat"))
+	gateway.settle()
+	for _, uid := range []string{"helicopter", "boat"} {
+		gateway.send(afar(uid))
+		if gateway.settle(); !isAt(53.55)() {
+			t.Errorf("after the %s, the device is not where its phone is", uid)
+		}
+	}
+	s[1].connect().see("boat", `lat="53.75"`)
+}

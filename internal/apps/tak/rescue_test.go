@@ -158,3 +158,25 @@ func TestARescuedWordOfALostDeviceStaysFlagged(t *testing.T) {
 		t.Errorf("the map has %s", shown)
 	}
 }
+
+// Bug 3221.
+func TestACardThatALostDiskHasWrittenOverIsNoWarning(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy")
+	s[2].MoveTo(1)
+	s[0].connectAs("Medic").say(s[:2], marker("shed", "GAS", time.Now()))
+	s[0].loseDiskAndMoveTo(1)
+	medic := s[0].connectAs("Medic")
+	medic.send(marker("shed", "CLEAR", time.Now()))
+	medic.settle()
+	merge(1, s[0], s[2])
+	merge(0, s...)
+	displacedAt := func(s *station, uid string) uint64 {
+		return must(s.api.Entry(t.Context(), "ada", "tak/"+uid)).DisplacedVersion
+	}
+	eventually(t, "the marker has a displaced version", func() bool { return displacedAt(s[2], "shed") != 0 })
+	time.Sleep(longApart) // so the card's has been found, too
+	eventually(t, "the card has none", func() bool { return displacedAt(s[2], "phone-Medic") == 0 })
+	if displacedAt(s[2], "shed") == 0 {
+		t.Error("the marker's has been discarded")
+	}
+}

@@ -35,7 +35,8 @@ type session struct {
 	memory   memory
 	receipts receipts
 	fastest  fastestClock
-	isBusy   atomic.Bool // with an event
+	position atomic.Pointer[entry] // its last report of itself that has had one
+	isBusy   atomic.Bool           // with an event
 
 	mu        sync.Mutex
 	names     []string // its uid and callsign, once it has reported itself
@@ -197,11 +198,12 @@ func (s *Server) wordOf(c *session, e event, came time.Time) cot.Word {
 	return word
 }
 
-// introduce reports whether a contact is the client itself: the first that it names. A gateway passes on others' too.
+// introduce reports whether a contact is the client itself: the first that it names. A gateway passes on others' too,
+// and its first may be anybody's, unless that has no position.
 func (c *session) introduce(contact event) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.names != nil && c.names[0] != contact.Get("uid") {
+	if c.names != nil && c.names[0] != contact.Get("uid") || c.isGateway && hasPlace(contact) {
 		c.isGateway = true
 		return false
 	}

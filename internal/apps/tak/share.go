@@ -20,6 +20,10 @@ func (s *Server) take(ctx context.Context, c *session, e event) error {
 	case e.IsForServer() || e.IsEcho():
 	case e.IsContact() && c.introduce(e):
 		return s.takeOwnReport(ctx, c, e)
+	case e.IsContact():
+		s.report(ctx, s.detachGateway(ctx, c))
+		dropCaveats(e)
+		return s.share(ctx, c, e)
 	case isChat(e):
 		dropCaveats(e)
 		return s.shareChat(ctx, c, e)

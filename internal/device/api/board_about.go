@@ -79,11 +79,14 @@ func (s *Server) boundRecord(write *core.WriteRequest) {
 	}
 }
 
-// keepRecordStarts has the deletion of a record that has taken another's ID say where each began.
+// keepRecordStarts has the deletion of a record say where that was, since others' statuses may keep it on the board.
+// If it has taken another's ID, it also says where each began.
 func (s *Server) keepRecordStarts(deletion *core.WriteRequest) {
 	if _, _, isRecord := board.KindOf(deletion.Name); !isRecord {
 		return
 	}
+	earlier, _ := s.earlier(deletion)
+	deletion.Place = earlier.Place
 	last := listedEntry(s.device.Entry(s.device.Identity().Device, deletion.Name))
 	if start := last.OthersUpTo(); last.Bounds == nil && start != 0 {
 		last.Bounds = item.Bounds{start}

@@ -38,8 +38,9 @@ func (g *gathering) deletedRecords(t threads, listed []core.Listed) (records []s
 // withEnded returns the selection's deleted records that have no row. It adds a row for each that has a displaced version, or whose client has seen a status that the catalog lacks.
 func (g *gathering) withEnded(t threads, rows []schema.Record) (all, ended []schema.Record) {
 	hasRow := map[item.Key]bool{}
-	for _, r := range rows {
+	for i, r := range rows {
 		hasRow[recordKey(r.Owner, r.Name)] = true
+		g.disputeByDisplaced(t, &rows[i])
 	}
 	query := core.Query{Contains: schema.RecordHint, Owner: g.selected.Owner, WithDeleted: true}
 	if g.request.query.Has("name") {
@@ -54,7 +55,7 @@ func (g *gathering) withEnded(t threads, rows []schema.Record) (all, ended []sch
 			continue
 		}
 		if last := t.standing(l.Owner, l.Name); last.Gone {
-			if record, _ := g.deletedRecord(kind, last, l, board.Part{}); record.Outdated || l.Displaced != 0 {
+			if record, _ := g.deletedRecord(kind, last, l, board.Part{}, true); record.Outdated || l.Displaced != 0 {
 				rows, g.Level = append(rows, record), g.Level && !record.Outdated
 			} else {
 				ended = append(ended, record)
@@ -64,25 +65,52 @@ func (g *gathering) withEnded(t threads, rows []schema.Record) (all, ended []sch
 	return rows, ended
 }
 
-// deletedUnder gives what follow-ups keep of a name's deleted records, the latest first, even if a new one has taken it.
-func (g *gathering) deletedUnder(t threads, owner, name string) (records []schema.Record) {
+// deletedUnder gives the rows for what follow-ups keep of a name's deleted records, the latest first, even if a new one has taken it.
+func (g *gathering) deletedUnder(t threads, owner, name string) []schema.Record {
+	rows, _ := g.formerUnder(t, owner, name)
+	return rows
+}
+
+// disputeByDisplaced adds to a record what was said of a version that its owner has written over unseen.
+func (g *gathering) disputeByDisplaced(t threads, record *schema.Record) {
+	if g.device.Entry(record.Owner, record.Name).Displaced == 0 || record.Problem != nil && record.Problem.Reason == schema.ReasonDeleted {
+		return
+	}
+	if _, said := g.formerUnder(t, record.Owner, record.Name); said != nil && said.Status != record.Present.Status {
+		record.Disputes = append(record.Disputes, *said)
+	}
+}
+
+// formerUnder also gives the status of a displaced version that has no row. That may be the record that stands, unless it is somewhere else.
+func (g *gathering) formerUnder(t threads, owner, name string) (rows []schema.Record, displaced *schema.Claim) {
 	kind, _, isRecord := board.KindOf(name)
 	if !isRecord {
-		return nil
+		return nil, nil
 	}
-	last := t.standing(owner, name)
+	last, listed := t.standing(owner, name), g.device.Entry(owner, name)
 	if !last.Gone && last.After == 0 && last.Bounds == nil {
-		return nil
+		return nil, nil
 	}
 	thread := slices.DeleteFunc(t.followUps(last), func(f schema.FollowUp) bool {
 		return !last.Gone && (f.Counts || f.Subject == schema.SubjectNewer)
 	})
-	for _, part := range board.Parted(thread, last.Bounds, t.boundsOf) {
-		if record, stays := g.deletedRecord(kind, last, g.device.Entry(owner, name), part); stays {
-			records = append(records, record)
+	for i, part := range board.Parted(thread, last.Bounds, t.boundsOf) {
+		isLast := last.Gone && i == 0 && part.After >= slices.Max(append(item.BoundsOf(listed.Type).Starts(), 0))
+		record, stays := g.deletedRecord(kind, last, listed, part, isLast)
+		if i == 0 && !last.Gone && part.After < listed.Displaced { // nobody has deleted it
+			var said schema.Record
+			board.Judge(&said, kind, schema.Claim{}, part.Thread)
+			record.Disputes = slices.DeleteFunc(record.Disputes, func(c schema.Claim) bool { return c.Status == schema.ReasonDeleted })
+			isElsewhere := record.Place != nil && whereabouts.FromDegrees(record.Place, nil) != listed.Place
+			if stays = stays && said.Open && isElsewhere; !stays && said.Present.Status != "" {
+				displaced = &said.Present
+			}
+		}
+		if stays {
+			rows = append(rows, record)
 		}
 	}
-	return records
+	return rows, displaced
 }
 
 func (t threads) boundsOf(f schema.FollowUp) item.Bounds {
@@ -98,7 +126,7 @@ func (t threads) boundsOf(f schema.FollowUp) item.Bounds {
 }
 
 // deletedRecord takes what stands in the record's place, with the outbox and without.
-func (g *gathering) deletedRecord(kind schema.Kind, last followup.Entry, listed core.Listed, part board.Part) (record schema.Record, stays bool) {
+func (g *gathering) deletedRecord(kind schema.Kind, last followup.Entry, listed core.Listed, part board.Part, isLast bool) (record schema.Record, stays bool) {
 	it, thread := itemJSON(listed), part.Thread
 	it.FollowUps = schema.FollowUpsOf(thread)
 	record = schema.Record{
@@ -108,13 +136,27 @@ func (g *gathering) deletedRecord(kind schema.Kind, last followup.Entry, listed 
 	if placed := placedFollowUp(record); placed != nil {
 		record.Place = placed.Place
 	}
+	if isLast && it.Place != nil { // a follow-up has the place that it had then
+		record.Place = it.Place
+	}
 	g.judge(&record, schema.Claim{}, thread)
 	deletion := schema.Claim{By: it.Owner, AgeMs: last.Age.Milliseconds(), AgeAtLeast: last.AgeAtLeast || !last.Gone, Waiting: last.Version == 0}
 	stays = it.Version != 0 && board.Outlasts(&record, kind, deletion, thread)
 	return record, stays
 }
 
-// placedFollowUp returns the follow-up that stands for a deleted record on a map, or nil. A deletion has no place.
+// markerOf returns the follow-up that stands for a deleted record on a map, at that record's place, or nil.
+func markerOf(record schema.Record) *schema.Item {
+	kind, _, _ := board.KindOf(record.Name)
+	for _, f := range record.FollowUps() {
+		if f.Counts && f.Item != nil && kind.HasStatus(f.Label) {
+			return f.Item
+		}
+	}
+	return placedFollowUp(record)
+}
+
+// placedFollowUp returns the latest of a record's follow-ups that has a place, or nil.
 func placedFollowUp(record schema.Record) *schema.Item {
 	for _, f := range record.FollowUps() {
 		if f.Counts && f.Item != nil && f.Item.Place != nil {
@@ -128,7 +170,7 @@ func placedFollowUp(record schema.Record) *schema.Item {
 func (g *gathering) recordShownBy(t threads, l core.Listed) (schema.Record, bool) {
 	owner, name, _ := item.Followed(l.Name)
 	for _, record := range g.deletedUnder(t, owner, name) {
-		if placed := placedFollowUp(record); placed != nil && placed.Owner == l.Owner && placed.Name == l.Name {
+		if marker := markerOf(record); marker != nil && marker.Owner == l.Owner && marker.Name == l.Name {
 			return record, true
 		}
 	}

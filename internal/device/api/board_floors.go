@@ -20,7 +20,16 @@ func recordKey(owner, name string) item.Key { return item.KeyOf(item.Look(owner)
 // heardOf lists the catalog's follow-ups that give a status to a record of this one's name, and their deletions.
 func (g *gathering) heardOf(kind schema.Kind, record schema.Record, thread []schema.FollowUp) []schema.Heard {
 	heard := []schema.Heard{}
-	for _, l := range g.device.FollowUps(record.Name) {
+	whose := record.Owner
+	for _, f := range thread {
+		if f.Item == nil {
+			continue
+		}
+		if owner, _, _ := item.Followed(f.Item.Name); item.Look(owner) != item.Look(record.Owner) {
+			whose = ""
+		}
+	}
+	for _, l := range g.device.FollowUps(whose, record.Name) {
 		owner, _, _ := item.Followed(l.Name)
 		inThread := func(f schema.FollowUp) bool { return f.Item != nil && f.Item.Owner == l.Owner && f.Item.Name == l.Name } // as after another's restore
 		if kind.HasStatus(path.Base(l.Name)) && (item.Look(owner) == item.Look(record.Owner) || slices.ContainsFunc(thread, inThread)) {

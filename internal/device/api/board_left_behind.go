@@ -34,8 +34,8 @@ func (t threads) isLeftBehind(f followup.Entry, isUrgent bool) bool {
 	}
 	isThis := func(owner, name string) bool { return owner == f.Owner && name == f.Name }
 	return !slices.ContainsFunc((&gathering{Server: t.Server}).deletedUnder(t, owner, name), func(row schema.Record) bool {
-		if placed := placedFollowUp(row); placed != nil {
-			return isThis(placed.Owner, placed.Name)
+		if marker := markerOf(row); marker != nil {
+			return isThis(marker.Owner, marker.Name) && (marker.Place == nil || *marker.Place == *row.Place)
 		}
 		return slices.ContainsFunc(row.FollowUps(), func(word schema.FollowUp) bool {
 			return word.Counts && word.Queued != nil && isThis(word.Queued.Owner, word.Queued.Name)

@@ -22,12 +22,29 @@ func (s *Server) RescueWords(ctx context.Context) {
 	for nap.For(ctx, rescueEvery) {
 		listedAt := s.device.Time()
 		for _, displaced := range s.device.DisplacedHere(isEvent) {
-			if write, isDue := s.rescueOf(displaced); isDue {
+			if s.isPassedTrack(displaced) {
+				_, _ = s.device.DiscardDisplaced(displaced.Owner, displaced.Name, displaced.Version) // the next round tries again
+			} else if write, isDue := s.rescueOf(displaced); isDue {
 				write.Waited += s.device.Time() - listedAt
 				_, _, _ = s.outbox.Write(ctx, write) // the next round tries again, and clients are told of the version meanwhile
 			}
 		}
 	}
+}
+
+// isPassedTrack reports whether a displaced word is a position or a client's card, with another in its place.
+// That disputes nothing, and every client would be warned of it until somebody discarded it.
+func (s *Server) isPassedTrack(displaced core.Listed) bool {
+	present := s.device.Entry(displaced.Owner, displaced.Name)
+	if displaced.Deleted || present.Deleted || displaced.Bytes > cot.MaxStoredBytes || s.wordOf(present, true).Kind != cot.Track {
+		return false
+	}
+	sealed, isHere := s.device.Displaced(displaced.Owner, displaced.Name, displaced.Version)
+	if !isHere {
+		return false
+	}
+	e, err := cot.Parse(sealed.Body())
+	return err == nil && (e.IsContact() || e.IsTrack() && cot.WordOf(e, "", "").Holds < cot.StandsFor)
 }
 
 func (s *Server) rescueOf(displaced core.Listed) (write core.WriteRequest, isDue bool) {

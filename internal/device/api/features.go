@@ -87,7 +87,9 @@ func (s *Server) features(w http.ResponseWriter, r request) error {
 	t, outbox := threads{Server: s}, s.threads() // what waits is not shown, but is told of
 	for _, l := range g.Items {
 		if t.isLeftBehind(listedEntry(l), item.IsUrgent(l.Type)) {
-			continue
+			if _, isMarker := g.recordShownBy(t, l); !isMarker {
+				continue
+			}
 		}
 		features, problem := g.featuresOf(t, l)
 		waits := outbox.changes(l)
@@ -152,10 +154,12 @@ func (g *gathering) featuresOf(t threads, l core.Listed) (features []feature, pr
 		return nil, new(onlyOlder)
 	}
 	if record, isRecord := g.savedRecord(t, l); isRecord {
+		g.disputeByDisplaced(t, &record)
 		describeRecord(marker, own, record)
 		problem = cmp.Or(problem, record.Problem)
 	} else if record, shown := g.recordShownBy(t, l); shown {
 		describeRecord(marker, own, record)
+		l.Place = whereabouts.FromDegrees(record.Place, nil)
 	}
 	l.Age += g.describeEvent(own, l)
 	describeFeature(own, l, problem)
@@ -218,7 +222,7 @@ func describeFeature(own map[string]any, l core.Listed, problem *schema.Problem)
 	}
 	for name, holds := range map[string]bool{
 		"cairn_age_at_least": l.AgeAtLeast, "cairn_age_guessed": l.AgeGuessed, "cairn_checked_at_least": l.CheckedAtLeast,
-		"cairn_urgent": item.IsUrgent(l.Type), "cairn_conflict": l.Conflict, "cairn_revoked": l.Revoked,
+		"cairn_urgent": item.IsUrgent(l.Type), "cairn_conflict": l.Conflict, "cairn_displaced": l.Displaced != 0, "cairn_revoked": l.Revoked,
 	} {
 		if holds {
 			own[name] = true

@@ -18,7 +18,7 @@ import (
 
 // threadDevice is what threads ask of a Device.
 type threadDevice interface {
-	FollowUps(name string) []core.Listed
+	FollowUps(owner, name string) []core.Listed
 	Entry(owner, name string) core.Listed
 }
 
@@ -91,9 +91,13 @@ func (t threads) followUps(record followup.Entry) (thread []schema.FollowUp) {
 		queued := t.Server.queuedJSON(entry)
 		candidates, shown = append(candidates, t.queuedEntry(queued)), append(shown, schema.FollowUp{Queued: &queued})
 	}
-	for _, l := range t.device.FollowUps(record.Name) {
+	owner, mayBeRestored := record.Owner, record.SameAs.Version != 0 || len(record.Bounds) > 1
+	if mayBeRestored { // and so have the follow-ups of another owner's
+		owner = ""
+	}
+	for _, l := range t.device.FollowUps(owner, record.Name) {
 		if saved := listedEntry(l); !saved.Gone {
-			if owner, name, _ := item.Followed(l.Name); record.SameAs.Version != 0 || len(record.Bounds) > 1 {
+			if owner, name, _ := item.Followed(l.Name); mayBeRestored {
 				named := t.device.Entry(owner, name)
 				saved.Named, saved.NamedFirst = named.Version, cmp.Or(item.SameAsOf(named.Type).Version, named.Version)
 			}

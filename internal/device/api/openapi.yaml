@@ -365,6 +365,7 @@ paths:
                             cairn_checked_at_least: {type: boolean}
                             cairn_urgent: {type: boolean}
                             cairn_conflict: {type: boolean}
+                            cairn_displaced: {type: boolean}
                             cairn_revoked: {type: boolean}
                             cairn_superseded_by: {$ref: "#/components/schemas/Version"}
                             cairn_problem: {type: string, description: "broken, or why its item could not be read."}

@@ -51,10 +51,12 @@ func (s story) get(device int, path string, answer any) (lackedBodies bool) {
 func (d *served) node() *core.Node  { return d.story.Node(d.device) }
 func (d *served) clock() core.Clock { return d.story.Clock(d.device) }
 
-func (d *served) Identity() *identity.Identity              { return d.story.Identities[d.device] }
-func (d *served) List(q core.Query) core.Page               { return d.node().List(d.clock(), q) }
-func (d *served) Entry(owner, name string) core.Listed      { return d.node().Entry(d.clock(), owner, name) }
-func (d *served) FollowUps(name string) []core.Listed       { return d.node().FollowUps(d.clock(), name) }
+func (d *served) Identity() *identity.Identity         { return d.story.Identities[d.device] }
+func (d *served) List(q core.Query) core.Page          { return d.node().List(d.clock(), q) }
+func (d *served) Entry(owner, name string) core.Listed { return d.node().Entry(d.clock(), owner, name) }
+func (d *served) FollowUps(owner, name string) []core.Listed {
+	return d.node().FollowUps(d.clock(), owner, name)
+}
 func (d *served) Readiness(s core.Selection) core.Readiness { return d.node().Readiness(d.clock(), s) }
 func (d *served) Library() core.Library                     { return d.node().Library(d.clock()) }
 func (d *served) StoredName(owner, name string) (string, string) {

@@ -39,6 +39,7 @@ export function boardView(view) {
     const listed = all.filter(({ fields }) => !choice.sector || !fields || fields.sector === choice.sector).sort((a, b) => rank(a) - rank(b));
     const [unread, disputed] = [all.filter(({ problem }) => problem).length, all.filter(({ disputes }) => disputes.length > 0).length];
     const edited = all.filter(({ open, present }) => !open && present.before_edit).length;
+    const untold = all.filter(({ kind, fields }) => kind === "victim" && fields && fields.people === undefined).length;
     // The chosen one may have no record left.
     const choices = [...new Set([...sectors, choice.sector])].filter(Boolean);
     show(content,
@@ -48,6 +49,7 @@ export function boardView(view) {
       edited > 0 && notice("warning", `${count(edited, "record")} edited after it was dealt with`, "The edit may have added to it, so the counts with a ? may be too high. Check it, and mark it again."),
       all.length > 0 ? countsTable(kind, counts, sectors) : notice("plain", `This device knows of no ${kind.name}`),
       el("p", { className: "facts" }, sectors.length > sectorsOnAPhone && `The table has ${sectors.length} sectors, and slides sideways. `,
+        untold > 0 && `There may be more people: with no number given, ${count(untold, "record")} counted as one each. `,
         board.behind && "This device may not have heard the latest news. ", "Crews out of reach may know more."),
       recordButtons(),
       (sectors.length > 1 || choice.sector) && toggles([["", "Every sector"], ...choices.map((sector) => /** @type {[string, string]} */ ([sector, sector.slice(0, 20)]))], choice.sector, (sector) => choose({ sector })),

@@ -32,6 +32,10 @@ const letGoMs = 500;
 let reloadedFrom = performance.getEntriesByType("navigation").some((entry) => "type" in entry && entry.type === "reload") && sessionStorage.getItem("draft");
 const reloadMs = 20_000;
 
+// A reload that comes as a save ends finds no draft, and a blank form would look as if nothing had been saved.
+const [savedAt, savedAs] = JSON.parse(sessionStorage.getItem("saved") ?? "[]");
+if (savedAt === location.hash) location.replace(savedAs);
+
 /** This tab's drafts that are being saved, by key. Each stays its form's until that has ended, though the view is left. @type {Map<string, Promise<unknown>>} */
 const saving = new Map();
 
@@ -85,6 +89,7 @@ export class Draft {
    * @param {View} view @param {string} subject
    */
   static async open(view, subject) {
+    sessionStorage.removeItem("saved");
     const rank = (/** @type {Stored} */ { key }) => [view.parameters.get("draft"), reloadedFrom].lastIndexOf(key);
     for (const stored of storedDrafts(view).sort((a, b) => rank(b) - rank(a))) {
       if (stored.subject === subject && (await hold(stored.key, view))) return new Draft(stored.key, subject, await loadFile(stored.key));
@@ -135,6 +140,15 @@ export class Draft {
   async keepDuring(save) {
     saving.set(this.key, save);
     await save.finally(() => saving.delete(this.key));
+  }
+
+  /** Has this tab go on to the saved item, even if it is being reloaded. @param {string} address of that */
+  leadsTo(address) {
+    try {
+      sessionStorage.setItem("saved", JSON.stringify([location.hash, address]));
+    } catch {
+      // With no room, only that reload shows a blank form.
+    }
   }
 
   clear() {

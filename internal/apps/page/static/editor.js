@@ -318,9 +318,11 @@ function open(view, form, heading, { leave, about, target, onSaved }) {
     const ending = write && (await save(view.status(), write, sent.sending, (state) => show(outcome, state), resumed));
     if (!write) show(outcome, unconfirmed("Look for it under Items before you save it again."));
     if (ending === "taken" || ((!write || ending === "overtaken") && (await stands(view, sent)))) {
+      const saved = itemLink({ owner: view.status().device, name: sent.write.name });
+      if (!view.signal.aborted) form.draft.leadsTo(saved);
       form.draft.clear();
       await onSaved?.();
-      if (!view.signal.aborted) location.replace(itemLink({ owner: view.status().device, name: sent.write.name }));
+      if (!view.signal.aborted) location.replace(saved);
       return;
     }
     form.noteSent();

@@ -1,6 +1,7 @@
 // @ts-check
 // Every device of the incident, the worst first.
 
+import { ageing } from "./ageing.js";
 import { send } from "./api.js";
 import { actions, button, el, notice, searchBox, show } from "./dom.js";
 import { ago, count, link, nameText, size, whereabouts } from "./format.js";
@@ -66,8 +67,13 @@ export function fleetView(view) {
       found.length > rows && actions(button(`Show more of ${count(found.length, "device")}`, () => ((rows += pageRows), draw()))));
   }
 
+  keepFresh(view.signal, async () => draw()); // ages go on while the device is silent
   keepFresh(view.signal, async () => {
     fleet = (await send("/v1/fleet", {}, { signal: view.signal })).json();
+    for (const device of fleet?.devices ?? []) {
+      ageing(device, "heard_ms", "place_age_ms");
+      if (device.vitals) ageing(device.vitals, "age_ms");
+    }
     draw();
   });
 }

@@ -210,6 +210,7 @@ function doubtOf({ item, got, triedAt, reason, waiting }, rank = 0) {
   if (got.version < item.version) return { kind: "old", words: "Outdated" };
   if (got.disputed) return { kind: "old", words: "Disputed" };
   if (item.conflict || item.revoked) return { kind: "old", words: item.conflict ? "In conflict" : "From a lost device" };
+  if (item.displaced) return { kind: "old", words: "Has a displaced version" };
   if (item.checked_ms > oldMs) return { kind: "old", words: `No news for ${duration(item.checked_ms)}` };
   return undefined;
 }

@@ -10,7 +10,7 @@ import { Layers } from "./layers.js";
 import { keepFresh, remember } from "./live.js";
 import { crewMarkers, itemMarkers, legend, notLoadedBeyond, peopleMarkers, shadeBeyond } from "./markers.js";
 import { PositionBox, usngOf } from "./position.js";
-import { Records, markedBy, recordRow } from "./records.js";
+import { Records, isDeleted, markedBy, recordRow } from "./records.js";
 import { rows } from "./rows.js";
 import { keyOf } from "./threads.js";
 import { noteVanished } from "./vanished.js";
@@ -98,8 +98,9 @@ export function mapView(view) {
 
   /** A crowd of other items hides no record, though a search does. */
   function entries() {
+    const markers = new Map([...records].flatMap(([key, record]) => ((marker) => (marker && isDeleted(record) ? [[key, marker]] : []))(markedBy(record))));
+    const standing = items.flatMap((item) => markers.get(keyOf(item)) ?? (item.bearing?.left_behind ? [] : item));
     const listed = new Set(items.map(keyOf));
-    const standing = items.filter(({ bearing }) => !bearing?.left_behind);
     return search && !only ? standing : standing.concat([...records].filter(([key]) => !listed.has(key)).flatMap(([, record]) => markedBy(record) ?? []));
   }
 

@@ -109,8 +109,13 @@ export class Records {
 /** Only follow-ups are left of such a record, and another may have its name by now. @param {BoardRecord} record */
 export const isDeleted = ({ problem }) => problem?.reason === "deleted";
 
-/** Returns the item whose marker stands for a record. Of a deleted one that is a follow-up. @param {BoardRecord} record @returns {Entry | undefined} */
-export const markedBy = (record) => (isDeleted(record) ? record.item?.follow_ups?.find(({ item, counts }) => counts && item?.place)?.item : record.item ?? record.queued);
+/** Returns the item whose marker stands for a record. Of a deleted one that is a follow-up, at the record's last place. @param {BoardRecord} record @returns {Entry | undefined} */
+export function markedBy(record) {
+  if (!isDeleted(record)) return record.item ?? record.queued;
+  const saved = (record.item?.follow_ups ?? []).flatMap(({ item, counts }) => (counts && item) || []);
+  const marker = saved.find((item) => record.heard.some((status) => keyOf(status) === keyOf(item))) ?? saved.find(({ place }) => place);
+  return marker && { ...marker, place: record.place };
+}
 
 /** @param {BoardRecord} record */
 const isUnheardOf = ({ item }) => item !== undefined && item.checked_ms > oldMs;
@@ -124,7 +129,7 @@ export const peopleWord = (people) => (people === 1 ? "person" : "people");
 /** @param {BoardRecord} record */
 function peopleText({ kind, fields }) {
   if (!fields) return kind === "victim" ? "number of people not known" : "";
-  return fields.people === undefined ? "" : `${fields.people} ${peopleWord(fields.people)}`;
+  return fields.people === undefined ? (kind === "victim" ? "number of people not given" : "") : `${fields.people} ${peopleWord(fields.people)}`;
 }
 
 /** Gives a number of people, which is only the least if some records do not tell theirs. @param {number} people @param {boolean} isLeast */
@@ -138,7 +143,7 @@ function statusTags(record) {
     disputes.length > 0 && tag("doubted", "Disputed"),
     present.before_edit && tag("doubted", "Before the last edit"),
     outdated && tag("doubted", "You have seen a later status"),
-    problem && !fields && tag("doubted", { broken: "Broken", deleted: "Deleted by its owner" }[problem.reason] ?? "Details out of reach"),
+    problem && !fields && tag("doubted", { broken: "Broken", deleted: item?.displaced && !item.deleted ? "Written over" : "Deleted by its owner" }[problem.reason] ?? "Details out of reach"),
     item && isUnheardOf(record) && tag("doubted", `No news for ${duration(item.checked_ms)}`),
     item?.displaced && tag("doubted", item.conflict ? "In conflict" : "Has a displaced version"),
     item?.revoked ? tag("doubted", "From a lost device") : present.revoked && tag("doubted", "Status from a lost device"),

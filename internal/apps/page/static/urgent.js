@@ -1,5 +1,5 @@
 // @ts-check
-// The banner that stays above every view until others' urgent items have been opened. A record has it only while it is open, and anew when it is opened again.
+// The banner that stays above every view until others' urgent items have been opened. A record or its status has it only while that is open, and anew when it is opened again.
 // A TAK emergency has it until it is ended.
 
 import { expected, listAll } from "./api.js";
@@ -30,10 +30,24 @@ function reopeners({ kind, item, fields, present }, { kinds }) {
   return words.flatMap(({ label, item: word }) => (word && statusWord(label) === present.status && (wasClosed || present.status === statuses[0]) ? word : []));
 }
 
+/**
+ * Reports whether an item is a status whose record has been dealt with since, or has left the board. One that has come ahead of its record is not.
+ * @param {Item} item @param {Board[]} boards
+ */
+function isSettledStatus(item, boards) {
+  const original = parseFollowUp(item.name);
+  const [kind, status] = [kindIn(original?.name ?? ""), statusWord(original?.label ?? "")];
+  if (!original || !boards.some(({ kinds }) => kinds.find(({ name }) => name === kind)?.statuses.includes(status))) return false;
+  const rows = boards.flatMap(({ records, ended = [] }) => records.concat(ended)).filter((row) => keyOf(row) === keyOf(original));
+  const own = boards.flatMap(({ records }) => records).find((row) => (row.item ?? row.queued)?.follow_ups?.some((word) => word.counts && word.item && keyOf(word.item) === keyOf(item)));
+  if (!own) return rows.length > 0 && item.bearing?.subject !== "newer" && !rows.some(({ outdated }) => outdated);
+  return !own.open && !own.present.before_edit && own.present.status !== status;
+}
+
 /** @param {Status} status */
 export async function urgentBanner({ device, incident_id, place }) {
   const urgent = (await listAll({ urgent: "true" })).filter((item) => !item.revoked && !item.ended && !isOnScreen(item));
-  const kinds = new Set(urgent.flatMap(({ name }) => kindIn(name) ?? []));
+  const kinds = new Set(urgent.flatMap(({ name }) => kindIn(parseFollowUp(name)?.name ?? name) ?? []));
   const answers = await Promise.all([...kinds].map((kind) => new Records({}).get({ prefix: `records/${kind}/` }).catch(expected)));
   const boards = answers.flatMap((answer) => (answer instanceof Error ? [] : [answer])); // a record whose status is not known may be open
   const records = new Map(boards.flatMap((board) => board.records.filter((record) => !isDeleted(record)).map((record) => [keyOf(record), { record, board }])));
@@ -41,6 +55,7 @@ export async function urgentBanner({ device, incident_id, place }) {
   const [alarm, ...others] = urgent.flatMap((item) => {
     const { record, board } = records.get(keyOf(item)) ?? {};
     if (record && !record.open && !record.present.before_edit) return [];
+    if (isSettledStatus(item, boards)) return [];
     const news = (record && board ? reopeners(record, board) : []).concat(item).find(isNews);
     return news ? [{ item, news }] : [];
   }).sort((a, b) => newestFirst(a.news, b.news));

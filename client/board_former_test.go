@@ -1,0 +1,90 @@
+package client_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/testing/crewtest"
+	"example.com/cairn/internal/testing/longtest"
+)
+
+// foundVictim is a record of ada's that bo has marked.
+type foundVictim struct {
+	t       *testing.T
+	url     string // of ada's device
+	ada, bo *client.Client
+	version uint64
+}
+
+const foundName = "records/victim/7"
+
+func newFoundVictim(t *testing.T, recorded, marked *client.Place) foundVictim {
+	longtest.Slow(t)
+	t.Parallel()
+	crew := crewtest.New()
+	t.Cleanup(crew.Close)
+	v := foundVictim{t: t, url: crew.Add("ada", 0).URL}
+	v.ada, v.bo = must(client.New(client.Config{URL: v.url})), must(client.New(client.Config{URL: crew.Add("bo", 0).URL}))
+	v.version = v.put(client.WriteOptions{Place: recorded})
+	must(v.bo.Put(t.Context(), foundName+"/@ada/found", nil, client.WriteOptions{Wait: time.Minute, Place: marked, Type: fmt.Sprint("text/plain; about=", v.version)}))
+	return v
+}
+
+func (v foundVictim) put(options client.WriteOptions) uint64 {
+	options.Wait = time.Minute
+	return must(v.ada.Put(v.t.Context(), foundName, fmt.Appendf(nil, `{"note": "%d"}`, time.Now().UnixNano()), options)).Version
+}
+
+func (v foundVictim) get(path string) string {
+	answer := must(http.Get(v.url + path))
+	defer answer.Body.Close()
+	return string(must(io.ReadAll(answer.Body)))
+}
+
+// Bug 3062.
+func TestADeletedRecordKeepsItsLastPlace(t *testing.T) {
+	wrong := &client.Place{Lat: 53.5, Lon: 9.9}
+	v := newFoundVictim(t, wrong, wrong)
+	v.put(client.WriteOptions{Place: &client.Place{Lat: 53.625, Lon: 9.9}})
+	must(v.ada.Delete(t.Context(), foundName, client.WriteOptions{Wait: time.Minute, Queue: true}))
+	for _, path := range []string{"/v1/board?min=0", "/v1/features?min=0"} {
+		for _, area := range []string{"", "&near=53.625,9.9"} {
+			got := v.get(path + area)
+			if !strings.Contains(got, "[9.9,53.625]") && !strings.Contains(got, `"place":{"lat":53.625,"lon":9.9},"usng"`) || strings.Contains(got, "[9.9,53.5]") {
+				t.Errorf("%s%s gives %s", path, area, got)
+			}
+		}
+	}
+}
+
+// Bug 3223.
+func TestTheFeedDrawsOrCountsADeletedRecordWhoseStatusHasNoPlace(t *testing.T) {
+	for want, place := range map[string]*client.Place{`"cairn_status":"found"`: {Lat: 53.5, Lon: 9.9}, `"cairn_unplaced":1`: nil} {
+		t.Run(want, func(t *testing.T) {
+			v := newFoundVictim(t, place, nil)
+			must(v.ada.Delete(t.Context(), foundName, client.WriteOptions{Wait: time.Minute}))
+			if got := v.get("/v1/features?min=0"); !strings.Contains(got, want) {
+				t.Errorf("the feed is %s", got)
+			}
+		})
+	}
+}
+
+// Bugs 3222 and 3224.
+func TestARecordThatIsWrittenOverUnseenIsOneRowThatNobodyHasDeleted(t *testing.T) {
+	place := &client.Place{Lat: 53.5, Lon: 9.9}
+	v := newFoundVictim(t, place, place)
+	v.put(client.WriteOptions{Place: place, OverNothing: true})
+	rows := must(v.ada.Board(t.Context(), client.Selection{}, time.Minute)).Records
+	if len(rows) != 1 || len(rows[0].Disputes) != 1 || rows[0].Disputes[0].Status != "found" {
+		t.Errorf("the board is %s", v.get("/v1/board?format=csv"))
+	}
+	if got := v.get("/v1/features?min=0"); !strings.Contains(got, `"cairn_displaced":true`) {
+		t.Errorf("the feed is %s", got)
+	}
+}

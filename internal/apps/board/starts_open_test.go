@@ -1,0 +1,25 @@
+package board
+
+import (
+	"testing"
+
+	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/testing/knownbug"
+)
+
+// Ada had both words when all were switched off. Bo got one of them only afterwards, from a device that had been off for longer.
+func TestBoardsAgreeAfterAllDevicesHaveBeenOff(t *testing.T) {
+	k := newTalk("ada", "bo")
+	k.say("bo", "found", false)
+	k.say("ada", "evacuated", false)
+	k.meet("ada", "bo")
+	shownWith := func(longerMs int64) string {
+		k.age = func(s *spoken, it *schema.Item) {
+			it.AgeGuessed, it.AgeGuess, it.AgeMs = true, 3600_000+ms(s.by == "ada", longerMs), it.AgeMs+7200_000
+		}
+		return k.shown("ada")
+	}
+	if judge := knownbug.Always(t, 3230, "^one shows evacuated, and another found evacuated$"); shownWith(0) != shownWith(60_000) {
+		judge.Errorf("one shows %s, and another %s", shownWith(0), shownWith(60_000))
+	}
+}
