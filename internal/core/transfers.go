@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -91,3 +92,5 @@ func (n *Node) Transfers(clock Clock) (all []Transfer) {
 	})
 	return all
 }
+
+func (n transferHost) Awaited(key item.Key) bool { return len(n.reads.waiting[key]) > 0 }

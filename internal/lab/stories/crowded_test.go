@@ -85,14 +85,14 @@ func TestNobodyKeepsSendingWhatCannotFit(t *testing.T) {
 	}
 	s.RunFor(10 * time.Second)
 	read, sent := s.ReadPatiently(backup, photo), 0
-	s.RunFor(10 * time.Second) // in which it finds out that the photo does not fit
+	s.RunFor(10 * time.Second) // in which it gets the photo, and finds no room to store it
 	s.OnSend = func(_ int, frame core.Frame) {
 		if frame.Purpose == "data" {
 			sent += len(frame.Bytes)
 		}
 	}
-	s.Expect(read, record.NoRoom)
-	if sent > 0 {
+	s.Expect(read, record.OK)
+	if s.RunFor(30 * time.Second); sent > 0 {
 		t.Errorf("%d bytes were sent to a device that has no room for them", sent)
 	}
 

@@ -6,12 +6,11 @@ import (
 
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/noise"
 )
 
 // Two devices back each other up, until the reader's budget has less left than the map takes.
-func TestAReadThatLacksRoomIsToldSo(t *testing.T) { // bug 1048
+func TestADeviceThatIsFullOfBackupsStillReads(t *testing.T) { // bug 1048
 	t.Parallel()
 	const bigMap, fillers = 0, 60
 	sc := crew(2, append([]int{250_000}, notes(fillers, 10_000)...)...)
@@ -27,9 +26,11 @@ func TestAReadThatLacksRoomIsToldSo(t *testing.T) { // bug 1048
 	s.Place(far[0], beside(camp, 3))
 	s.RunFor(20 * time.Second)
 	for range 3 {
-		if read := s.Expect(s.Read(backup, backup, bigMap), record.OK, record.NoRoom); !read.Served() {
-			knownbug.Expect(t, 1048, "^a device full of backups").Errorf("a device full of backups does not read a larger item")
+		s.Get(backup, bigMap)
+		if status := s.Status(backup); status.UsedBytes > status.BudgetBytes || len(s.Holds(backup, bigMap)) > 0 {
+			t.Errorf("it uses %d bytes, and holds %v", status.UsedBytes, s.Holds(backup, bigMap))
 		}
+		s.RunFor(20 * time.Second)
 	}
 	s.Close()
 }

@@ -47,6 +47,18 @@ type partials struct {
 	refused      shape
 	refusedAt    time.Duration
 	misfits      []misfit
+	// passing is one that a client waits for, and that backups leave no room. It is never stored, so like a body that
+	// passes by it takes nothing of the budget. It may have ended.
+	passing *partial
+}
+
+// counted returns the bytes that they take of the budget.
+func (ps *partials) counted() int {
+	if p := ps.passing; p != nil && ps.find(p.shape) == p {
+		return ps.bytes - p.room
+	}
+	ps.passing = nil
+	return ps.bytes
 }
 
 // misfit is a version that was too large for what the store leaves of the budget.
@@ -99,23 +111,31 @@ func (t *Transfers) Confine(bytes int) {
 		return
 	}
 	ps := &t.partials
+	if ps.passing != nil && !t.Host.Awaited(ps.passing.Key) {
+		ps.passing = nil
+	}
 	ps.remove(func(p *partial) bool {
-		if p.bytes > bytes && p.askedAt != wire.LongAgo {
+		if ps.passing == nil && p.bytes > bytes && t.Host.Awaited(p.Key) {
+			ps.passing = p
+		}
+		if p == ps.passing {
+			return false
+		} else if p.bytes > bytes && p.askedAt != wire.LongAgo {
 			ps.misfits = slices.DeleteFunc(ps.misfits, func(m misfit) bool { return m.Ref == p.Ref })
 			ps.misfits = append(ps.misfits[max(len(ps.misfits)+1-maxPartials, 0):], misfit{p.Ref, p.at, t.Host.FixedBytes()})
 		}
 		return p.bytes > bytes
 	})
-	t.deltas.trim(max(bytes-ps.bytes, 0))
-	ps.remove(func(p *partial) bool { return ps.bytes > bytes && p.askedAt == wire.LongAgo })
-	ps.remove(func(*partial) bool { return ps.bytes > bytes })
+	t.deltas.trim(max(bytes-ps.counted(), 0))
+	ps.remove(func(p *partial) bool { return ps.counted() > bytes && p.askedAt == wire.LongAgo && p != ps.passing })
+	ps.remove(func(p *partial) bool { return ps.counted() > bytes && p != ps.passing })
 }
 
-// TooLarge reports that a version has lately not fitted the budget, and that no room has been made since.
+// TooLarge reports that a version has lately not fitted the budget, and that no room has been made since. One that a client waits for needs none.
 func (t *Transfers) TooLarge(now time.Duration, ref Ref) bool {
 	return slices.ContainsFunc(t.partials.misfits, func(m misfit) bool {
 		return m.Ref == ref && now < m.at+misfitFor && t.Host.FixedBytes() >= m.fixed
-	})
+	}) && !t.Host.Awaited(ref.Key)
 }
 
 // enlarge gives a new or known partial transfer the room for one more piece, or for all if it was asked for.

@@ -41,6 +41,8 @@ type Host interface {
 	Welcomes(ref Ref) bool
 	// FixedBytes is the part of the budget that cannot be evicted.
 	FixedBytes() int64
+	// Awaited reports whether a client here waits for an item.
+	Awaited(key item.Key) bool
 	// Arrived hands over a verified version. It returns false if the version is
 	// not yet known to be saved; it is then handed over again with the news.
 	Arrived(now time.Duration, s *item.Sealed) bool
@@ -116,7 +118,7 @@ func (t *Transfers) Tick(now time.Duration) {
 }
 
 // ScratchUsed returns the bytes in unfinished transfers and deltas.
-func (t *Transfers) ScratchUsed() int { return t.partials.bytes + t.deltas.bytes }
+func (t *Transfers) ScratchUsed() int { return t.partials.counted() + t.deltas.bytes }
 
 // Stage offers a version that is not saved yet to a device that asks for exactly it.
 func (t *Transfers) Stage(s, previous *item.Sealed) {
