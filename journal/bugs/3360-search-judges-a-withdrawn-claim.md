@@ -6,4 +6,6 @@
 
 **Fix.** A report is not judged if a later one of the same version comes with it. That one is.
 
+The check of releases had a like mistake, on seed 5500624 of a later build. An outdated pin was spent on sight of its successor and evicted in one step, which passed for the release of a current one. Such a pin was exempt only if it was reported in between, and now always is.
+
 **Test.** With only this change, both seeds pass on the build that drew them so.

@@ -132,7 +132,7 @@ func (w *watch) isLow(device int) bool {
 func (w *watch) checkReleases(device int, holdings []core.Holding) {
 	for _, h := range holdings {
 		was := w.pins[device][h.Key]
-		if delete(w.pins[device], h.Key); h.Pinned {
+		if delete(w.pins[device], h.Key); h.Pinned && h.State != core.Retired { // which goes on sight of its successor, and may be evicted in the same step
 			w.pins[device][h.Key] = h.Version
 		}
 		if h.Pinned || was != h.Version || h.State != core.Serving && h.State != core.Evicted || len(w.lostAt)+len(w.damagedAt) > 0 {
