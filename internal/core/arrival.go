@@ -59,8 +59,8 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 	if !known || n.store.Entry(i).Version < s.Version {
 		return false
 	}
-	if e := n.store.Entry(i); e.OwnerID == n.self && e.Version == s.Version && e.Hallmark != s.Hallmark() && n.isPending(i, s.Version) {
-		return false // false news has hit on the number of a write that no other device may have
+	if e := n.store.Entry(i); e.OwnerID == n.self && e.Version == s.Version && n.isPending(i, s.Version) {
+		return false // the news may be false, and this device may have rebuilt the body from its own delta. Only a receipt pins it
 	}
 	if n.store.Entry(i).Version == s.Version && !s.Deleted {
 		n.noteNewItems()

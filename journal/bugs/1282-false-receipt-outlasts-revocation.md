@@ -16,8 +16,10 @@ It also audits each other partner when that is next heard of (`holding/revoked.g
 | Sign each receipt | On paper. About 170 bytes each would slow the repair of notes |
 | Refuse a receipt with no tag | On paper. Each lost introduction would delay a write |
 
-**Left.** Until the revocation a receipt can be false, which the manual says. A false third is not checked, but no saved version rests on one. Receipts from before the upgrade only get the audit. By reading, so does a partner that a finder has named by offering a version in its name.
+**Second fix.** A receipt with no good tag no longer counts, nor does one from a device that was not offered the version. The sender introduces itself again and repeats its offer, so a lost introduction costs one repeat. Those that the release before has counted are still given up at a revocation.
 
-**Cost.** About 230 bytes each way for a pair of devices, after either starts, and 6 for each receipt. One audit for each partner at a revocation. A true receipt whose introduction was lost, or which an earlier build gave, then costs a new backup if its holder is away.
+**Left.** A lost device can give a false receipt in its own name, which counts until it is revoked. A false third is not checked, but no saved version rests on one. By reading, a partner that a finder has named by offering a version in its name only gets the audit.
 
-**Tests.** `TestAFalseReceiptDoesNotOutlastARevocation` failed before, in all three cases. `TestARevocationMovesNoBackupWhoseHolderAnswers`, and the stories `TestCheckingReceiptsAfterARevocationSendsNoBodyAgain` and `TestARevocationMakesNoLossOfASplit`, bound the cost.
+**Cost.** About 230 bytes each way for a pair of devices, after either starts, and 6 for each receipt. One audit for each partner at a revocation. A pair's first write takes about 0.2 s longer for each introduction that is lost.
+
+**Tests.** `TestAFalseReceiptSavesNoWrite` takes the place of one whose set-up had such a write saved. `TestAnUntaggedReceiptFromBeforeTheUpgradeDoesNotOutlastARevocation` has the rest of that, and `TestAWriteIsSavedThoughTheFirstIntroductionsAreLost` the other side. `TestARevocationMovesNoBackupWhoseHolderAnswers`, and the stories `TestCheckingReceiptsAfterARevocationSendsNoBodyAgain` and `TestARevocationMakesNoLossOfASplit`, bound the cost.

@@ -6,8 +6,12 @@
 
 **Fix.** They do on any device that has listened and has no neighbour. That is one predicate, `savesOverLinks`, in the four places that asked for the flag. Writes, repairs and audits then follow the rules that a base already had. Back among neighbours, the van gets further backups there like any holder with too few.
 
-**Not chosen, on paper.** Offering far ends beside neighbours would put backups on a metered link that the crew could keep. Using them for writes alone would be a weaker copy of the rules, with no repair.
+**Second fix** (`holding/far_ends.go`). A van beside a full or poor neighbour still did not turn to its link, nor did one whose neighbours had left within 15 s. Far ends are now the last candidates for any version that lacks its second holder. They are taken in place of a neighbour that is full, low, leaving or poorly heard, after two silent ones, or when the write would take the room of the crew's repairs.
 
-**Left.** A neighbour counts for 15 s after its last frame, so a write in that time can still be refused. A van that has only a poor or full neighbour does not turn to its link.
+**Not chosen, on paper.** One list of neighbours and far ends would delete the predicate. But that list also says whose room counts for the crew's repairs, and who takes thirds. A base's room would let a van fill crewmates that have no link, and thirds would cross a metered one.
 
-**Test.** The four stories in `lone_van_test.go`, which failed before, and `TestAVanWithNoNeighbourIsAloneOnlyWithoutItsLinks` for the page.
+**Left.** A neighbour that stands close but loses most frames can pass for a good one. A write to it then ends as unconfirmed, and reaches the far end some seconds later.
+
+**Cost.** Such writes and repairs cross the link.
+
+**Tests.** The stories in `lone_van_test.go`, and `TestAVanWithNoNeighbourIsAloneOnlyWithoutItsLinks` for the page. `TestAVanTurnsToItsLinkWhenItsNeighboursWillNotDo` failed before the second fix, and `TestAVanBesideNeighboursWithRoomSavesNothingOverItsLink` bounds its cost.

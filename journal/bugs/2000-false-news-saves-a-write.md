@@ -4,6 +4,11 @@
 
 **Cause.** An owner takes news of a version that it has signed as proof that another device has it. It compared only the number. It also rebuilt the body from its own delta, and took that for one that had come back.
 
-**Fix.** Both now need the news to have the version's hallmark. Otherwise the write goes on to a neighbour as any other. A liar who has overheard the commit still knows the hallmark, but could as well say that it has stored the version.
+**First fix.** Both needed the news to have the version's hallmark. But a liar who has overheard the commit knows that.
 
-**Test.** `TestFalseNewsOfASignedWritesNumberDoesNotSaveIt` fails without either change. The news in the rig of package custody now has hallmarks.
+**Fix.** Only a [tagged receipt](1282-false-receipt-outlasts-revocation.md) saves a write, or pins it on its owner. News of it only makes the owner repeat its offer at once, and then the write goes on to a neighbour as any other.
+
+**Cost.** A lost receipt delays a write by one repeat. If its keeper leaves in that moment, others may serve the version while its owner still calls it unconfirmed, and does not serve it, until any neighbour has taken it.
+With this and the fixes of bugs 1282 and 1627, `edits --crews 4 --seconds 300` missed 30.3% where it had missed 29.3%, and `storms` 38.5% where it had missed 38.4%. Both saved all writes within 5 s. That is one run each.
+
+**Tests.** `TestFalseNewsOfASignedWritesNumberDoesNotSaveIt` has both hallmarks. Three tests had lost every receipt and demanded "saved": `TestNewsSettlesAWriteWhoseAcknowledgementIsLost`, `TestALargeWriteIsSavedOnTheNewsIfNoReceiptComes` and the test of bug 1502. They now lose the first 8 or 15 receipts, or those of 10 s, and the first two have new names.

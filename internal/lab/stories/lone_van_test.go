@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
@@ -74,5 +75,57 @@ func TestWhatALoneVanHasSavedIsBackedUpAtItsSiteWhenItReturns(t *testing.T) {
 	s.Within(2*time.Minute, "a neighbour keeps it", s.backedUpAtHome)
 	s.Play(eastVan, scenario.Unlink)
 	s.Expect(s.Edit(westVan, 0), record.Saved)
+	s.End()
+}
+
+// Bug 1627.
+func TestAVanTurnsToItsLinkWhenItsNeighboursWillNotDo(t *testing.T) {
+	t.Parallel()
+	const bytes = 60_000
+	for name, c := range map[string]struct {
+		budget int64
+		then   func(s story)
+	}{
+		"they are full": {20_000, func(story) {}},
+		"they have just left": {0, func(s story) {
+			s.Place(westVan, simtest.Away)
+			s.RunFor(time.Second)
+		}},
+		"they hardly hear it": {0, func(s story) {
+			s.Place(westVan, mobility.Point{X: -142})
+			s.RunFor(2 * time.Minute)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sc := unwritten(twoSites(simtest.Together, bytes))
+			sc.Items[0].Owner, sc.Links[0].BitsPerS = westVan, 2_000_000
+			for device := 0; device < westVan && c.budget > 0; device++ {
+				sc.Specials = append(sc.Specials, scenario.Special{Device: device, CopyBudgetBytes: c.budget})
+			}
+			s := beginUnder(t, "lru", sc)
+			t.Cleanup(s.Close)
+			s.awaitLinks()
+			s.RunFor(20 * time.Second)
+			c.then(s)
+			s.Expect(s.Write(westVan, westVan, 0, bytes), record.Saved)
+			for _, device := range upTo(eastReader, eastVan+1) {
+				s.Play(device, scenario.Kill, scenario.Wipe)
+			}
+			s.Play(eastVan, scenario.Start)
+			s.Within(time.Minute, "the far end has it again", func() bool { return s.backupsOn(eastVan) > 0 })
+		})
+	}
+}
+
+func TestAVanBesideNeighboursWithRoomSavesNothingOverItsLink(t *testing.T) {
+	t.Parallel()
+	sc := unwritten(twoSites(simtest.Together, notes(20, 5000)...))
+	for n := range sc.Items {
+		sc.Items[n].Owner = westVan
+	}
+	s := onDemand(t, sc)
+	if s.saveUntilRefused(upTo(0, len(sc.Items))); s.backupsOn(eastVan) > 0 {
+		t.Errorf("the far end keeps %d", s.backupsOn(eastVan))
+	}
 	s.End()
 }

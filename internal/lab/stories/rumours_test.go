@@ -183,6 +183,11 @@ func TestFalseNewsDoesNotPutAnOldTextAboveAForgottenEdit(t *testing.T) {
 // Bug 2000.
 func TestFalseNewsOfASignedWritesNumberDoesNotSaveIt(t *testing.T) {
 	t.Parallel()
+	t.Run("with another hallmark", func(t *testing.T) { lieOfASignedWrite(t, false) })
+	t.Run("with the one that was overheard", func(t *testing.T) { lieOfASignedWrite(t, true) })
+}
+
+func lieOfASignedWrite(t *testing.T, overheard bool) {
 	s := begin(t, crew(4, 5000))
 	s.Save(owner, note)
 	last, v := s.Get(colleague, note).ReadResult.Sealed, s.newSpeaker()
@@ -199,7 +204,11 @@ func TestFalseNewsOfASignedWritesNumberDoesNotSaveIt(t *testing.T) {
 	}
 	write := s.Edit(owner, note)
 	s.Within(time.Second, "it is offered", func() bool { return signed > last.Version })
-	s.spreadRumourWith(v, signed, last.Hallmark(), 0)
+	hallmark := last.Hallmark()
+	if overheard {
+		hallmark = s.Identities[owner].Hallmark(last.Key(), signed)
+	}
+	s.spreadRumourWith(v, signed, hallmark, 0)
 	s.Expect(write, record.Unconfirmed)
 	s.Drop = nil
 	s.RunFor(time.Minute)

@@ -15,6 +15,7 @@ import (
 	"example.com/cairn/internal/model/identity"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/storage/disk"
 	"example.com/cairn/internal/storage/disk/fake"
 	"example.com/cairn/internal/storage/store"
 )
@@ -63,6 +64,7 @@ type member struct {
 	id        *identity.Identity
 	disk      *fake.Disk
 	hiccups   hiccups
+	hasty     *disk.Hasty // if set, it stands in for those from the next start
 	island    int
 	group     int
 	skew      time.Duration
@@ -118,7 +120,11 @@ func (d *member) wall() time.Time      { return time.Unix(1_800_000_000, 0).Add(
 func (d *member) start() {
 	c := d.crew
 	d.hiccups = hiccups{FS: d.disk}
-	s, err := store.Open(&d.hiccups, d.id, d.wall(), c.rand.Uint64())
+	var folder disk.FS = &d.hiccups
+	if d.hasty != nil {
+		folder = d.hasty
+	}
+	s, err := store.Open(folder, d.id, d.wall(), c.rand.Uint64())
 	c.must(err)
 	d.offset = s.Epoch() - c.now
 	d.staged, d.words, d.pulls, d.wanted = map[item.Key]*item.Sealed{}, map[item.DeviceID]word{}, nil, nil
@@ -412,6 +418,8 @@ func (c *crew) expectHolders(role store.Role, text string, want ...int) {
 }
 
 func (d *member) Holder(store.Index) item.DeviceID { return 0 }
+
+func (d *member) FarEnds() []holding.Peer { return nil }
 
 func (d *member) Lists(item.DeviceID, store.Index) bool { return false }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core/replica/holding"
+	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
 )
@@ -42,35 +43,46 @@ func (c *crew) holdInNameOf(named *member) {
 	}
 }
 
-func TestAFalseReceiptDoesNotOutlastARevocation(t *testing.T) { // bug 1282
-	for name, after := range map[string]struct{ leaves, restart bool }{"in reach": {}, "away": {leaves: true}, "away over a restart": {true, true}} {
-		t.Run(name, func(t *testing.T) {
-			c := newCrew(t, 1, 3)
-			owner, named, other := c.devices[0], c.devices[1], c.devices[2]
-			other.island, other.group = 1, 1
-			c.holdInNameOf(named)
-			owner.save("note", "2 trapped")
-			c.run(20 * time.Second)
-			if c.lose, other.island = nil, 0; after.leaves {
-				named.island = 2
-			}
-			c.run(time.Minute)
-			c.expectHolders(store.Pinned, "2 trapped", 0)
-			c.revoke()
-			if c.run(5 * time.Second); after.restart {
-				c.restartAll()
-			}
-			c.run(55 * time.Second)
-			if holders := c.holders(store.Pinned, "2 trapped"); len(holders) < 2 {
-				t.Errorf("it is on devices %v", holders)
-			}
-			named.island = 0
-			c.run(20 * time.Second)
-			if holders := c.holders(store.Pinned, "2 trapped"); len(holders) < 2 {
-				t.Errorf("with the named holder in reach, it is on devices %v", holders)
-			}
-		})
+func TestAFalseReceiptSavesNoWrite(t *testing.T) { // bug 1282
+	c := newCrew(t, 1, 3)
+	owner, named, other := c.devices[0], c.devices[1], c.devices[2]
+	other.island, other.group = 1, 1
+	c.holdInNameOf(named)
+	owner.expect(writing.Unconfirmed, writing.Request{Name: "note", Body: []byte("2 trapped")})
+	c.run(20 * time.Second)
+	c.expectHolders(store.Pinned, "2 trapped")
+	other.island = 0
+	c.run(time.Minute)
+	c.expectHolders(store.Pinned, "2 trapped", 0, 2)
+}
+
+func TestAWriteIsSavedThoughTheFirstIntroductionsAreLost(t *testing.T) {
+	const opIntroduce = 30
+	c, lost := newCrew(t, 1, 2), 0
+	c.lose = func(s sent) bool {
+		loses := holding.ReadHead(0, s.payload).Op == opIntroduce && lost < 4
+		if loses {
+			lost++
+		}
+		return loses
 	}
+	if c.devices[0].save("note", "2 trapped"); lost < 4 {
+		t.Errorf("it was saved after %d introductions", lost)
+	}
+}
+
+// The release before counted such a receipt, and noted that.
+func TestAnUntaggedReceiptFromBeforeTheUpgradeDoesNotOutlastARevocation(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner, named, other := c.devices[0], c.devices[1], c.devices[2]
+	other.island, other.group = 1, 1
+	id := holding.VersionID{Key: item.KeyOf(owner.id.Device, "note"), Version: owner.save("note", "2 trapped")}
+	c.must(owner.Store.SetNote(holding.NoteName("untagged/", id), []byte{1}))
+	named.island, other.island = 2, 0
+	c.restartAll()
+	c.revoke()
+	c.run(time.Minute)
+	c.expectHolders(store.Pinned, "2 trapped", 0, 1, 2)
 }
 
 func TestARevocationMovesNoBackupWhoseHolderAnswers(t *testing.T) {

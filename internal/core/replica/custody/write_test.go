@@ -95,11 +95,16 @@ func TestUnconfirmedWriteIsHiddenAndThenResumed(t *testing.T) {
 	c.expectHolders(store.Pinned, "four", 0, 1)
 }
 
-func TestNewsSettlesAWriteWhoseAcknowledgementIsLost(t *testing.T) {
-	c := newCrew(t, 1, 3)
-	c.lose = losing(holding.OpStored)
+func TestAWriteWhoseAcknowledgementsAreLostAsksAgainOnItsNews(t *testing.T) {
+	c, lost := newCrew(t, 1, 3), 0
+	c.lose = func(s sent) bool {
+		loses := losing(holding.OpStored)(s) && lost < 8
+		if loses {
+			lost++
+		}
+		return loses
+	}
 	c.devices[0].save("note", "one")
-	c.lose = nil
 	c.run(10 * time.Second)
 	c.expectHolders(store.Pinned, "one", 0, 1)
 	if risks := c.devices[0].Status().Risks; len(risks) > 0 {

@@ -48,6 +48,7 @@ type audit struct {
 	retries       int
 	answerer      Incarnation
 	skipped       bool // a body that is held, but that the card did not give
+	awaitsCard    bool // which is slow to give the next
 	relayed       bool
 	forFellows    bool
 }
@@ -122,7 +123,7 @@ func (au *auditor) inDoubt(p *partner) bool {
 // next takes up a commit to show, or else more claims. It reads each body that it names, and so finds damage too.
 func (au *auditor) next(p *partner) {
 	a := p.audit
-	a.token, a.sent, a.showing, a.sendAt, a.retries = au.NewToken(), nil, nil, au.Now, auditRetries
+	a.token, a.sent, a.showing, a.sendAt, a.retries, a.awaitsCard = au.NewToken(), nil, nil, au.Now, auditRetries, false
 	for ; a.showing == nil && len(a.toShow) > 0; a.toShow = a.toShow[1:] {
 		if a.showing = au.shelf.Commit(a.toShow[0]); a.showing != nil {
 			a.sent = []store.Body{a.toShow[0]}
@@ -136,10 +137,21 @@ func (au *auditor) next(p *partner) {
 		if b := au.shelf.Find(au.idOf(a.left[0])); au.auditChunks(b) == chunks.Partial && au.shelf.current(b) && au.shelf.Read(b) != nil {
 			continue // a claim would count it as held. One that is outranked still needs its verdict
 		}
-		if s := au.shelf.Read(a.left[0]); s != nil {
-			writeClaim(&w, &s.Commit)
+		s, slow := au.shelf.readSoon(a.left[0])
+		held := au.shelf.Bound(au.shelf.afresh(a.left[0]))
+		var c *item.Commit
+		if s != nil {
+			c = &s.Commit
+		} else if slow && held {
+			c = au.shelf.record(a.left[0]).commit
+		}
+		if c != nil {
+			writeClaim(&w, c)
 			a.sent = append(a.sent, a.left[0])
-		} else if au.shelf.Bound(au.shelf.Find(au.idOf(a.left[0]))) {
+		} else if slow && held {
+			a.awaitsCard = len(a.sent) == 0
+			break
+		} else if held {
 			a.skipped = true
 		}
 	}
@@ -158,6 +170,10 @@ func (au *auditor) step() {
 		case a == nil:
 			continue
 		case au.Now < a.sendAt:
+		case a.awaitsCard:
+			if au.next(p); a.awaitsCard {
+				a.sendAt = au.Now + UrgentRetry
+			}
 		case a.retries < auditRetries && au.Now < a.sentAt+au.Host.Patience(): // as it is now: one starved moment can put it at minutes
 			a.sendAt = au.After(calmRetry)
 		case a.retries == 0:

@@ -74,7 +74,12 @@ func (pl *Placer) isOutpaced(p *Placement, peer Peer, peers []Peer) bool {
 // choose prefers a device that is likely to hold the item. Of the others that rank alike it takes
 // the one that has least pinned, so that no lost disk leaves much to repair. Of those that have been asked, it takes only one that may be again.
 func (pl *Placer) choose(p *Placement, peers []Peer, again ...item.DeviceID) (id item.DeviceID, found bool) {
-	best, lightest := 0, 0
+	id, rank := pl.best(p, peers, again)
+	return id, rank > 0
+}
+
+func (pl *Placer) best(p *Placement, peers []Peer, again []item.DeviceID) (id item.DeviceID, best int) {
+	lightest := 0
 	for _, peer := range peers {
 		s := pl.shunned[peer.ID]
 		shunned := s.until > pl.Now && p.Size >= s.bytes
@@ -104,7 +109,7 @@ func (pl *Placer) choose(p *Placement, peers []Peer, again ...item.DeviceID) (id
 			id, best, lightest = peer.ID, rank, share
 		}
 	}
-	return id, best > 0
+	return id, best
 }
 
 // needsDelta reports whether an edit is best sent to its backup even over a shaky link: its whole body would take long, or no link is firm.
@@ -146,8 +151,12 @@ func (pl *Placer) noteShort(id item.DeviceID) { SetBounded(pl.short, id, pl.Now+
 func (pl *Placer) isShort(id item.DeviceID) bool { return pl.Now < pl.short[id] || pl.isCrowded(id) }
 
 // leavePoorLinks turns a pressing transfer to another peer: once if its first has walked off while it waited for the air, and whenever its link turns out to be slow.
-func (s *spread) leavePoorLinks(peers []Peer) {
+func (s *spread) leavePoorLinks() {
 	for _, p := range s.underWay {
+		peers := s.peers
+		if s.isFar(p.peer) {
+			peers = s.placer.peersOf(p)
+		}
 		switch peer := findPeer(peers, p.peer); {
 		case p.need.Pace < aim.Soon || !p.working || s.Host.Channel() == Jammed:
 		case s.placer.isOutpaced(p, peer, peers):

@@ -182,8 +182,9 @@ func (d *Device) weighed(b store.Body) store.Body {
 }
 
 // ReadWhole is Read, but returns nil for a list unless its chunks are here as firmly as it is.
-func (s *Shelf) ReadWhole(b store.Body) *item.Sealed {
-	sealed := s.Read(b)
+func (s *Shelf) ReadWhole(b store.Body) *item.Sealed { return s.ifWhole(b, s.Read(b)) }
+
+func (s *Shelf) ifWhole(b store.Body, sealed *item.Sealed) *item.Sealed {
 	if sealed == nil {
 		return nil
 	}
@@ -196,7 +197,12 @@ func (s *Shelf) ReadWhole(b store.Body) *item.Sealed {
 // proves reports whether a body is here as firmly as its role says, and all of it has been found sound since a time.
 // If it may only be too soon to tell, the rest is being read.
 func (s *Shelf) proves(b store.Body, since time.Duration) bool {
-	return s.ReadWhole(b) != nil && s.Chunks.Verify(b, since, store.Awaited) == chunks.Verified
+	sealed, slow := s.readSoon(b)
+	if slow && !s.wasJustRead(b, since) {
+		s.Store.ReadBack(b.Index, store.Awaited)
+		return false
+	}
+	return (s.ifWhole(b, sealed) != nil || slow && s.Chunks.SyncedBody(b)) && s.Chunks.Verify(b, since, store.Awaited) == chunks.Verified
 }
 
 // auditChunks has a body's chunks read back, as an audit reads a small body. The audit does not wait for that, or a slow

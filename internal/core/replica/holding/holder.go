@@ -114,7 +114,6 @@ func (h *Holder) review() {
 		h.recheck()
 	}
 	h.Shelf.review()
-	h.Shelf.reviewReceipts()
 	h.bookings.forgetOld()
 	h.reviewTies()
 	h.Partners.review()

@@ -17,6 +17,8 @@ import (
 type Host interface {
 	// Peers lists the neighbours, best first.
 	Peers() []Peer
+	// FarEnds lists those of working links that are not among them.
+	FarEnds() []Peer
 	// Toward returns the neighbour that is most likely the next hop to a device, other than those passed.
 	Toward(id item.DeviceID, passed []item.DeviceID) (next item.DeviceID, found bool)
 	// Holder returns a neighbour that has lately listed the catalog's version among its copies, or 0.
@@ -98,6 +100,7 @@ type Peer struct {
 	Quality float64 // the chance that a frame gets across, as a share of that on the closest links
 	Member  bool    // of this device's group
 	Shaky   bool    // its link may fail for seconds at any time
+	Faint   bool    // it loses over half of the frames, even if no other does better
 	// RoundTrip is that of a far end, which may take longer to answer than any neighbour.
 	RoundTrip time.Duration
 	// BytesPerSecond is what its link carries, if a limit is known, and WaitingBytes what would go before another version.

@@ -228,7 +228,7 @@ func (pl *Placer) Advance(p *Placement) bool {
 	return true
 }
 
-// AskIfStored takes the place of Advance once news shows that some device has the version. It repeats
+// AskIfStored takes the place of Advance once news says that some device has the version. It repeats
 // the offer for a moment, to the peer that was taking it, and reports whether an answer is still awaited.
 func (pl *Placer) AskIfStored(p *Placement) bool {
 	if p.askUntil == 0 {
@@ -250,8 +250,9 @@ func (pl *Placer) WaitsForAir(p *Placement) bool {
 	if !p.engaged || !p.working || !pl.Host.Pulled(p.stagedKey) {
 		return false
 	} else if p.Motive == ForWrite {
-		peer := pl.Peer(p.peer)
-		return peer.Quality >= GoodLink && !pl.isOutpaced(p, peer, pl.Host.Peers())
+		peers := pl.peersOf(p)
+		peer := findPeer(peers, p.peer)
+		return peer.Quality >= GoodLink && !pl.isOutpaced(p, peer, peers)
 	}
 	last, _, _, _ := pl.Host.Word(p.peer)
 	return pl.Now < last+patientRetry || pl.neighbours.onTime(p.peer)
@@ -275,9 +276,12 @@ func (m motive) patience() time.Duration {
 // repeatAt returns when a placement sends its request again.
 func (pl *Placer) repeatAt(p *Placement) time.Duration {
 	if p.Motive != ForWrite && pl.isFar(p.peer) { // a link loses only what has waited for it that long
-		return pl.After(askLapse + 2*pl.Peer(p.peer).RoundTrip)
+		return pl.After(askLapse + 2*findPeer(pl.peersOf(p), p.peer).RoundTrip)
 	}
 	retry := p.Motive.retry()
+	if pl.isFar(p.peer) {
+		retry = farRetry
+	}
 	slowest, byAge := SlowestRetry, (pl.Now-p.Began)/retriesPerAge
 	if p.Awaited && byAge < SlowestRetry {
 		slowest, byAge = slowest/2, min(byAge, 2*UrgentRetry) // its few seconds must hold several tries, and a second peer
@@ -348,20 +352,24 @@ func (pl *Placer) engageNext(p *Placement) bool {
 	if p.far != 0 {
 		peers = []Peer{{ID: p.far, Quality: 1}}
 	}
-	if pl.takesRoomOfRepairs(p, peers) {
+	far, heldBack := pl.lastResorts(p), pl.takesRoomOfRepairs(p, peers)
+	if heldBack {
+		peers = nil
+	}
+	id, found := pl.chooseOrFar(p, peers, far)
+	if heldBack && !found {
 		p.Ticket, p.Refusals, p.Refused = 0, p.Refusals+1, true
 		pl.heldBackUntil = pl.Now + TurnedAwayFor
 		return false
 	}
-	id, found := pl.choose(p, peers, p.left...)
 	if p.Awaited && pl.Host.Alone() {
 		found = false // links outlast a silence, and asking each in turn would take seconds
 	}
-	if p.Awaited && !slices.Contains(p.tried, Anyone) && (!found || p.Silences >= callOutAfter) {
+	if p.Awaited && !slices.Contains(p.tried, Anyone) && (!found || p.Silences >= callOutAfter && findPeer(far, id).ID == 0) {
 		id, found = Anyone, true
 	}
 	if p.Ticket, p.working = 0, false; found {
-		pl.engage(p, id, peers)
+		pl.engage(p, id, append(peers, far...))
 	}
 	return found
 }
@@ -400,10 +408,11 @@ func (pl *Placer) hear(m *Heard) {
 		pl.hearRefusal(p, refusal(m.Byte()))
 	case m.Op == opWorking && fromPeer && p.Staged != nil:
 		pl.hearWorking(p)
-	case m.Op == OpStored && p.Staged != nil:
+	case m.Op == OpStored && slices.Contains(p.Offered, m.From):
 		if version, in, leaves := ReadVersion(&m.Reader), readIncarnation(&m.Reader), ReadFlag(&m.Reader); m.OK() && version == p.body.Version {
-			if _, p.countedOn = m.Fixed(8), ReadFlag(&m.Reader); p.Motive != forThird {
-				pl.shelf.receipts.check(m, VersionID{p.Key, version})
+			if _, p.countedOn = m.Fixed(8), ReadFlag(&m.Reader); p.Motive != forThird && !pl.shelf.receipts.check(m, VersionID{p.Key, version}) {
+				p.sendAt = min(p.sendAt, pl.After(UrgentRetry)) // the offer, once the introduction has come
+				return
 			}
 			pl.partners.met(m.From, in, leaves)
 			p.Stored(m.From, in.Disk)
@@ -435,7 +444,7 @@ func (pl *Placer) hearWorking(p *Placement) {
 	if pl.Host.Pulled(p.stagedKey) {
 		p.pulledAt = pl.Now
 	} else if p.Motive != ForWrite && pl.Now > p.pulledAt+unpulledFor {
-		if _, another := pl.choose(p, pl.Host.Peers(), Without(p.tried, p.peer)...); another || !p.isRepair() { // or it would only shun the one card that there is
+		if _, another := pl.choose(p, pl.peersOf(p), Without(p.tried, p.peer)...); another || !p.isRepair() { // or it would only shun the one card that there is
 			p.collectBy, p.sendAt = pl.Now, pl.Now
 		}
 	} else if p.Motive != ForWrite {

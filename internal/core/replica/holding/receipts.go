@@ -10,7 +10,7 @@ import (
 )
 
 // Anybody with the radio key can answer an offer in another's name. So a receipt has a tag under a secret of the two devices.
-// One without it counts too, since an introduction may have been lost, but only until the next revocation.
+// One without it does not count.
 
 const (
 	tagBytes = 6
@@ -23,16 +23,21 @@ type receipts struct {
 	*Device
 	secrets      map[item.DeviceID][]byte
 	introducedAt map[item.DeviceID]time.Duration
-	untagged     marks // versions whose partner's receipt had no good tag
 }
 
 func loadReceipts(d *Device) *receipts {
-	return &receipts{Device: d, secrets: map[item.DeviceID][]byte{}, introducedAt: map[item.DeviceID]time.Duration{}, untagged: loadMarks(d.Store, "untagged/")}
+	return &receipts{Device: d, secrets: map[item.DeviceID][]byte{}, introducedAt: map[item.DeviceID]time.Duration{}}
 }
 
 // meet sees to it that two devices come to share a secret.
 func (rs *receipts) meet(id item.DeviceID) {
-	if at, has := rs.introducedAt[id]; rs.secrets[id] == nil && (!has || rs.Now >= at+max(introduceEvery, rs.Host.Patience())) {
+	if rs.secrets[id] == nil {
+		rs.meetAgain(id)
+	}
+}
+
+func (rs *receipts) meetAgain(id item.DeviceID) {
+	if at, has := rs.introducedAt[id]; !has || rs.Now >= at+max(introduceEvery, rs.Host.Patience()) {
 		SetBounded(rs.introducedAt, id, rs.Now)
 		rs.introduce(id, true)
 	}
@@ -65,30 +70,26 @@ func (rs *receipts) tag(other, to item.DeviceID, token uint64, id VersionID) []b
 	return mac.Sum(nil)[:tagBytes]
 }
 
-// check takes the rest of a new partner's receipt.
-func (rs *receipts) check(m *Heard, id VersionID) {
+// check takes the rest of a new partner's receipt, and reports whether that device has sent it.
+func (rs *receipts) check(m *Heard, id VersionID) bool {
 	tag := rs.tag(m.From, rs.Self, m.Token, id)
 	good := tag != nil && hmac.Equal(tag, m.Rest())
-	if rs.untagged.set(id, !good); !good {
-		delete(rs.secrets, m.From) // it may be that of a device which has been replaced
+	if !good {
+		rs.meetAgain(m.From) // an introduction may have been lost, or either device replaced
 	}
+	return good
 }
 
-// dropUntagged gives up the partners that only such a receipt speaks for. A survey finds one that is in reach and has the version.
+// dropUntagged gives up the partners that the release before has counted with no good tag. A survey finds one that is in reach and has the version.
 func (ps *Partners) dropUntagged() {
-	rs := ps.shelf.receipts
-	clear(rs.secrets) // one may be the lost device's
+	clear(ps.shelf.receipts.secrets) // one may be the lost device's
+	untagged := loadMarks(ps.Store, "untagged/")
 	for _, b := range ps.shelf.Bodies() {
-		if rs.untagged.has[ps.idOf(b)] && b.Role != store.Pending {
+		if untagged.has[ps.idOf(b)] && b.Role != store.Pending {
 			ps.Orphan(b)
 		}
 	}
-}
-
-func (s *Shelf) reviewReceipts() {
-	for id := range s.receipts.untagged.has {
-		if s.Find(id).Role == store.Copy {
-			s.receipts.untagged.set(id, false)
-		}
+	for id := range untagged.has {
+		untagged.set(id, false)
 	}
 }

@@ -50,7 +50,7 @@ func (pl *Placer) growth(p *Placement) int64 { return int64(p.Size - pl.HeldOf(p
 
 // mayTakeLastRoom reports whether a write may go past the backups' share.
 func (pl *Placer) mayTakeLastRoom(p *Placement) bool {
-	return pl.growth(p) <= noteBytes || pl.leavesRoom(pl.crewBeside(p, pl.Host.Peers(), everyRival), p)
+	return pl.growth(p) <= noteBytes || pl.leavesRoom(pl.crewBeside(p, pl.peersOf(p), everyRival), p)
 }
 
 // takesRoomOfRepairs reports whether a new write is to be refused, though it may fit the backups' share.
@@ -80,7 +80,7 @@ func (pl *Placer) losesTo(counts func(booking) bool, p *Placement, peers []Peer)
 // confirmRoom checks a write again once a peer has accepted it, since others may have asked for the same room meanwhile.
 // If each gave way to all of those, none would be saved. So it gives way only to devices with a lower ID, and to what is signed.
 func (pl *Placer) confirmRoom(p *Placement) {
-	if pl.losesTo(func(b booking) bool { return b.signed || b.from < pl.Self }, p, pl.Host.Peers()) {
+	if pl.losesTo(func(b booking) bool { return b.signed || b.from < pl.Self }, p, pl.peersOf(p)) {
 		p.turn = turn{} // Advance refuses it
 	} else {
 		pl.bookings.sign(p.token)

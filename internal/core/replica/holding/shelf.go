@@ -2,6 +2,7 @@ package holding
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"example.com/cairn/internal/model/history"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/sparse"
+	"example.com/cairn/internal/storage/disk"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -192,6 +194,23 @@ func (s *Shelf) Read(b store.Body) *item.Sealed {
 		s.Changed()
 	}
 	return sealed
+}
+
+// readSoon is Read for a caller that goes through many bodies, and must not hold up the device on a slow card.
+// If that is slow to give one, the disk's thread reads it back, and so finds any damage.
+func (s *Shelf) readSoon(b store.Body) (_ *item.Sealed, slow bool) {
+	sealed, err := s.Store.GetSoon(b.Index, b.Version)
+	if slow = errors.Is(err, disk.ErrSlow); slow && !s.wasJustRead(b, s.Now-auditEvery/2) {
+		s.Store.ReadBack(b.Index, store.AtLeisure)
+	} else if !slow && err != nil && b.Role != store.Copy {
+		s.Changed()
+	}
+	return sealed, slow
+}
+
+func (s *Shelf) wasJustRead(b store.Body, since time.Duration) bool {
+	held, _ := s.Store.Held(b.Index)
+	return held.Version == b.Version && s.Store.SoundSince(b.Index, since)
 }
 
 // BodyOf returns a version if this device has it in any role, or as the news of a deletion.

@@ -45,7 +45,8 @@ type spread struct {
 	handover   *handover
 
 	peers      []Peer                       // as of the last review
-	members    []Peer                       // of those, the ones that could top up any version
+	farEnds    []Peer                       // likewise
+	members    []Peer                       // the peers that could top up any version
 	strangers  []item.DeviceID              // of those, see findStrangers
 	seenAbroad map[store.Index]item.Version // those that another crew has had a copy of
 	firstStart time.Duration
@@ -103,7 +104,7 @@ func (s *spread) review() {
 		s.levelAt = s.Now
 	}
 	maps.DeleteFunc(s.resting, func(_ attempt, until time.Duration) bool { return s.Now >= until })
-	s.peers = s.Host.Peers()
+	s.peers, s.farEnds = s.Host.Peers(), s.Host.FarEnds()
 	if s.neighbours.watchShift(s.peers); s.neighbours.standing(s.Self) == aim.Sound {
 		s.neighbours.lowSince = s.Now
 	}
@@ -139,7 +140,7 @@ func (s *spread) begin(jobs []job) {
 	peers := s.peers
 	s.survey(jobs, peers)
 	s.redirect(peers)
-	s.leavePoorLinks(peers)
+	s.leavePoorLinks()
 	before := len(s.underWay)
 	loads := map[attempt]float64{} // by kind of step, since thousands may wait for the same places
 	for _, j := range jobs {
@@ -272,10 +273,10 @@ func (s *spread) prepare(j job, peers []Peer) *Placement {
 			p.Motive = forCopy
 		}
 	}
-	_, chosen := s.placer.choose(p, peers)
+	_, chosen := s.placer.chooseOrFar(p, peers, s.placer.lastResorts(p))
 	if !chosen && p.suits != nil && j.Step == aim.Second { // it settles for a device that leaves too
 		p.suits = nil
-		_, chosen = s.placer.choose(p, peers)
+		_, chosen = s.placer.chooseOrFar(p, peers, s.placer.lastResorts(p))
 	}
 	if !chosen {
 		return nil
@@ -347,7 +348,9 @@ func (s *spread) start(b store.Body, p *Placement) {
 	if s.of(s.idOf(b)) != nil || s.awaitsOwnCard(b) || p.Motive != forDisplaced && (s.owner.AboutToReplace(p.Key) || s.withheld(b)) {
 		return
 	}
-	if sealed := s.shelf.ReadWhole(b); sealed != nil {
+	if sealed, slow := s.shelf.readSoon(b); slow {
+		s.reviewBy(s.Now + UrgentRetry)
+	} else if s.shelf.ifWhole(b, sealed) != nil {
 		p.Stored = func(by item.DeviceID, disk uint32) { s.stored(p, by, disk) }
 		if p.Motive != forThird {
 			p.need = s.need(b)

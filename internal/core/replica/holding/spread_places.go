@@ -68,15 +68,16 @@ func (s *spread) load(n aim.Need) float64 {
 // would wait so long that it carried little but repeats. One that has yet to choose counts as on the slowest link.
 // Until a link shows its limit, each placement that succeeds adds a place, as in TCP's slow start.
 func (s *spread) shareOfLink(p *Placement) (share float64) {
-	if len(s.peers) == 0 || !s.isFar(s.peers[0].ID) { // all are far ends, or none
-		return 0
+	links, onlyFar := s.farEnds, len(s.peers) > 0 && s.isFar(s.peers[0].ID) // all peers are far ends, or none
+	if onlyFar {
+		links = s.peers
 	}
-	for _, peer := range s.peers {
+	for _, peer := range links {
 		places := float64(peer.BytesPerSecond) * linkRound.Seconds() / leastRepairBytes
 		if peer.BytesPerSecond == 0 {
 			places = float64(firstPlaces + s.placed)
 		}
-		if !p.engaged || peer.ID == p.peer {
+		if !p.engaged && onlyFar || peer.ID == p.peer {
 			share = max(share, 1/places)
 		}
 	}

@@ -111,8 +111,12 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 		return StillHeld
 	}
 	verified := au.shelf.Bound(b) && au.auditChunks(b) == chunks.Verified
-	if au.shelf.Bound(b) && !au.Store.Hung() && au.shelf.ReadWhole(b) != nil {
-		v = StillHeld
+	if au.shelf.Bound(b) && !au.Store.Hung() {
+		// A body that the card is slow to give is treated as a chunk is, see auditChunks.
+		sealed, slow := au.shelf.readSoon(b)
+		if au.shelf.ifWhole(b, sealed) != nil || slow && au.shelf.Bound(au.shelf.afresh(b)) && !au.Chunks.Lacks(b) {
+			v, verified = StillHeld, verified && (!slow || au.shelf.wasJustRead(b, au.Now-auditEvery/2))
+		}
 	}
 	if v == StillHeld && claimant == au.Store.Entry(b.Index).OwnerID { // which claims only of its partner
 		au.shelf.standFast(b)

@@ -93,13 +93,6 @@ func (wr *Writer) awaitOwnChunks(w *write) {
 	w.notBefore = wr.Now + holding.ReviewEvery
 }
 
-// awaitsKeeper holds back a large write that only the news has shown to be stored, until its keeper has said so too.
-// Otherwise its repair would begin, and might send it all again. No client's time runs out over this.
-func (wr *Writer) awaitsKeeper(w *write) bool {
-	hurried := slices.ContainsFunc(w.waiters, func(by waiter) bool { return by.deadline < wr.Now+ampleTime })
-	return w.LargeBytes > 0 && w.placement != nil && !hurried && wr.placer.AskIfStored(w.placement)
-}
-
 // mayPlace leaves half of the places to small writes.
 func (wr *Writer) mayPlace(w *write) bool {
 	return wr.placing() < maxPlacedAtOnce && (w.LargeBytes == 0 || wr.placingLarge() < maxPlacedAtOnce/2) && !wr.awaitsCompany(w)

@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/core/replica/holding/life"
 	"example.com/cairn/internal/core/transport/delta"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/storage/pack"
 )
 
 // A write that may go ahead is taken from here to its second device.
@@ -80,8 +81,10 @@ func (wr *Writer) startPlacing(w *write) (started bool) {
 
 // storedBody returns the body as every holder will store it, so that room is never refused on a guess.
 func (w *write) storedBody() []byte {
-	if w.stored == nil {
-		w.stored = (&item.Commit{Size: w.LargeBytes}).Store(w.Body)
+	if w.LargeBytes > 0 { // a list is not packed
+		return w.Body
+	} else if w.stored == nil {
+		w.stored = pack.Pack(w.Body)
 	}
 	return w.stored
 }

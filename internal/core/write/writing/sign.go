@@ -31,7 +31,7 @@ func (wr *Writer) sign(t turn) {
 		return
 	}
 	wr.dateAfterParent(w, &c)
-	e, s := *wr.Store.Entry(i), wr.Identity.Seal(c, w.Body)
+	e, s := *wr.Store.Entry(i), wr.Identity.SealStored(c, w.Body, w.storedBody())
 	b := store.Body{Index: i, Version: s.Version, Partner: wr.Self, AtLeast: w.timing.Trust == history.SetBack, SavedAt: w.timing.At}
 	wasEscaped, wasVersion := w.escaped, w.version
 	if w.again == nil {

@@ -179,10 +179,7 @@ func (wr *Writer) lacksReplaced(w *write) bool {
 // prepare ends a write whose fate is already decided, and reports whether it can go on.
 func (wr *Writer) prepare(t turn) bool {
 	switch w := t.write; {
-	case w.sealed != nil && t.verdict == order.IsTip && wr.isAnnounced(w):
-		if !wr.awaitsKeeper(w) {
-			wr.settle(w)
-		}
+	case w.sealed != nil && t.verdict == order.IsTip && w.placement != nil && wr.placer.AskIfStored(w.placement): // news is unsigned, and so no receipt
 	case w.sealed != nil && t.verdict == order.Superseded:
 		wr.overtake(w)
 	case w.sealed != nil:
@@ -199,11 +196,6 @@ func (wr *Writer) prepare(t turn) bool {
 		return !wr.conclude(t)
 	}
 	return false
-}
-
-// isAnnounced reports whether the news of a signed write's number shows that another device has it. False news can hit on the number alone.
-func (wr *Writer) isAnnounced(w *write) bool {
-	return wr.Store.Entry(w.body.Index).Hallmark == w.sealed.Hallmark()
 }
 
 // awaitTipFrom starts the wait for the version that a write will replace, and leaves time to save it.
