@@ -231,3 +231,8 @@ They are not the cause. Without them it fails on seed 40 of 120, at d71846ea, an
 Thirds take about 6% of that air. Pausing those of sound versions beside an owner's pulls gained only 0.4 s, and is not in. The story is now marked for up to three items, which must come within 5 s more.
 
 **With [four holders](../four-holders.md),** items that were written through the product start no race in these faults: see `TestHeavyDisksThatAreLostOnBusyAirStartNoRace`. The plans still begin with two holders, and keep their mark. Most precautions after a loss have gone, which makes their slowest repairs 4 to 9 s later.
+
+## Not the silence of bug 3081
+
+Repairs share the step that [answers could hold back for ever](3081-answers-silence-a-device.md). We counted the turns that only that fix gives, in plans 1, 2 and 3 in the simulator, and found none. On real processes seed 2's longest repair took 69 s before the fix, and 69 s after it.
+**So that was not the cause here, and the mark stays.** We did not count this at 640 devices.

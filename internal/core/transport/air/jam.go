@@ -91,6 +91,13 @@ func (s *Scheduler) Said(now time.Duration, t wire.Topic, frames, bytes int) {
 	}
 }
 
+// SaidOrAnswered is Said for frames that may be answers. Those add to no debt, or whoever kept asking would keep this device from its turn.
+func (s *Scheduler) SaidOrAnswered(now time.Duration, t wire.Topic, frames, bytes int) {
+	if s.MaySayAt(now, t) == now {
+		s.Said(now, t, frames, bytes)
+	}
+}
+
 // MaySayAt returns now if the device may speak of a topic unasked, and otherwise when to ask again.
 func (s *Scheduler) MaySayAt(now time.Duration, t wire.Topic) time.Duration {
 	j := &s.jam

@@ -53,3 +53,18 @@ func TestAJamIsOverSoonAfterItsTalk(t *testing.T) {
 		t.Errorf("a device that was deep in debt waited %v on quiet air", waited)
 	}
 }
+
+// Bug 3322.
+func TestNoAnswersKeepADeviceFromItsChallengesInAJam(t *testing.T) {
+	s, turns := New(0, 1, rate, false, seeded(1)), 0
+	s.Measure(rate, 55)
+	for now := tick; now < 5*time.Minute; now += tick {
+		if s.HeardTalk(now, tick/2, 0, false); now > time.Minute && s.MaySayAt(now, wire.OfChallenges) == now {
+			turns++
+		}
+		s.SaidOrAnswered(now, wire.OfChallenges, 2, 100)
+	}
+	if turns < 8 || turns > 40 {
+		t.Errorf("it had %d turns in four minutes", turns)
+	}
+}
