@@ -1,6 +1,7 @@
 package writing
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -36,6 +37,7 @@ type arbiter struct {
 type dispute struct {
 	index    store.Index
 	shown    []shown
+	measured map[showing]bool              // those that came with the best kind of time, and so have nothing more to tell
 	fates    map[item.Version]history.Fate // nil while it is undecided
 	waiting  []item.DeviceID               // holders that have been told so
 	asked    int                           // how often for a witness, since it was last decided
@@ -57,6 +59,11 @@ type shown struct {
 	holder item.DeviceID
 }
 
+type showing struct {
+	version item.Version
+	holder  item.DeviceID
+}
+
 func newArbiter(h *holding.Holder, w *Writer) *arbiter {
 	return &arbiter{Device: h.Device, shelf: h.Shelf, partners: h.Partners, writer: w, disputes: map[store.Index]*dispute{}}
 }
@@ -65,7 +72,7 @@ func newArbiter(h *holding.Holder, w *Writer) *arbiter {
 func (a *arbiter) open(i store.Index) *dispute {
 	d := a.disputes[i]
 	if d == nil {
-		d = &dispute{index: i}
+		d = &dispute{index: i, measured: map[showing]bool{}}
 		a.disputes[i] = d
 	}
 	if d.fates, d.decideAt = nil, a.Now; !d.due {
@@ -106,10 +113,11 @@ func (a *arbiter) verdictOn(i store.Index, version item.Version, claimant item.D
 		d.await(claimant)
 		return holding.Show
 	case history.Displaced:
-		return holding.Verdict(fate) | holding.Show // the claimant may know its time better
-	default:
-		return holding.Verdict(fate)
+		if !d.measured[showing{version, claimant}] {
+			return holding.Verdict(fate) | holding.Show // the claimant may know its time better
+		}
 	}
+	return holding.Verdict(d.fates[version])
 }
 
 func (d *dispute) await(holder item.DeviceID) {
@@ -128,6 +136,7 @@ func (a *arbiter) show(i store.Index, holder item.DeviceID, c *item.Commit, t hi
 	if b, here := a.Store.Body(i, c.Version); here && t.Trust > a.shelf.Timing(b).Trust {
 		a.shelf.Date(b, t)
 	}
+	d.measured[showing{c.Version, holder}] = t.Trust == history.Measured
 	s := shown{order.Saved{Commit: c, Timing: t, Latest: latest}, holder}
 	if at := slices.IndexFunc(d.shown, func(old shown) bool { return old.Version == c.Version }); at < 0 {
 		d.shown = append(d.shown[max(len(d.shown)+1-a.Rows(maxShown), 0):], s)
@@ -216,6 +225,7 @@ func (a *arbiter) decide(d *dispute) {
 	for _, version := range decision.Earlier {
 		a.shelf.Notices.Set(holding.VersionID{Key: key, Version: version}, holding.Settled)
 	}
+	maps.DeleteFunc(d.measured, func(s showing, _ bool) bool { return decision.Fates[s.version] != history.Displaced })
 	d.shown = slices.DeleteFunc(d.shown, func(s shown) bool { return decision.Fates[s.Version] != history.Displaced })
 	for _, holder := range d.waiting {
 		a.partners.AskToCompare(holder)
@@ -241,9 +251,10 @@ func (a *arbiter) awaitsWitness(d *dispute) (waits bool) {
 
 // askLists puts the same question to the lists of an earlier release, which may lie below any edit. An answer opens the dispute again.
 func (a *arbiter) askLists(d *dispute) {
-	head := a.writer.head(a.KeyOf(d.index))
+	head, asked := a.writer.head(a.KeyOf(d.index)), map[item.DeviceID]bool{}
 	for _, s := range d.shown {
-		if head != nil && s.Version < head.Version && !history.Outlives(head, s.Commit, a.Host.Flags) {
+		if head != nil && !asked[s.holder] && s.Version < head.Version && !history.Outlives(head, s.Commit, a.Host.Flags) {
+			asked[s.holder] = true
 			a.shelf.AskListed(s.Key(), head.Mark, s.holder)
 		}
 	}
