@@ -23,6 +23,9 @@ We did not make a claim, since those go by name: whoever hears only the other tw
 
 **Cost.** While a twin's news is stuck, its island refuses all that nobody vouches for. The frames are unchanged.
 
-**Left.** Twins that no one device hears both of look like one device, so a claim on one can still be answered for the other. That was read, and not played.
+That happened too, on 4 seeds of 4, where no device heard both twins. So word of two overlapping runs counts as hearing them by turns.
+Beginning the clock only with that word still failed on 11 seeds of 30, so it runs for any name that has lately had two disks.
 
-**Test.** `TestADeviceBetweenTwinsServesNoOldCopy`.
+**Left.** That word has to reach the device that hears the twin within the minute. We played only a row of four.
+
+**Tests.** `TestADeviceBetweenTwinsServesNoOldCopy` and `TestADeviceBesideOneOfTwoTwinsServesNoOldCopy` pass on 40 seeds.

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,4 +76,26 @@ func TestNewsThatIsStuckBothWaysLeavesNoOldCopyServed(t *testing.T) {
 			s.expectNoneToServeOlder(edit, last)
 		})
 	}
+}
+
+// Bug 1427. Nobody hears both twins, so the reader's mate would answer a claim on the one with the other's word.
+func TestADeviceBesideOneOfTwoTwinsServesNoOldCopy(t *testing.T) {
+	t.Parallel()
+	const twin, reader, mate = 3, 4, 5
+	s := begin(t, crew(6, 3000))
+	s.Expect(s.ReadPatiently(reader, note), record.OK)
+	s.Expect(s.ReadPatiently(mate, note), record.OK)
+	s.walk(hill, twin, reader, mate)
+	s.become(twin, colleague)
+	edit := s.Save(owner, note)
+	s.Expect(s.ReadPatiently(colleague, note), record.OK)
+	s.RunFor(time.Minute)
+	row := []int{colleague, reader, mate, twin}
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		hops := slices.Index(row, frame.From) - slices.Index(row, to)
+		return hops*hops > 1 || frame.From == colleague && s.withoutNews(frame, to)
+	}
+	s.RunFor(time.Minute)
+	s.Place(colleague, beside(hill, colleague))
+	s.expectNoneToServeOlder(edit, reader, mate)
 }

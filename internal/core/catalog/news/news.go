@@ -56,6 +56,8 @@ type Config struct {
 	Connecting func(now, since time.Duration) bool
 	// Proven reports whether a neighbour is known not to be a recording.
 	Proven func(item.DeviceID) bool
+	// Twinned, unless nil, reports whether word has come of two live devices with a name.
+	Twinned func(now time.Duration, id item.DeviceID) (maybe, surely bool)
 	// Learned is called after the catalog's version of an item has risen, to one that has been in the island since a time.
 	Learned func(now, since time.Duration, i store.Index)
 	// Telling is called for each notice that this device is about to send first, or in answer, unless it is part of a backlog.

@@ -21,6 +21,7 @@ type twinGap struct {
 	theirs         state
 	since, heardAt time.Duration
 	live           bool // it is no recording of an earlier run
+	twinned        bool // or it may only have lost its disk. The clock cannot wait for word of the other
 }
 
 // hearTwinState follows any state, and reports whether its sender has such a gap and has yet to prove that it is live.
@@ -29,9 +30,12 @@ func (n *News) hearTwinState(now time.Duration, from item.DeviceID, theirs *stat
 	if l == nil {
 		return false
 	}
-	number, twinned := l.Run()
-	r := run{from, number}
-	if !twinned || includes {
+	number, byTurns := l.Run()
+	r, maybe, surely := run{from, number}, false, false
+	if n.Twinned != nil {
+		maybe, surely = n.Twinned(now, from)
+	}
+	if includes || !byTurns && !maybe {
 		delete(n.twinGaps, r)
 		return false
 	}
@@ -40,15 +44,16 @@ func (n *News) hearTwinState(now time.Duration, from item.DeviceID, theirs *stat
 		g.since = now
 	}
 	g.theirs, g.heardAt, g.live = *theirs, now, g.live || n.Proven(from)
+	g.twinned = byTurns || surely
 	n.twinGaps[r] = g
-	return !g.live
+	return g.twinned && !g.live
 }
 
 // weighTwinGaps is called once a second. Each of two runs that are heard by turns can be ignored for a while, so a gap outlasts a silence.
 func (n *News) weighTwinGaps(now time.Duration) {
-	maps.DeleteFunc(n.twinGaps, func(_ run, g twinGap) bool { return now > g.heardAt+maxClaim/2 || n.includes(&g.theirs) })
+	maps.DeleteFunc(n.twinGaps, func(_ run, g twinGap) bool { return now > g.heardAt+maxClaim/2 })
 	for _, g := range n.twinGaps {
-		if g.live && now > g.since+doubtAfter {
+		if g.twinned && g.live && now > g.since+doubtAfter && !n.includes(&g.theirs) {
 			n.claims.Raise(now, claims.Alarm(now, uint32(allOwners), item.MaxVersion))
 		}
 	}

@@ -39,9 +39,22 @@ func (t *Table) noteRun(now time.Duration, from item.DeviceID, d *device, sessio
 		runs[0] = fresh
 	}
 	runs[0].Last = max(runs[0].Last, heardAt)
-	if runs[1].Session != session && min(runs[0].Last, runs[1].Last) > max(runs[0].First, runs[1].First)+sameLoss {
+	if overlap(runs) {
 		t.overlaps = append(slices.DeleteFunc(t.overlaps, func(o Overlap) bool { return o.ID == d.id }), Overlap{d.id, *runs})
 	}
+}
+
+func overlap(runs *[2]Run) bool {
+	return runs[0].Session != runs[1].Session && min(runs[0].Last, runs[1].Last) > max(runs[0].First, runs[1].First)+sameLoss
+}
+
+// Twinned reports whether a name has lately been heard of with two disks, and whether their runs have lived together.
+func (t *Table) Twinned(now time.Duration, id item.DeviceID) (maybe, surely bool) {
+	d := t.byID.Get(id)
+	if d == nil || !d.lostLately(now) {
+		return false, false
+	}
+	return true, d.runs != nil && overlap(d.runs) && now < min(d.runs[0].Last, d.runs[1].Last)+showsWayFor
 }
 
 // Overlaps returns those that have shown since the last call.
