@@ -67,7 +67,7 @@ func describeGaps(gaps archive.Gaps) (sentences []string) {
 	say(gaps.Queued > 0, "NOT in the file: %s in the outbox, still unsaved.", formatCount(gaps.Queued, "write"))
 	say(gaps.Unconfirmed > 0, "NOT in the file: unconfirmed writes of %s of %s, which another device may have saved.", formatCount(gaps.Unconfirmed, "item"), gaps.Device)
 	say(gaps.Displaced > 0, `NOT in the file: %s; "cairn displaced --out FILE" saves those.`, formatCount(gaps.Displaced, "displaced version"))
-	say(len(disputed) > 0, `NOT in the file: the versions that were written over unseen in %s. Run "cairn displaced --out FILE" on their owners and holders.`, firstFew(disputed))
+	say(len(disputed) > 0, `NOT in the file: the displaced versions of %s. Run "cairn displaced --out FILE" on their owners and holders.`, firstFew(disputed))
 	return sentences
 }
 

@@ -175,3 +175,24 @@ func TestARepeatGoesAboveTheVersionThatItHasSeen(t *testing.T) { // bug 3204
 		t.Errorf("it is saved as %d, below %d", saved, seen)
 	}
 }
+
+func TestEditsThatWereQueuedBehindAConflictDoNotEndIt(t *testing.T) { // bug 3209
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	base := owner.save("note", "not searched")
+	owner.expect(writing.Saved, madeOver(base, "2 trapped"))
+	backup.kill()
+	c.run(time.Minute)
+	owner.begin(owner.queue(madeOver(base, "al clear"))())
+	for _, text := range []string{"all claer", "all clear"} {
+		c.run(5 * time.Second)
+		owner.begin(owner.queue(owner.overTip(firstTry(text, text)))())
+	}
+	backup.start()
+	c.run(2 * time.Minute)
+	c.expectOnTop("all clear")
+	c.expectConflict("2 trapped", true)
+	owner.expect(writing.Saved, owner.overTip(firstTry("both out", "both out")))
+	c.run(time.Minute)
+	c.expectConflict("2 trapped", false)
+}

@@ -95,10 +95,20 @@ func (wr *Writer) mayEraseAhead(w *write) bool {
 func (wr *Writer) doubtOf(r *receipt) (d order.Doubt) {
 	over := wr.receipts.byVersion[holding.VersionID{Key: r.key, Version: r.over}]
 	followsOwnRun := r.sawOver && over != nil && over.ticket.Run == r.ticket.Run
-	if d.HeldUp = r.missed || r.hasBase && !r.ticket.Restore && !followsOwnRun; d.HeldUp {
+	if d.HeldUp = r.missed || r.hasBase && !r.ticket.Restore && !followsOwnRun || wr.inheritsConflict(r); d.HeldUp {
 		if d.Except = slices.Clone(r.settles); !r.missed || r.base != r.over { // a condition goes before a base
 			d.Except = append(d.Except, r.base)
 		}
 	}
 	return d
+}
+
+// inheritsConflict reports whether a write follows one that made a conflict, and was sent before anybody could know of that.
+func (wr *Writer) inheritsConflict(r *receipt) bool {
+	for past := r; past != nil && past.over < past.version; past = wr.receipts.byVersion[holding.VersionID{Key: r.key, Version: past.over}] {
+		if past.missed {
+			return wr.shelf.Notices.States[holding.VersionID{Key: r.key, Version: past.over}] == holding.Kept && !slices.Contains(r.settles, past.over)
+		}
+	}
+	return false
 }
