@@ -103,7 +103,7 @@ func TestAConflictOutlastsItsOwnersDisk(t *testing.T) { // bug 3206
 }
 
 func TestAQueuedDeletionErasesNothingThatTheWriteBeforeItHadToKeep(t *testing.T) { // bugs 3203, 3207
-	for _, ahead := range []string{"waits"} {
+	for _, ahead := range []string{"waits", "is signed"} {
 		t.Run(ahead, func(t *testing.T) {
 			c := newCrew(t, 1, 2)
 			owner, backup := c.devices[0], c.devices[1]

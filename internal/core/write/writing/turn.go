@@ -34,6 +34,14 @@ type turn struct {
 
 func (t turn) goes() bool { return t.holds && (t.verdict == order.Over || t.verdict == order.Beside) }
 
+// keepsTip reports whether a write goes beside the tip, and whether that is for not naming it. One that is signed is not judged again, so its commit tells.
+func (t turn) keepsTip() (keeps, misses bool) {
+	if t.sealed == nil || t.tip.Commit == nil {
+		return t.verdict == order.Beside, t.misses
+	}
+	return !t.sealed.Follows(t.tip.Commit) && !t.sealed.Passes(history.MarkOf(t.tip.Commit)), t.missed
+}
+
 func (wr *Writer) judge(w *write, over tip) turn {
 	t := turn{write: w, tip: over, verdict: order.Over, holds: true}
 	switch {
@@ -87,9 +95,10 @@ func (wr *Writer) turnOf(key item.Key) turn {
 		}
 		if w.Delete || !slices.ContainsFunc(passed, func(p *write) bool { return !wr.makesWayFor(p, w) }) {
 			// A plain overwrite names the version that a write which it passes has missed.
-			overwrites := first.misses && !w.hasBase && !w.IsConditional() && w.Seen == nil && wr.judge(w, first.tip).verdict == order.Over
-			if next.tip, next.passed = first.tip, passed; first.verdict == order.Beside && !overwrites {
-				next.verdict, next.misses = order.Beside, first.misses
+			keeps, misses := first.keepsTip()
+			overwrites := misses && !w.hasBase && !w.IsConditional() && w.Seen == nil && wr.judge(w, first.tip).verdict == order.Over
+			if next.tip, next.passed = first.tip, passed; keeps && !overwrites {
+				next.verdict, next.misses = order.Beside, misses
 			}
 			return next
 		}
