@@ -121,6 +121,7 @@ type Listed struct {
 	DistanceM         float64 // in a page with the nearest first, by which it is sorted
 	InGroup           bool    // another member holds Version
 	Arrived           bool    // among changes: its body has come, after the news of it
+	Skips             bool    // among changes: it stands for an earlier version or deletion, which can no longer be told
 	Deleted, Backup   bool
 	Threadless        bool // it is no follow-up, and the catalog has none to it
 	OneHolder         bool // it is this device's own, and no second holder of Version is known

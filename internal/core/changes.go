@@ -2,7 +2,9 @@ package core
 
 import (
 	"cmp"
+	"time"
 
+	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
 )
 
@@ -67,7 +69,7 @@ func (n *Node) Changes(clock Clock, since Cursor, prefix, owner string, limit in
 	}
 	for next = since; next != present && len(changes) < min(cmp.Or(limit, MaxPage), MaxPage); {
 		i, remembered := n.news.Change(next.Count)
-		arrived := next.Count == present.Count
+		arrived, number := next.Count == present.Count, next.Count
 		switch {
 		case arrived:
 			a := n.arrivals.items[next.Arrivals%rememberedArrivals]
@@ -80,9 +82,19 @@ func (n *Node) Changes(clock Clock, since Cursor, prefix, owner string, limit in
 		}
 		if n.isShown(i) && n.selects(selection, i) && (!arrived || n.holdsWhole(i) && !n.store.Entry(i).Deleted) {
 			l := n.listed(i)
-			l.Arrived = arrived
+			l.Arrived, l.Skips = arrived, number < present.Count && n.skips(number, l)
 			changes, each = append(changes, l), append(each, next)
 		}
 	}
 	return changes, each, next, true
+}
+
+// burst is how long a watch that keeps up may take to ask for a change.
+const burst = time.Second
+
+// skips reports whether a watch misses something by getting an item's present entry for a change. The catalog has no other.
+// Of a burst of edits, the last is all that the device itself is sure to hear.
+func (n *Node) skips(number uint64, present Listed) bool {
+	version, at := n.news.Overtaken(number)
+	return version != 0 && (n.now-at > burst || version <= item.RecordAfter(present.Type, present.Version))
 }

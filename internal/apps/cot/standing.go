@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/cairn/internal/device/api/schema"
 )
@@ -81,6 +82,30 @@ func (w Word) replaces(old Word) bool {
 		return w.home != "" && w.home == old.home
 	}
 }
+
+// NamingEarlier returns the word as one that names those of its client which it replaces only by their ages, and whether there are any.
+// Once all devices have been off no age is measured, and those would come back.
+func (w Word) NamingEarlier(all []Word) (named Word, needed bool) {
+	named = w
+	named.keepsID = true // others may have named it
+	for _, old := range all {
+		if w.fate != stored || !w.whole || old.fate != stored || w.home == old.home || !w.RestsOnAges(old) || !w.FollowsOwn(old) || !w.replaces(old) {
+			continue
+		}
+		longest := named
+		longest.seen, longest.Waited = append(slices.Clone(named.seen), old.id), 0
+		if len(longest.Type())+waitedBytes <= maxTypeBytes && !slices.Contains(named.seen, old.id) {
+			named.seen, needed = longest.seen, true
+		}
+	}
+	return named, needed
+}
+
+// Born is when it came to its device by its age, on this device's clock.
+func (w Word) Born() time.Time { return w.born }
+
+// waitedBytes is the room in a type for a wait of up to two years.
+const waitedBytes = len(";l=0.") + 7
 
 func compareTimes(a, b Word) int {
 	return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Name, b.Name))

@@ -2,6 +2,7 @@ package tak
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -65,5 +66,20 @@ func (s *Server) ageAnew(ctx context.Context, subject string) error {
 			s.shared.put(r)
 		}
 	}
-	return nil
+	return s.nameEarlier(ctx, all)
+}
+
+// nameEarlier stores this device's words again with the names of those that only their ages show them to replace.
+func (s *Server) nameEarlier(ctx context.Context, all records) (failed error) {
+	for _, r := range all {
+		if _, waits := s.unsaved[r.word.Name]; waits || r.word.Owner != s.self || !r.isHere() || r.displaced != 0 || r.isRevoked {
+			continue
+		}
+		if named, needed := r.word.NamingEarlier(all.words()); needed {
+			again := *r.entry
+			again.word, again.made = named, named.Born()
+			failed = errors.Join(failed, s.write(ctx, &again))
+		}
+	}
+	return failed
 }

@@ -186,3 +186,32 @@ func (s *roaming) send(w *made, on *phone, report string, isOrdinary bool) {
 func (s *roaming) isOnly(w *made) bool {
 	return !slices.ContainsFunc(s.words, func(other *made) bool { return other != w && other.text == w.text })
 }
+
+// Bug 3231.
+func TestWhatAPhoneHasEndedBeyondASplitStaysSoOnceAllDevicesHaveBeenOff(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[1].MoveTo(1)
+	medic := s[0].connectAs("Medic")
+	medic.send(emergency("sos", "TRAPPED", time.Now()), marker("shed", "GAS", time.Now()))
+	medic.settle()
+	s[0].hangUp(medic)
+	time.Sleep(longApart)
+	s[1].connectAs("Medic").say(s, cancellation("sos", time.Now()), deletion("shed", time.Now()))
+	for _, station := range s {
+		must(0, station.server.followAges(t.Context()))
+	}
+	merge(0, s...)
+	for _, station := range s {
+		station.stop()
+		station.Stop()
+	}
+	for _, station := range s {
+		station.Start()
+		station.serve(nil)
+	}
+	merge(0, s...)
+	for _, station := range s {
+		station.draws("sos")
+		station.draws("shed")
+	}
+}

@@ -215,7 +215,7 @@ paths:
           description: >-
             Server-sent events. The data of version, deleted and arrived is an Item; arrived says that the body of a
             known version is now here. A stream from now begins with a bare id. After reset, list again:
-            the cursor was not this device's, or other sites have more changes than can come in time. The stream goes on from now.
+            the cursor was not this device's, a version or deletion since it has been replaced, or other sites have more changes than can come in time. The stream goes on from now.
           content:
             text/event-stream: {}
         4XX: *refused

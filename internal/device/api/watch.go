@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/core"
@@ -66,7 +67,13 @@ func writeEvents(w io.Writer, changes node.Changes) error {
 	if changes.Reset {
 		return writeEvent(w, schema.EventReset, changes.Next, struct{}{})
 	}
+	skip := slices.IndexFunc(changes.Items, func(l core.Listed) bool { return l.Skips })
 	for i, listed := range changes.Items {
+		if i == skip { // ahead of the entry, so a client that is cut off between the two has been told
+			if err := writeEvent(w, schema.EventReset, changes.Cursors[i], struct{}{}); err != nil {
+				return err
+			}
+		}
 		name := schema.EventVersion
 		if listed.Deleted {
 			name = schema.EventDeleted
