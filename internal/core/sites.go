@@ -18,6 +18,9 @@ import (
 // if it is away from home. Every second look asks, which is before the last answer has lapsed.
 const followEvery = 7 * time.Second
 
+// baseHeardFor spans the time that word of a base takes over a few hops.
+const baseHeardFor = 30 * time.Second
+
 // abroad is the node's side of the items whose news does not come to its site unasked.
 type abroad struct {
 	*sites.Sites
@@ -25,6 +28,8 @@ type abroad struct {
 	among     sparse.Set    // the same
 	withheld  sparse.Set    // when they were last looked at. A better age must not have one served before that is reported
 	followAt  time.Duration
+	bases     []item.DeviceID // that have been heard of
+	basesDue  time.Duration
 	hasOwn    bool // since the start, the catalog has had all that the bases know of this device's items
 }
 
@@ -172,6 +177,24 @@ type sitesHost struct{ *Node }
 func (n sitesHost) Reaches(id item.DeviceID) bool { return n.uplinks.Reaches(id) }
 
 func (n sitesHost) Owe(site string, i store.Index, named bool) { n.uplinks.Owe(site, i, named) }
+
+func (n sitesHost) Behind() bool { return n.behind() }
+
+func (n sitesHost) HearsBase() bool {
+	a := &n.sites
+	if n.now >= a.basesDue { // there may be word of thousands of devices
+		a.bases, a.basesDue = nil, n.now+followEvery
+		for id := range n.presence.Heard() {
+			if item.IsBase(n.presence.Name(id)) {
+				a.bases = append(a.bases, id)
+			}
+		}
+	}
+	return slices.ContainsFunc(a.bases, func(id item.DeviceID) bool {
+		last, _, _, _ := n.presence.Word(id)
+		return n.uplinks.Reaches(id) && item.HomeOf(n.config.Identity.Device) == "" || n.presence.Near(id) && n.now < last+baseHeardFor
+	})
+}
 
 func (n sitesHost) Lags(site string) bool { return n.uplinks.Lags(n.now, site) }
 

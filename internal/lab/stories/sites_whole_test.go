@@ -245,3 +245,38 @@ func TestTooManyAreWholeOnceAllHaveCome(t *testing.T) { // bug 3045
 	s.Within(time.Minute, "the listing is whole", func() bool { return s.askSites(eastReader, core.Query{}) == core.ReachWhole })
 	s.awaitNews(0, eastReader, last)
 }
+
+func (s story) sitesReach(device int) core.Reach {
+	return s.Node(device).List(s.Clock(device), core.Query{Limit: 1}).Sites
+}
+
+func TestADeviceWithNoHomeKnowsThatItHasOnlyAShareUntilItHasBeenWithABase(t *testing.T) { // bugs 3244, 3252
+	t.Parallel()
+	sc := namedSites(simtest.Together, 100)
+	sc.SetSite("", eastReader, 1)
+	sc.Specials[0].NoRadio, sc.Items[0].Exists = false, false
+	s := beginFed(t, sc)
+	made := s.Save(owner, 0)
+	expect := func(want core.Reach, devices ...int) {
+		t.Helper()
+		for _, device := range devices {
+			if got := s.sitesReach(device); got != want {
+				t.Errorf("at %v, device %d has the reach %d", s.Now(), device, got)
+			}
+		}
+	}
+	s.Play(eastVan, scenario.Unlink)
+	s.RunFor(90 * time.Second)
+	s.Play(eastReader, scenario.Kill, scenario.Start)
+	s.RunFor(10 * time.Second)
+	expect(core.ReachApart, eastReader, eastMate)
+
+	s.walk(siteAt(9), eastReader, eastMate)
+	s.awaitNews(time.Minute, eastReader, made)
+	s.RunFor(2 * time.Minute)
+	expect(core.ReachWhole, eastReader, eastMate)
+	s.walk(hill, eastReader, eastMate)
+	s.RunFor(30 * time.Second)
+	expect(core.ReachWhole, eastReader)
+	expect(core.ReachApart, eastMate)
+}

@@ -110,8 +110,8 @@ func (sc *Scope) asked() Selection {
 
 // Reach says how far the catalog covers the other sites in a scope. It asks nothing, so that a mere look does not bring the whole incident's names to the site.
 func (s *Sites) Reach(now time.Duration, sc Scope) Reach {
-	if home := item.HomeOf(s.Device); len(s.feeds) == 0 && home != "" && !within(sc.Owner, home) {
-		return Apart
+	if !s.Fed() {
+		return s.reachUnfed(sc.Owner)
 	}
 	worst := Whole
 	for _, f := range s.feeds {

@@ -25,6 +25,10 @@ type Host interface {
 	Owe(site string, i store.Index, named bool)
 	// Lags reports whether news has lately had to wait on a working link to a site.
 	Lags(site string) bool
+	// HearsBase reports whether a base is on this island's air, or at the far end of a link.
+	HearsBase() bool
+	// Behind reports whether the catalog may lack news that it is owed.
+	Behind() bool
 	// FeedsChanged says that any item may now need an answer, or need one no longer.
 	FeedsChanged()
 	// Answered says that an answer about an item has come.
@@ -64,12 +68,14 @@ type Sites struct {
 	distances map[item.DeviceID]distance
 	wordDue   time.Duration
 	spokeAt   time.Duration // on the radio
+
+	withBaseFrom time.Duration // since when a base has told it everything, or never
 }
 
 // New returns a device's part, which knows of no feed.
 func New(c Config, now time.Duration) *Sites {
 	return &Sites{
-		Config: c, self: item.IDOf(c.Device), startedAt: now, wordDue: never, spokeAt: longAgo,
+		Config: c, self: item.IDOf(c.Device), startedAt: now, wordDue: never, spokeAt: longAgo, withBaseFrom: never,
 		books: map[string]*book{}, replies: map[Peer][]owed{}, distances: map[item.DeviceID]distance{},
 	}
 }

@@ -26,6 +26,8 @@ type device struct {
 func (d *device) Reaches(item.DeviceID) bool          { return true }
 func (d *device) Owe(_ string, i store.Index, _ bool) { d.owed = append(d.owed, i) }
 func (d *device) Lags(string) bool                    { return false }
+func (d *device) HearsBase() bool                     { return false }
+func (d *device) Behind() bool                        { return false }
 func (d *device) FeedsChanged()                       {}
 func (d *device) Answered(item.Key)                   {}
 func (d *device) peer() Peer                          { return Peer{d.self, d.Device} }

@@ -175,6 +175,7 @@ func (s *Sites) begin(now time.Duration, v word) *feed {
 	}
 	f.beat, f.roseAt, f.way, f.worth = v.beat, now-v.silent, Peer{}, math.MinInt32
 	s.feeds, s.lapsed = append(s.feeds, f), slices.DeleteFunc(s.lapsed, func(other *feed) bool { return other == f })
+	s.noteShare(f.site)
 	s.wordDue = min(s.wordDue, now+wire.Between(s.Rand, 0, passOnWithin))
 	s.Host.FeedsChanged()
 	return f
@@ -203,6 +204,7 @@ func (s *Sites) Tick(now time.Duration) {
 			s.sweep(now, f)
 		}
 	}
+	s.followBase(now)
 	s.lapsed = slices.DeleteFunc(s.lapsed, func(f *feed) bool { return now > f.roseAt+lapsedFor })
 	maps.DeleteFunc(s.distances, func(_ item.DeviceID, d distance) bool { return now > d.at+distanceLasts })
 	for _, b := range s.books {
