@@ -45,6 +45,7 @@ type Device struct {
 	crew     *Crew
 	identity *identity.Identity
 	port     loopback.Port
+	node     *node.Device
 	stop     func() error
 
 	radio       *perfectRadio // guarded by crew.mu, as is the rest
@@ -99,6 +100,7 @@ func (d *Device) Start() {
 	queued, listener := must(outbox.Open(folder)), d.listen()
 	queued.Resume(device)
 	device.FollowOutbox(queued)
+	d.node = device
 	air, server := d.newRadio(), api.New(device, queued, d.Access)
 
 	ctx, cancel := context.WithCancel(context.Background())

@@ -2,6 +2,7 @@
 // The device's HTTP API, which /v1/openapi.yaml describes.
 
 import { ageing } from "./ageing.js";
+import { noteCoverage } from "./coverage.js";
 import { atFloor, seenUrgent } from "./floors.js";
 import { reasons } from "./reasons.js";
 
@@ -98,7 +99,7 @@ export async function send(path, query = {}, init = {}) {
     clearTimeout(timer);
   }
   if (!response.headers.has("Cairn-Incident")) throw new Silence(); // a proxy spoke in its place
-  const json = () => JSON.parse(new TextDecoder().decode(bytes));
+  const json = () => noteCoverage(JSON.parse(new TextDecoder().decode(bytes)));
   if (!response.ok && response.status !== 410) throw new Refusal(response, json());
   return { status: response.status, headers: response.headers, bytes, json };
 }

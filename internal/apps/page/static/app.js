@@ -4,6 +4,7 @@
 import { Silence, expected, getStatus } from "./api.js";
 import { boardView } from "./board.js";
 import { catalogView } from "./catalog.js";
+import { otherSitesNotice } from "./coverage.js";
 import { deviceView } from "./device.js";
 import { byId, el, notice, show } from "./dom.js";
 import { editView, followUpView, recordView, writeView } from "./editor.js";
@@ -65,6 +66,7 @@ function showStatus() {
   show(byId("alerts"),
     (behind || alone) && notice("warning", alone ? "No other device is in reach" : "Still catching up on news",
       "Items and changes may be missing."),
+    otherSitesNotice(),
     risks.length > 0 && location.hash !== "#/device" && el("p", {}, el("a", { href: "#/device" }, `${count(risks.length, "warning")} about this device`)));
 }
 
@@ -81,7 +83,11 @@ function showSilence() {
 
 const always = new AbortController().signal;
 keepFresh(always, async () => showSilence());
-const refreshBanner = keepFresh(always, async () => void (status && show(byId("banner"), ...(await urgentBanner(status)))));
+const refreshBanner = keepFresh(always, async () => {
+  if (!status) return;
+  show(byId("banner"), ...(await urgentBanner(status)));
+  if (!asking.failure) showStatus(); // that listing is the first to tell whether other sites' news gets here
+});
 const refreshStatus = keepFresh(always, async () => {
   asking.since = Date.now();
   const answer = await getStatus().catch(expected);

@@ -140,6 +140,7 @@ function verdictNotice(readiness, fetching, { neighbours }) {
   if (items === 0) return notice("warning", "No such item is known", "Check the name or the place. Crews out of reach may know more.", putAway, bar);
   if (ready) {
     return notice("ready", "Ready to go", bar, ...counted(crew), held_items < items && "Stay with your crew to read them all.", putAway,
+      behind && "No link leads to the base, so other sites may have more.",
       neighbours.length === 0 && "No other device is in reach, so there may be newer items.");
   }
   const catchingUp = behind && "This device is still catching up on news, so there may be more.";
