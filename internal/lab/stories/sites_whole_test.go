@@ -280,3 +280,25 @@ func TestADeviceWithNoHomeKnowsThatItHasOnlyAShareUntilItHasBeenWithABase(t *tes
 	expect(core.ReachWhole, eastReader)
 	expect(core.ReachApart, eastMate)
 }
+
+func TestACourierFromAnotherLinkedSiteStopsNoReads(t *testing.T) { // bug 1923
+	t.Parallel()
+	const far, own = 0, 1
+	sc := namedSites(simtest.Together, 2000, 2000)
+	sc.Items[own].Owner = eastMate
+	s := beginFed(t, sc)
+	s.Expect(s.ReadPatiently(eastReader, far), record.OK)
+	s.Get(eastReader, own)
+	s.RunFor(2 * time.Minute)
+	s.Place(colleague, siteAt(1))
+	for range 70 {
+		for _, number := range []int{far, own} {
+			if got := s.peek(eastReader, number); !got.Served() {
+				t.Fatalf("at %v, item %d is refused as %v", s.Now(), number, got.Outcome)
+			}
+		}
+		s.RunFor(time.Second)
+	}
+	s.awaitNews(20*time.Second, eastReader, s.Save(owner, far))
+	s.End()
+}

@@ -97,7 +97,7 @@ func within(owner, site string) bool { return owner != "" && item.AtHome(owner, 
 
 // needsListing reports whether a scope may have items of which a feed tells only when asked.
 func (f *feed) needsListing(sc *Scope) bool {
-	return !within(sc.Owner, f.site) && !sc.Unasked && !(f.tellsPicture() && (sc.InPicture || item.AllGoEverywhere(sc.Prefix)))
+	return !f.spare && !within(sc.Owner, f.site) && !sc.Unasked && !(f.tellsPicture() && (sc.InPicture || item.AllGoEverywhere(sc.Prefix)))
 }
 
 // asked returns the selection under which a scope is listed.
@@ -122,7 +122,7 @@ func (s *Sites) Reach(now time.Duration, sc Scope) Reach {
 
 func (f *feed) reach(now time.Duration, sc *Scope) Reach {
 	switch {
-	case within(sc.Owner, f.site):
+	case f.spare, within(sc.Owner, f.site):
 		return Whole
 	case f.silent(now):
 		return Apart

@@ -96,7 +96,7 @@ func (s *Sites) Answer(i store.Index) (w wire.Writer) {
 func (s *Sites) Absent(now time.Duration, owner string, key item.Key) bool {
 	absent := true
 	for _, f := range s.feeds {
-		if !item.AtHome(owner, f.site) {
+		if f.leavesOut(owner) {
 			a, has := f.answers[key]
 			absent = absent && has && a.version == 0 && now <= a.at+passingFor+asksFor
 			s.ask(now, f, key, true)

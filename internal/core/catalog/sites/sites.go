@@ -85,12 +85,7 @@ func (s *Sites) Fed() bool { return len(s.feeds) > 0 }
 
 // Abroad reports whether an owner is of another site than the feeds.
 func (s *Sites) Abroad(owner string) bool {
-	for _, f := range s.feeds {
-		if !item.AtHome(owner, f.site) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.leavesOut(owner) })
 }
 
 // Filters reports whether some base tells of an item's versions only when asked.

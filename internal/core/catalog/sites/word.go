@@ -81,7 +81,9 @@ type feed struct {
 	id       uint32
 	beat     int64
 	roseAt   time.Duration
-	way      Peer // the next hop, once there is one
+	liveFrom time.Duration // since when it has not been silent
+	spare    bool          // see weighFeeds
+	way      Peer          // the next hop, once there is one
 	worth    int64
 	answers  map[item.Key]answer
 	listings map[item.Key]*listing
@@ -93,9 +95,12 @@ func (f *feed) silent(now time.Duration) bool { return now > f.roseAt+silentAfte
 
 func (f *feed) tellsPicture() bool { return f.beat >= pictureBeat }
 
+// leavesOut reports whether a feed is obeyed, and an owner is not at home at its site.
+func (f *feed) leavesOut(owner string) bool { return !f.spare && !item.AtHome(owner, f.site) }
+
 // filters reports whether a feed tells of an item's versions only when asked.
 func (f *feed) filters(owner, name string) bool {
-	return !item.AtHome(owner, f.site) && !(f.tellsPicture() && item.GoesEverywhere(name))
+	return f.leavesOut(owner) && !(f.tellsPicture() && item.GoesEverywhere(name))
 }
 
 func (f *feed) word(now time.Duration) word { return word{f.source, f.beat, f.worth, now - f.roseAt} }
@@ -146,6 +151,9 @@ func (s *Sites) hearWord(now time.Duration, from Peer, v word) {
 		}
 	}
 	if v.beat > f.beat {
+		if f.silent(now) {
+			f.liveFrom = now
+		}
 		f.beat, f.roseAt = v.beat, now
 	}
 	hop, l := int64(goodHop), s.Links.Link(from.ID)
@@ -175,10 +183,23 @@ func (s *Sites) begin(now time.Duration, v word) *feed {
 	}
 	f.beat, f.roseAt, f.way, f.worth = v.beat, now-v.silent, Peer{}, math.MinInt32
 	s.feeds, s.lapsed = append(s.feeds, f), slices.DeleteFunc(s.lapsed, func(other *feed) bool { return other == f })
+	f.liveFrom = now
+	s.weighFeeds(now)
 	s.noteShare(f.site)
 	s.wordDue = min(s.wordDue, now+wire.Between(s.Rand, 0, passOnWithin))
 	s.Host.FeedsChanged()
 	return f
+}
+
+// weighFeeds spares the new or silent feeds of a base that has fed the island through another for the whole promised minute, and reports any change.
+// That one brings or answers for all that the base has. Word that a courier has brought from another site leads nowhere, and would only stop reads.
+func (s *Sites) weighFeeds(now time.Duration) (changed bool) {
+	isSettled := func(f *feed) bool { return !f.silent(now) && now > f.liveFrom+wordLasts }
+	for _, f := range s.feeds {
+		spare := !isSettled(f) && slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.base == f.base && other.run == f.run && isSettled(other) })
+		f.spare, changed = spare, changed || spare != f.spare
+	}
+	return changed
 }
 
 func find(feeds []*feed, src source) *feed {
@@ -203,6 +224,9 @@ func (s *Sites) Tick(now time.Duration) {
 		} else {
 			s.sweep(now, f)
 		}
+	}
+	if s.weighFeeds(now) {
+		s.Host.FeedsChanged()
 	}
 	s.followBase(now)
 	s.lapsed = slices.DeleteFunc(s.lapsed, func(f *feed) bool { return now > f.roseAt+lapsedFor })
