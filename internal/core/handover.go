@@ -17,7 +17,7 @@ func (n *Node) Handover(clock Clock, to []item.DeviceID) HandoverProgress {
 		n.keeper.GoesWith(n.now, item.IDOf(member.Name))
 	}
 	n.keeper.Now = n.now
-	resting := n.retirements.bases.HandOver(to)
+	resting := n.retirements.bases.HandOver(n.now, to)
 	p := n.keeper.Handover(n.now, to...)
 	p.Items, p.Left, p.BytesLeft = p.Items+resting.Items, p.Left+resting.Items, p.BytesLeft+resting.Bytes
 	return p

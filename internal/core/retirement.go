@@ -78,9 +78,13 @@ func (n *Node) stepRetirements() time.Duration {
 func (n *Node) PlanRetirement(clock Clock, s Retiring) (*RetirePlanning, error) {
 	now := n.at(clock)
 	if behind := n.releases().Behind; len(behind) > 0 {
-		return nil, fmt.Errorf("an earlier release cannot obey an order, and would stop the reads around it; first upgrade %s", strings.Join(behind[:min(len(behind), 10)], ", "))
+		return nil, fmt.Errorf("an earlier release may not obey an order, and would then stop the reads around it; first upgrade %s", strings.Join(behind[:min(len(behind), 10)], ", "))
 	}
+	s.HeardAt = map[item.DeviceID]time.Duration{n.self: now}
 	for _, other := range n.OtherDevices(clock) {
+		if other.Heard || other.Ago > 0 && !other.AgoAtLeast {
+			s.HeardAt[other.ID] = now - other.Ago
+		}
 		heardSince := other.Vitals.Dismissed != 0 && other.Vitals.Dismissed >= n.retirements.Order().StoodDown[other.ID]
 		if (heardSince || other.Heard && other.Silence == presence.Heard) && now > n.retirements.orderedAt+packUpFor {
 			s.AtWork = append(s.AtWork, other.ID)
@@ -295,6 +299,8 @@ func (n retireHost) Durable(b store.Body) bool { return !n.config.InMemory && n.
 func (n retireHost) Behind() bool { return n.behind() || n.lacksOrder() }
 
 func (n retireHost) Keeps(i store.Index) bool { return n.coveredByKeep(i) }
+
+func (n retireHost) TellMate(to item.DeviceID, message []byte) { n.tellFar(to, message) }
 
 func (n retireHost) Neighbours() int { return len(n.links.Neighbours()) }
 

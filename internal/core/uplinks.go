@@ -213,7 +213,9 @@ func (n uplinkHost) HearCustody(from item.DeviceID, message []byte, heldUp, blur
 		return true
 	}
 	n.presence.Seek(n.now, holding.Broadcast(message).Origin())
+	n.retirements.bases.ByLink = true
 	n.radio.awaited = n.keeper.Hear(n.now, from, holding.Broadcast(message).HeldUp(heldUp, blur)) || n.radio.awaited
+	n.retirements.bases.ByLink = false
 	n.carryOut()
 	return false
 }

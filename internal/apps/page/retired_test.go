@@ -8,7 +8,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/model/item"
-	"example.com/cairn/internal/model/retirement"
+	"example.com/cairn/internal/testing/crewtest"
 )
 
 // Bug 3009.
@@ -16,9 +16,8 @@ func TestARetiredNoteIsNeitherDeletedNorCounted(t *testing.T) {
 	ada, _ := newPair(t)
 	ada.put("notes/bridge", "bridge is open", client.WriteOptions{Wait: patience})
 	ada.put("maps/block7", "a map", client.WriteOptions{Wait: patience})
-	version := item.Version(ada.get("notes/bridge").Version)
-	order := new(retirement.Order).Next(1)
-	order.Extend(item.IDOf("ada"), retirement.Limit{Prefix: "notes/", UpTo: version})
+	version := ada.get("notes/bridge").Version
+	order := crewtest.OrderFor("ada", "notes/bridge", version)
 	must(ada.Retire(t.Context(), ada.SignOrder(order)))
 
 	b := ada.open("ready?prefix=")
@@ -30,7 +29,7 @@ func TestARetiredNoteIsNeitherDeletedNorCounted(t *testing.T) {
 
 	// The next order spares the note, which does what a base in reach would do for a read.
 	order = order.Next(2)
-	order.Spared[item.KeyOf("ada", "notes/bridge")] = version
+	order.Spared[item.KeyOf("ada", "notes/bridge")] = item.Version(version)
 	recall := sync.OnceFunc(func() { must(ada.Retire(t.Context(), ada.SignOrder(order))) })
 	b = openBrowser(t, ada.behindProxy(func(w http.ResponseWriter, r *http.Request, device http.Handler) {
 		if strings.HasSuffix(r.URL.Path, "bridge") {

@@ -195,6 +195,11 @@ func readFile(r *http.Request) (file string, body []byte, _ error) {
 
 func (s *Server) download(w http.ResponseWriter, r *http.Request) error {
 	body, err := s.readPackage(r.Context(), hashIn(r))
+	if errors.Is(err, errUnknownPackage) {
+		if status, _ := s.device.Status(r.Context()); status.Retirement != nil {
+			return errors.New("if there is such a package, the office has retired it, and no base has brought it back")
+		}
+	}
 	if err != nil {
 		return err
 	}

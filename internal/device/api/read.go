@@ -116,8 +116,9 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 // readAnySpelling looks for the name again if it was unknown, since news may have come during the wait.
 func (s *Server) readAnySpelling(w http.ResponseWriter, r request, read core.ReadRequest) (core.ReadResult, error) {
 	began := time.Now()
-	s.awaitSpellings(r, read.Owner, read.Name, read.Wait/2)
-	read.Owner, read.Name = s.nameAtFloor(w, read.Owner, read.Name, read.Min)
+	if s.awaitSpellings(r, read.Owner, read.Name, read.Wait/2) {
+		read.Owner, read.Name = s.nameAtFloor(w, read.Owner, read.Name, read.Min)
+	}
 	result, err := s.device.Read(r.Context(), read)
 	if result.Reason != core.UnknownItem {
 		return result, err

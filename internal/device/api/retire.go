@@ -10,6 +10,7 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/device/nap"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/retirement"
 )
@@ -20,6 +21,17 @@ const maxRetiredOwners = 256
 type retireDevice interface {
 	DraftOrder(context.Context, core.Retiring) (core.Draft, error)
 	Retire(signed []byte) (serial uint32, err error)
+	RecallSpellings(owner, name string) core.Recall
+	RecallPackage(mark string) core.Recall
+}
+
+// awaitRecall asks until a base has answered, or the time is up.
+func awaitRecall(ctx context.Context, wait time.Duration, ask func() core.Recall) (done bool) {
+	deadline, recall := time.Now().Add(wait), ask()
+	for recall == core.RecallAsking && time.Until(deadline) >= sitesPoll && nap.For(ctx, sitesPoll) {
+		recall = ask()
+	}
+	return recall == core.RecallDone
 }
 
 func (s *Server) draftOrder(w http.ResponseWriter, r request) error {

@@ -66,6 +66,9 @@ func (d *scripted) Write(_ context.Context, request core.WriteRequest) (core.Wri
 	return d.write, nil
 }
 
+func (d *scripted) RecallSpellings(_, _ string) core.Recall { return core.RecallDone }
+func (d *scripted) RecallPackage(string) core.Recall        { return core.RecallDone }
+
 func (d *scripted) AskSites(core.Query) core.Reach { return d.page.Sites }
 
 func (d *scripted) List(query core.Query) core.Page {

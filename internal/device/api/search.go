@@ -36,6 +36,9 @@ type foldedText struct {
 // It counts the items on its way that only their unread bodies could have matched.
 func (s *Server) search(r request, query core.Query, inText bool) (found core.Page, unsearched int) {
 	words, limit := strings.Fields(item.Fold(query.Contains)), query.Limit
+	if item.IsPackageMark(query.Prefix) { // a TAK client knows a package only by its hash, so this stands for a read
+		awaitRecall(r.Context(), sitesWait, func() core.Recall { return s.device.RecallPackage(query.Prefix) })
+	}
 	if !inText || len(words) == 0 {
 		s.awaitSites(r.Context(), query, sitesWait)
 		return s.device.List(query), 0

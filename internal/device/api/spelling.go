@@ -64,10 +64,23 @@ func spellingsOf(owner, name string) core.Query {
 }
 
 // awaitSpellings has another site's look-alikes of an unknown name brought, since the base is otherwise asked only about that very name.
-func (s *Server) awaitSpellings(r request, owner, name string, wait time.Duration) {
-	if !schema.HasOneSpelling(owner+name) && s.device.Entry(owner, name).Version == 0 {
-		s.awaitSites(r.Context(), spellingsOf(owner, name), wait)
+// It has the retired ones brought too, and reports whether the name is known to be no retired item's. Until then it finds no other.
+func (s *Server) awaitSpellings(r request, owner, name string, wait time.Duration) (mayBeAnother bool) {
+	if schema.HasOneSpelling(owner + name) {
+		return true
+	} else if l := s.device.Entry(owner, name); l.Version != 0 && l.Owner == owner && l.Name == name {
+		return true
 	}
+	deadline := time.Now().Add(wait)
+	mayBeAnother = awaitRecall(r.Context(), wait, func() core.Recall {
+		recall := s.device.RecallSpellings(owner, name)
+		if recall == core.RecallAsking {
+			s.device.AskSites(spellingsOf(owner, name))
+		}
+		return recall
+	})
+	s.awaitSites(r.Context(), spellingsOf(owner, name), time.Until(deadline))
+	return mayBeAnother
 }
 
 // spellings lists them.

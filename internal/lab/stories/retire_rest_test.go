@@ -161,6 +161,49 @@ func TestTheLastBaseSaysSoAndHandsOverWhatRests(t *testing.T) {
 	s.End()
 }
 
+// Bug 3248.
+func TestAnOwnerCountsOnlyOnBasesThatShowItsItems(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		t.Run(fmt.Sprint("lost ", lost), func(t *testing.T) {
+			t.Parallel()
+			const count, stays = 8, 2
+			s, want := retireAll(t, crewAndBases(simtest.Together, notes(count, 2000)...)), 0
+			if lost {
+				s.Play(firstBase, scenario.Kill, scenario.Wipe)
+				s.Play(secondBase, scenario.Kill, scenario.Wipe, scenario.Start)
+				s.Play(firstBase, scenario.Start)
+				want = count
+			}
+			if s.RunFor(70 * time.Second); s.Status(owner).OnlyHere.Items > 0 { // the checker sees to the repairs
+				t.Errorf("it has %+v alone", s.Status(owner).OnlyHere)
+			}
+			if s.handOverTo(stays, owner); len(s.filesByItem(stays)) != want {
+				t.Errorf("it has handed over %d", len(s.filesByItem(stays)))
+			}
+			s.Close()
+		})
+	}
+}
+
+// Bug 3248.
+func TestAnOwnerWithNoWordOfTheBasesHandsOverWhatRests(t *testing.T) {
+	t.Parallel()
+	const count, stays = 8, 2
+	s := retireAll(t, crewAndBases(simtest.Together, notes(count, 2000)...))
+	s.Play(crewVan, scenario.Unlink)
+	s.RunFor(time.Minute)
+	s.Flush(owner)
+	s.Play(owner, scenario.Kill, scenario.Start)
+	if s.RunFor(20 * time.Second); s.Status(owner).OnlyHere.Items != count {
+		t.Errorf("it has %+v alone", s.Status(owner).OnlyHere)
+	}
+	if s.handOverTo(stays, owner); len(s.filesByItem(stays)) != count {
+		t.Errorf("it has handed over %d", len(s.filesByItem(stays)))
+	}
+	s.Close()
+}
+
 // Bug 3340.
 func TestWhatIsNotRetiredIsRepairedWhenTheMateIsLost(t *testing.T) {
 	t.Parallel()

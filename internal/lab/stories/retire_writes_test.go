@@ -24,12 +24,12 @@ func (s story) resent(device, number int, over uint64) *sim.Call {
 	return c
 }
 
-// Bug 3004.
+// Bugs 3004 and 3250.
 func TestAnUndatedWriteAfterAnOrderIsNotRetired(t *testing.T) {
 	t.Parallel()
-	const edited, last, fresh = 0, 1, 2
-	sc := crewAndBases(simtest.Together, notes(3, 500)...)
-	sc.Items[fresh].Exists = false
+	const edited, last, fresh, restored = 0, 1, 2, 3
+	sc := crewAndBases(simtest.Together, notes(4, 500)...)
+	sc.Items[fresh].Exists, sc.Items[restored].Exists = false, false
 	s := beginWithBases(t, sc)
 	old := s.Save(owner, edited)
 	s.RunFor(10 * time.Second)
@@ -39,7 +39,10 @@ func TestAnUndatedWriteAfterAnOrderIsNotRetired(t *testing.T) {
 	s.awaitDropped(0, upTo(0, crewVan+1)...)
 	s.Play(crewVan, scenario.Unlink)
 	s.RunFor(time.Minute)
-	for _, write := range []*sim.Call{s.resent(owner, fresh, 0), s.resent(owner, edited, old.Version)} {
+	writes := []*sim.Call{s.resent(owner, fresh, 0), s.resent(owner, edited, old.Version), s.Edit(owner, restored)}
+	r := &writes[2].WriteRequest
+	r.Type, r.IfAbsent, r.SentOver = item.MarkSame(r.Type, item.SameAs{Version: 5, Restored: true}), true, 0
+	for _, write := range writes {
 		s.awaitNews(10*time.Second, 2, s.Expect(write, record.Saved))
 		s.expectLatest(write, owner, 2)
 	}

@@ -37,3 +37,17 @@ func AllGoEverywhere(prefix string) bool {
 func IsEvent(name, storedType string) bool {
 	return strings.HasPrefix(name, eventPrefix) || strings.HasPrefix(MediaType(storedType), datedEventType)
 }
+
+// packageName matches the start that a TAK package's name shares with its mark, which says whether searches list it.
+var packageName = regexp.MustCompile(`^` + packagePrefix + `[0-9a-f]{64}`)
+
+// PackageMark returns the name of a package's mark, which is its own for a mark. It is empty for any other name.
+func PackageMark(name string) string {
+	if !strings.HasPrefix(name, packagePrefix) {
+		return ""
+	}
+	return packageName.FindString(name)
+}
+
+// IsPackageMark reports whether a name is such a mark's. A package without it passes for a public one.
+func IsPackageMark(name string) bool { return name != "" && PackageMark(name) == name }

@@ -141,7 +141,8 @@ func (o *Order) Includes(other ID) bool {
 	return other.Serial == 0 || other == ID{o.Serial - 1, o.Over}
 }
 
-// Encode returns what the office signs.
+// Encode returns what the office signs. Release 8 refuses any bytes beyond its own fields, so what has been added since
+// is in words that it takes for spared items with version 0: Over, and then each device that is stood down with its number.
 func (o *Order) Encode() ([]byte, error) {
 	var w wire.Writer
 	o.ID.Write(&w)
@@ -156,19 +157,23 @@ func (o *Order) Encode() ([]byte, error) {
 			w.Uint(uint64(l.UpTo))
 		}
 	}
-	w.Uint(uint64(len(o.Spared)))
+	stoodDown := slices.Sorted(maps.Keys(o.StoodDown))
+	words := []uint64{o.Over}
+	for _, device := range stoodDown {
+		words = append(words, uint64(device)<<32|uint64(o.StoodDown[device]))
+	}
+	w.Uint(uint64(len(words) + len(o.Spared)))
+	for _, word := range words {
+		w.Fixed(word, 8)
+		w.Uint(0)
+	}
 	for _, key := range slices.Sorted(maps.Keys(o.Spared)) {
 		w.Fixed(uint64(key), 8)
 		w.Uint(uint64(o.Spared[key]))
 	}
 	w.Uint(uint64(len(o.StoodDown)))
-	stoodDown := slices.Sorted(maps.Keys(o.StoodDown))
 	for _, device := range stoodDown {
 		w.Fixed(uint64(device), 4)
-	}
-	w.Fixed(o.Over, 8)
-	for _, device := range stoodDown {
-		w.Uint(uint64(o.StoodDown[device]))
 	}
 	if len(w)+item.SignatureBytes > MaxBytes {
 		return nil, ErrTooLarge
@@ -195,17 +200,22 @@ func Decode(text []byte) (*Order, error) {
 			o.Limits[owner] = append(o.Limits[owner], Limit{r.String(item.MaxNameBytes), version()})
 		}
 	}
+	var words []uint64
 	for left := count(); left > 0 && r.OK(); left-- {
-		key := item.Key(r.Fixed(8))
-		o.Spared[key] = version()
+		if key, from := r.Fixed(8), version(); from == 0 {
+			words = append(words, key)
+		} else {
+			o.Spared[item.Key(key)] = from
+		}
 	}
 	for left := count(); left > 0 && r.OK(); left-- {
 		o.StoodDown[item.DeviceID(r.Fixed(4))] = 1
 	}
-	if r.More() { // the first orders ended here
-		o.Over = r.Fixed(8)
-		for _, device := range slices.Sorted(maps.Keys(o.StoodDown)) {
-			o.StoodDown[device] = uint32(r.Uint(uint64(o.Serial)))
+	for at, word := range words { // one that names no such device is of a later release
+		if device := item.DeviceID(word >> 32); at == 0 {
+			o.Over = word
+		} else if o.StoodDown[device] != 0 {
+			o.StoodDown[device] = min(max(uint32(word), 1), o.Serial)
 		}
 	}
 	if !r.OK() || r.More() || o.Serial == 0 || len(text) > MaxBytes {

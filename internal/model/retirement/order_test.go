@@ -9,6 +9,7 @@ import (
 
 	"example.com/cairn/internal/model/identity"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
 )
 
 var names = []string{"a", "a/b", "a/bc", "ab", "b", "record/worksite/1", "tak/m1", "record/victim/1", "Records/Hazards/1/@bo/status"}
@@ -71,13 +72,32 @@ func TestAnOrderForFiveThousandOwnersIsSmallAndALargerOneIsRefused(t *testing.T)
 	}
 }
 
-func TestAnOrderWithoutItsLastFieldsOpens(t *testing.T) {
+func TestAnOrderOfRelease8Opens(t *testing.T) {
+	var w wire.Writer
+	ID{2, 2}.Write(&w)
+	w.Raw([]byte{0, 0, 1}) // no limits, nothing spared, and one device that is stood down
+	w.Fixed(7, 4)
+	if got, err := Decode(w); err != nil || got.StoodDown[7] != 1 || got.Includes(ID{1, 1}) || !new(Order).Next(1).Next(2).Includes(ID{1, 1}) {
+		t.Errorf("it is %+v: %v", got, err)
+	}
+}
+
+// Bug 3246.
+func TestAnOrderHasOnlyTheFieldsThatRelease8Reads(t *testing.T) {
 	o := new(Order).Next(1).Next(2)
 	o.StandDown(7)
+	o.Spared[9] = 5
 	text, _ := o.Encode()
-	const lastFields = 8 + 1
-	if got, err := Decode(text[:len(text)-lastFields]); err != nil || got.StoodDown[7] != 1 || got.Includes(ID{1, 1}) || !o.Includes(ID{1, 1}) {
-		t.Errorf("it is %+v: %v", got, err)
+	r := wire.NewReader(text)
+	ReadID(&r)
+	r.Uint(0) // limits
+	spared := map[item.Key]item.Version{}
+	for range r.Uint(9) {
+		key := item.Key(r.Fixed(8))
+		spared[key] = item.Version(r.Uint(9))
+	}
+	if r.Uint(1) != 1 || r.Fixed(4) != 7 || !r.OK() || r.More() || spared[9] != 5 {
+		t.Errorf("it cannot read % x", text)
 	}
 }
 

@@ -124,7 +124,7 @@ func (b *Book) Take(now time.Duration, signed []byte) error {
 	}
 	b.Store.SetNote(pastNote, nil)
 	if self := b.Identity.DeviceID; Totals(o, b.Store)[self] == o.Totals[self] {
-		b.Store.SetNote(pastNote, []byte{1})
+		b.NoteOwnPast()
 	}
 	planned := b.isBase && slices.Contains(b.plans(), o.Plan)
 	if planned {
@@ -150,6 +150,9 @@ func Totals(o *retirement.Order, catalog *store.Store) map[item.DeviceID]uint32 
 
 // KnowsOwnPast reports whether this disk has every own item that is retired, in the version that the bases have.
 func (b *Book) KnowsOwnPast() bool { return b.Store.Note(pastNote) != nil }
+
+// NoteOwnPast records that it has, or has later versions that descend from those.
+func (b *Book) NoteOwnPast() { b.Store.SetNote(pastNote, []byte{1}) }
 
 func recallNote(key item.Key) string { return recallNotes + strconv.FormatUint(uint64(key), 16) }
 

@@ -76,6 +76,11 @@ func (b *Bases) beginPass() {
 	if !b.inReach() || b.way.flags&paired == 0 {
 		return
 	}
+	if b.isLeaving() {
+		for pin := range b.unshown {
+			a.left = append(a.left, pin.Index)
+		}
+	}
 	crowded, retired := b.Holder.IsShortOfRoom(), len(a.left)
 	for _, pin := range b.Holder.Shelf.Bodies() {
 		if (crowded || pin.Partner == 0) && b.mayHandOver(pin) {
@@ -174,6 +179,9 @@ func (b *Bases) hearSettled(m *holding.Heard) {
 func (b *Bases) obey(i store.Index, c claim, v verdict) bool {
 	held, _ := b.Store.Held(i)
 	retired, current := b.Store.IsRetired(i), c.version == b.Store.Entry(i).Version
+	if b.isLeaving() && b.Holder.Owns(i) && v != kept {
+		b.wake(i)
+	}
 	switch {
 	case v == unseen && b.asking.sent.order == b.Book.Order().ID:
 		b.recall(i)
@@ -181,7 +189,9 @@ func (b *Bases) obey(i store.Index, c claim, v verdict) bool {
 	case !v.holds(), b.Holder.IsBusy(i), !retired && (v == spent || !current):
 		return false
 	case v == kept && current && c.stake == aBody && b.Holder.Owns(i):
-		b.asking.rested.Put(int(i), b.Holder.Rest(i) && retired)
+		rests := b.rest(i)
+		b.asking.rested.Put(int(i), rests && retired)
+		b.leaving.shown.Put(int(i), rests)
 	case v == spent && current && b.Holder.Owns(i): // an old disk's. It must not forget the name, and so needs the successor
 		b.Seek(b.now, c.key)
 		return false

@@ -37,6 +37,10 @@ type Host interface {
 	Behind() bool
 	// Keeps reports whether a keep covers an item.
 	Keeps(i store.Index) bool
+	// Like lists a few of the items that a Likeness means.
+	Like(Likeness) []store.Index
+	// TellMate sends a message by the link, even to a base that is in radio range too.
+	TellMate(to item.DeviceID, message []byte)
 	Neighbours() int
 	Revokes(device string, key [32]byte) bool
 }
@@ -54,6 +58,9 @@ type Config struct {
 // Bases is one device's part, as a base or as any other. It sends nothing until there is an order, or two bases are linked.
 type Bases struct {
 	Config
+	// ByLink is set while a message is heard that has come by a link.
+	ByLink bool
+
 	isBase  bool
 	now     time.Duration
 	way     way
@@ -63,6 +70,7 @@ type Bases struct {
 	mirrors map[item.DeviceID]*mirror
 	plan    *planning
 	sweep   sweep
+	leaving leaving
 
 	woken      sparse.Set // pins that were at rest, and have lost their mate
 	lastMate   item.DeviceID
@@ -73,6 +81,7 @@ type Bases struct {
 func New(c Config, now time.Duration) *Bases {
 	b := &Bases{Config: c, isBase: item.IsBase(c.Identity.Device), now: now, calls: map[uint64]call{}, mirrors: map[item.DeviceID]*mirror{}}
 	b.way.saidAt, b.reads = wire.LongAgo, reads{sought: map[item.Key]*sought{}, sendAt: wire.Never, answeredAt: wire.LongAgo}
+	b.leaving.calledAt = wire.LongAgo
 	b.mateLostAt, b.sweep = now+holding.PresumedLost, newSweep(now)
 	c.Holder.OnBases = b.hear
 	c.Holder.OnRestLost(b.lose)
@@ -81,14 +90,15 @@ func New(c Config, now time.Duration) *Bases {
 
 // A message has one of these after the head of holding.OpBases.
 const (
-	opSettle   = iota + 1 // to a base: the asker's order, and claims
-	opSettled             // a verdict for each, and the base's signature
-	opRecall              // to a base: the keys of items that reads wait for
-	opRecalled            // each key, and whether there is such an item
-	opConfirm             // to a mate: as opSettle
-	opPlan                // its order, and a plan of which it has confirmed all
-	opWhole               // an order of which it lists all
-	opReply               // the mate's answer to any of those
+	opSettle     = iota + 1 // to a base: the asker's order, and claims
+	opSettled               // a verdict for each, and the base's signature
+	opRecall                // to a base: the keys of items that reads wait for
+	opRecalled              // each key, and whether there is such an item
+	opConfirm               // to a mate: as opSettle
+	opPlan                  // its order, and a plan of which it has confirmed all
+	opWhole                 // an order of which it lists all
+	opReply                 // the mate's answer to any of those
+	opRecallLike            // to a base: a Likeness. It is answered as opRecall is
 )
 
 func (b *Bases) message(op byte, to item.DeviceID, token uint64) wire.Writer {
@@ -107,8 +117,10 @@ func (b *Bases) hear(m *holding.Heard, direct bool, reply func([]byte)) {
 		b.hearSettle(m, reply)
 	case op == opRecall:
 		b.hearRecall(m, reply)
-	case direct && b.Holder.Far(m.From): // so it has come by a link, whose far end has proved its name
-		b.hearMate(op, m, reply)
+	case op == opRecallLike:
+		b.hearRecallLike(m, reply)
+	case direct && b.ByLink: // whose far end has proved its name
+		b.hearMate(op, m)
 	}
 }
 
@@ -129,6 +141,9 @@ func (b *Bases) Adopted(retired []store.Index, planned bool) {
 		if held, _ := b.Store.Held(i); planned && !b.Holder.Shelf.AtBases(held) { // it has come since the plan
 			b.recall(i)
 		}
+	}
+	if !b.Book.IsWhole() && !b.Book.KnowsOwnPast() {
+		b.recallLatestOwn()
 	}
 	b.LookAgain()
 }

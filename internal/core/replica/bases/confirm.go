@@ -46,7 +46,7 @@ func (b *Bases) callMate(mate item.DeviceID, op byte, write func(*wire.Writer), 
 	w := b.message(op, mate, token)
 	write(&w)
 	b.calls[token] = call{mate, b.now, answered}
-	b.Holder.Send(mate, w, false)
+	b.Host.TellMate(mate, w)
 	return true
 }
 
@@ -54,8 +54,9 @@ func (b *Bases) forgetOldCalls() {
 	maps.DeleteFunc(b.calls, func(_ uint64, c call) bool { return b.now > c.sentAt+answerWithin })
 }
 
-func (b *Bases) hearMate(op byte, m *holding.Heard, reply func([]byte)) {
-	w := b.message(opReply, m.From, m.Token)
+func (b *Bases) hearMate(op byte, m *holding.Heard) {
+	mate, w := m.From, b.message(opReply, m.From, m.Token)
+	reply := func(message []byte) { b.Host.TellMate(mate, message) }
 	switch op {
 	case opReply:
 		if c, called := b.calls[m.Token]; called && c.to == m.From {

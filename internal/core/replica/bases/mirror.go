@@ -19,11 +19,12 @@ import (
 const shortestRest, longestRest = 2 * time.Second, time.Minute
 
 type mirror struct {
-	mate        string
-	session     uint32
-	order       retirement.ID
-	wasWhole    bool // this base, when it listed what to go through
-	mateIsWhole bool // by its own word
+	mate     string
+	session  uint32
+	order    retirement.ID
+	wasWhole bool // this base, when it listed what to go through
+
+	mateHasSaid, mateIsWhole bool // by its own word
 
 	round        *round // nil between two
 	again        []store.Index

@@ -3,6 +3,7 @@ package bases
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -40,6 +41,8 @@ type Selection struct {
 	StandDown bool // the owners' crews have gone home
 	// AtWork are the devices that are heard of now, or have been since they were stood down. That ends an earlier order's standing down.
 	AtWork []item.DeviceID
+	// HeardAt has when each device was last heard of. Its earlier news has come the same way, which a courier's file does not show.
+	HeardAt map[item.DeviceID]time.Duration
 	// Final says that the draft is to be signed. The bases note its plan, by which they will know the order.
 	Final bool
 }
@@ -77,6 +80,7 @@ type planning struct {
 	again           []store.Index
 	confirmed       map[store.Index]item.Version
 	drafted         bool
+	wall            time.Time // at beganAt
 }
 
 // Plan begins a draft in place of any other. The steps that follow bring it to its end.
@@ -91,12 +95,12 @@ func (b *Bases) Plan(now time.Duration, wall time.Time, s Selection) (*Planning,
 		return nil, ErrNotReady
 	}
 	b.endPlan(ErrChanged)
-	p := &planning{Planning: &Planning{Draft: Draft{Mate: mate}}, Selection: s, beganAt: now, after: b.Book.Order().ID, session: session, confirmed: map[store.Index]item.Version{}}
+	p := &planning{Planning: &Planning{Draft: Draft{Mate: mate}}, Selection: s, beganAt: now, wall: wall, after: b.Book.Order().ID, session: session, confirmed: map[store.Index]item.Version{}}
 	highest := min(item.Version(max(wall.Add(mostAhead).Unix(), 0))<<item.VersionRandomBits, item.MaxUnsignedVersion/2)
 	for i := range store.Index(b.Store.Len()) {
 		switch e := b.Store.Entry(i); {
 		case !b.Store.IsNews(i) || !b.selects(s, i):
-		case retirement.NeverRetired(b.Store.Name(i)), item.IsUrgent(b.Store.Type(i)) && !e.Deleted:
+		case retirement.NeverRetired(b.Store.Name(i)), item.IsPackageMark(b.Store.Name(i)), item.IsUrgent(b.Store.Type(i)) && !e.Deleted:
 			p.Draft.Records++
 		case b.Host.Keeps(i) && !e.Deleted:
 			p.Draft.Kept++
@@ -113,8 +117,21 @@ func (b *Bases) Plan(now time.Duration, wall time.Time, s Selection) (*Planning,
 }
 
 func (b *Bases) selects(s Selection, i store.Index) bool {
-	return b.now-b.Store.Entry(i).SavedAt >= s.OlderThan && strings.HasPrefix(b.Store.Name(i), s.Prefix) &&
+	return b.provenAge(i) >= s.OlderThan && strings.HasPrefix(b.Store.Name(i), s.Prefix) &&
 		(len(s.Owners) == 0 || slices.Contains(s.Owners, b.Store.Owner(i)))
+}
+
+// provenAge leaves out what only a wall clock has told, which may have jumped while a device was off.
+func (b *Bases) provenAge(i store.Index) time.Duration {
+	age, guess := b.now-b.Store.Entry(i).SavedAt, b.Store.Guess(i)
+	switch counted := age.Milliseconds() - int64(guess); {
+	case !guess.OnWallClock():
+		return age
+	case counted < 0: // it does not tell how much of the age is a clock's
+		return min(age, b.now-b.Holder.StartedAt)
+	default:
+		return time.Duration(counted) * time.Millisecond
+	}
 }
 
 func (b *Bases) endPlan(err error) {
@@ -164,7 +181,7 @@ func (p *planning) take(i store.Index, c claim, v verdict) {
 	}
 }
 
-// draft sets each owner's limit at the highest version that is confirmed, and spares all below that which are not.
+// draft sets limits that cover what is confirmed, and spares all below them that is not.
 func (b *Bases) draft(p *planning) {
 	// It goes over a draft that may be signed, and spares what only that selected. As its rival, it would bring back what that has outdated.
 	d, next := &p.Draft, cmp.Or(b.Book.Pending(), b.Book.Order()).Next(b.Holder.NewToken())
@@ -173,14 +190,14 @@ func (b *Bases) draft(p *planning) {
 		e := b.Store.Entry(i)
 		return p.confirmed[i] == e.Version && b.Holder.Displaced(e.Key) == 0
 	}
-	for i, version := range p.confirmed {
-		if goes(i) {
-			next.Extend(b.Store.Entry(i).OwnerID, retirement.Limit{Prefix: p.Prefix, UpTo: version})
-		}
-	}
+	b.setLimits(p, next, slices.DeleteFunc(slices.Sorted(maps.Keys(p.confirmed)), func(i store.Index) bool { return !goes(i) }))
 	for i := range store.Index(b.Store.Len()) {
 		switch e := b.Store.Entry(i); {
-		case !b.Store.IsNews(i) || e.Version > next.UpTo(e.OwnerID, b.Store.Name(i)):
+		case !b.Store.IsNews(i):
+		case e.Version > next.UpTo(e.OwnerID, b.Store.Name(i)):
+			if goes(i) {
+				d.Unconfirmed++
+			}
 		case goes(i):
 			next.Sums[e.OwnerID] ^= item.VersionHash(e.Key, e.Version)
 			b.count(d, i)

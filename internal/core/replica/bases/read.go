@@ -35,6 +35,7 @@ const (
 type sought struct {
 	finding                    Finding
 	beganAt, askedAt, lookedAt time.Duration
+	like                       *Likeness // nil if the key is an item's
 }
 
 type reads struct {
@@ -43,7 +44,9 @@ type reads struct {
 }
 
 // Seek has a base asked for an item, and returns what has come of that.
-func (b *Bases) Seek(now time.Duration, key item.Key) Finding {
+func (b *Bases) Seek(now time.Duration, key item.Key) Finding { return b.seek(now, key, nil) }
+
+func (b *Bases) seek(now time.Duration, key item.Key, like *Likeness) Finding {
 	s := b.reads.sought[key]
 	if b.now = now; s != nil && s.finding != Asked && now < s.askedAt+soughtFor {
 		return s.finding
@@ -52,7 +55,7 @@ func (b *Bases) Seek(now time.Duration, key item.Key) Finding {
 	} else if s == nil && len(b.reads.sought) >= maxSought {
 		return Asked
 	} else if s == nil || s.finding != Asked {
-		s, b.reads.sendAt = &sought{finding: Asked, beganAt: now, askedAt: wire.LongAgo}, now
+		s, b.reads.sendAt = &sought{finding: Asked, beganAt: now, askedAt: wire.LongAgo, like: like}, now
 		b.reads.sought[key] = s
 	}
 	s.lookedAt = now
@@ -80,7 +83,8 @@ func (b *Bases) stepReads() time.Duration {
 	slices.SortFunc(due, func(p, q item.Key) int {
 		return cmp.Or(cmp.Compare(rs.sought[p].askedAt, rs.sought[q].askedAt), cmp.Compare(p, q))
 	})
-	for keys := range slices.Chunk(due[:min(len(due), messagesAtOnce*maxClaims)], maxClaims) {
+	due = slices.DeleteFunc(due[:min(len(due), messagesAtOnce*maxClaims)], b.askIfLike)
+	for keys := range slices.Chunk(due, maxClaims) {
 		w := b.message(opRecall, b.way.base, b.Holder.NewToken())
 		for _, key := range keys {
 			w.Fixed(uint64(key), 8)
@@ -94,8 +98,10 @@ func (b *Bases) stepReads() time.Duration {
 	return rs.sendAt
 }
 
+func (b *Bases) mayRecall() bool { return b.Book.IsWhole() && b.Book.BehindFor(b.now) == 0 }
+
 func (b *Bases) hearRecall(m *holding.Heard, reply func([]byte)) {
-	if !b.Book.IsWhole() || b.Book.BehindFor(b.now) > 0 {
+	if !b.mayRecall() {
 		return
 	}
 	w := b.message(opRecalled, m.From, m.Token)
@@ -103,6 +109,9 @@ func (b *Bases) hearRecall(m *holding.Heard, reply func([]byte)) {
 		key := m.Fixed(8)
 		i, known := b.Store.Find(item.Key(key))
 		if known = known && b.Store.Entry(i).Version > 0; known {
+			if mark := item.PackageMark(b.Store.Name(i)); mark != "" { // which an order of release 8 may have retired
+				b.recallLike(Likeness{Name: mark})
+			}
 			b.recall(i)
 		}
 		w.Fixed(key, 8)

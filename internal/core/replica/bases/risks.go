@@ -43,14 +43,15 @@ func (b *Bases) add(a holding.Amount, pin store.Body) holding.Amount {
 }
 
 // unmatched returns the pins at rest that no mate which stays has shown in its present run. Only the named ones count, if there are any.
+// An owner goes by the last word of a base in this run, as it does for any holder that may be out of reach.
 func (b *Bases) unmatched(named []item.DeviceID) (pins []store.Body) {
-	if !b.isBase {
+	if !b.isBase && b.way.flags&whole != 0 {
 		return nil
 	}
 	var unsure []sparse.Set
 	for mate, session := range b.Host.Mates {
 		id := item.IDOf(mate)
-		if m := b.mirrorOf(id); m.mate == mate && m.session == session && b.Holder.Lasts(id) && (len(named) == 0 || slices.Contains(named, id)) {
+		if m := b.mirrors[id]; m != nil && m.mate == mate && m.session == session && b.Holder.Lasts(id) && (len(named) == 0 || slices.Contains(named, id)) {
 			unsure = append(unsure, m.unsure())
 		}
 	}
@@ -62,7 +63,7 @@ func (b *Bases) unmatched(named []item.DeviceID) (pins []store.Body) {
 	return pins
 }
 
-// OnlyHere returns the versions at rest that may be lost with this base.
+// OnlyHere returns the versions at rest that may be lost with this device.
 func (b *Bases) OnlyHere() (only holding.Amount) {
 	for _, pin := range b.unmatched(nil) {
 		if !b.Store.Entry(pin.Index).Deleted || b.Store.IsRetired(pin.Index) { // every catalog has the other deletions
@@ -72,10 +73,17 @@ func (b *Bases) OnlyHere() (only holding.Amount) {
 	return only
 }
 
-// HandOver makes cargo of the pins at rest that no mate has which stays. It returns those that must wait for the next call.
-func (b *Bases) HandOver(to []item.DeviceID) (left holding.Amount) {
-	for at, pin := range b.unmatched(to) {
-		if at < wakeAtOnce {
+// HandOver makes cargo of the pins at rest that no other base is known to have. It returns those that must wait for a later call.
+func (b *Bases) HandOver(now time.Duration, to []item.DeviceID) (left holding.Amount) {
+	b.now = now
+	pins, asks := []store.Body(nil), !b.isBase && b.renewLeaving()
+	if b.isBase {
+		pins = b.unmatched(to)
+	} else {
+		pins = slices.Collect(b.unshown)
+	}
+	for at, pin := range pins {
+		if at < wakeAtOnce && !asks {
 			b.wake(pin.Index)
 		} else {
 			left = b.add(left, pin)

@@ -1,6 +1,7 @@
 package bases
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/model/item"
@@ -18,9 +19,13 @@ const (
 // What a base says of itself, the more useful the higher.
 const whole, paired = 1, 2
 
+// bereft goes beside those if neither the base nor any of its mates is whole.
+const bereft = 4
+
 type way struct {
 	base, via      item.DeviceID
 	hops, flags    int
+	bereft         bool
 	saidAt, toldAt time.Duration
 }
 
@@ -44,6 +49,8 @@ func (b *Bases) Word(now time.Duration, to item.DeviceID) []byte {
 		}
 		if b.Book.IsWhole() {
 			said.flags |= whole
+		} else {
+			said.bereft = b.mate() != 0 && !b.mayHaveWholeMate()
 		}
 	} else if !b.inReach() || said.hops >= maxHops || to == said.via {
 		return nil
@@ -52,22 +59,36 @@ func (b *Bases) Word(now time.Duration, to item.DeviceID) []byte {
 	w.Fixed(uint64(said.base), 4)
 	w.Fixed(uint64(said.via), 4)
 	w.Uint(uint64(said.hops))
+	if said.bereft {
+		said.flags |= bereft
+	}
 	w.Byte(byte(said.flags))
 	w.Age(now-said.saidAt, time.Second)
 	return w
+}
+
+func (b *Bases) mayHaveWholeMate() bool {
+	for mate := range b.Host.Mates {
+		if m := b.mirrorOf(item.IDOf(mate)); m.mateIsWhole || !m.mateHasSaid {
+			return true
+		}
+	}
+	return false
 }
 
 // HearWord takes it from a far end, or over a good radio link.
 func (b *Bases) HearWord(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	b.now = now
 	base, theirVia := item.DeviceID(r.Fixed(4)), item.DeviceID(r.Fixed(4))
-	told := way{base: base, via: from, hops: int(r.Uint(maxHops)) + 1, flags: int(r.Byte() & (whole | paired)), toldAt: now}
+	told := way{base: base, via: from, hops: int(r.Uint(maxHops)) + 1, toldAt: now}
+	flags := r.Byte()
+	told.flags, told.bereft = int(flags&(whole|paired)), flags&bereft != 0
 	told.saidAt = now - r.Age(time.Second) - time.Second // it ages at each hop, so it cannot go round for ever
 	switch was := b.way; {
 	case !r.OK() || theirVia == b.Identity.DeviceID || now >= told.saidAt+wordLasts:
 	case b.isBase:
 		if m := b.mirrors[from]; base == from && m != nil {
-			m.mateIsWhole = told.flags&whole != 0
+			m.mateIsWhole, m.mateHasSaid = told.flags&whole != 0, true
 		}
 		if base == from && (told.flags&whole != 0 || from == was.base) { // for its reads and writes, while it is not whole itself
 			b.way = told
@@ -77,6 +98,10 @@ func (b *Bases) HearWord(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		if !b.inReach() || told.flags > was.flags {
 			b.LookAgain()
 		}
-		b.way = told
+		if b.way = told; told.bereft && !was.bereft { // so an owner may have the last copies
+			for _, pin := range slices.Collect(b.resting) {
+				b.wake(pin.Index)
+			}
+		}
 	}
 }

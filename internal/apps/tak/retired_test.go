@@ -1,0 +1,27 @@
+package tak
+
+import (
+	"strings"
+	"testing"
+
+	"example.com/cairn/internal/testing/crewtest"
+)
+
+// Bug 3008.
+func TestARetiredPackageIsNotCalledUnknown(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	photo := packageOf(1000)
+	hash := hashOf([]byte(photo))
+	content := s[1].url("sync/content?hash=" + hash)
+	ask("POST", s[0].url("sync/missionupload"), form(photo))
+	eventually(t, "bo has it", func() bool { return ask("GET", content, "") == "200 "+photo })
+	name := packagePrefix + hash + "/p.zip"
+	order := crewtest.OrderFor("ada", name, must(s[1].api.Entry(t.Context(), "ada", name)).Version)
+	must(s[1].api.Retire(t.Context(), s[1].SignOrder(order)))
+	if got := ask("GET", content, ""); !strings.HasPrefix(got, "503") {
+		t.Errorf("with no base in reach, a download gets %.100q", got)
+	}
+	if got := ask("GET", s[1].url("sync/missionquery?hash="+hash), ""); !strings.HasPrefix(got, "404") {
+		t.Errorf("a phone is not told to upload it: %.100q", got)
+	}
+}
