@@ -67,6 +67,7 @@ func init() {
 	// core.Config says what each of its switches gains, and why it is off.
 	flags.StringVar(&o.identityFile, "identity", "", "the device's identity `file`, from \"cairn enroll\"")
 	flags.StringVar(&o.config.DataDir, "data", "", "the device's data `folder`")
+	flags.StringVar(&o.config.RevokedDir, "revoked", "", "a `folder` for the list of revoked devices that outlives the data; by default the identity's name with .revoked")
 	flags.StringVar(&o.iface, "interface", "", "the radio's network interface, such as wlan0")
 	o.mesh.addTo(flags)
 	flags.IntVar(&o.config.BitsPerSecond, "bit-rate", core.DefaultBitsPerSecond, "the channel's broadcast rate, in bits a second, or with --mesh the most to send; CAIRN_BIT_RATE sets it too")
@@ -107,6 +108,7 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 	// The lab cuts no power, so its folders stand for disks wherever they lie. CAIRN_TRUST_MEMORY lets other tests save on tmpfs too.
 	// Set it nowhere else: with it, switching two devices off can lose a saved write. See journal/bugs/411-data-folder-in-memory.md.
 	o.config.HeedsMemory = o.labRadio == "" && os.Getenv("CAIRN_TRUST_MEMORY") != "1"
+	o.config.RevokedDir = cmp.Or(o.config.RevokedDir, o.identityFile+".revoked")
 	o.config.Unwatched = o.labRadio == ""
 	var air radio.Radio
 	if o.labRadio != "" {

@@ -174,3 +174,9 @@ func (n custodyHost) RevokedAt(id item.DeviceID) time.Duration { return n.revoca
 
 // RevokedKeys returns how many keys the device knows to be revoked.
 func (n *Node) RevokedKeys() int { return n.revocations.List().Keys() }
+
+// Revocation returns the list with its radio key, or none on a device that has no sound one, as when it is revoked itself.
+func (n *Node) Revocation() identity.Revocation { return n.revocations.Sound() }
+
+// MissRevocation tells a device that has just started that it once had a list. If it has none now, it shares nothing until it gets one.
+func (n *Node) MissRevocation() { n.revocations.Miss() }

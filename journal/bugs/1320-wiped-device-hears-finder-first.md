@@ -1,6 +1,6 @@
 # 1320. A wiped device takes a finder's deletion beside a neighbour that knows better
 
-**Fixed** by radio, and **open** over links. **Found** by a model reading the journal (R1.21).
+**Fixed**, but over links for a base that loses the disk with its identity too. **Found** by a model reading the journal (R1.21).
 
 **Showed** in the simulator, with unchanged devices, on 41 of 60 seeds. A wiped device started between a lost one and a sound one. It had the list within a second, but the finder's deletion sooner, and brought that to everybody. It is flagged and erases nothing.
 
@@ -27,6 +27,10 @@ The shift also made case 24 of `FuzzMutatedFrames` break `not-saved-appeared`. T
 
 `TestAWipedBaseTakesNothingFromAFinderThatDialsItFirst` and `TestAWipedBaseBacksUpNoWriteOfAFinderThatDialsItFirst` are marked. `TestAWipedBaseKeepsTheNewsOfAShortFirstCall` and `TestAWipedBaseBacksUpItsFirstCallersWriteAtOnce` are their second histories.
 By reading, a finder is also trusted beside a whole card's image, which looks like a restart, or if it drowns every offer.
+
+**The list beside the identity.** All those tries took the list to be lost with the folder. But a wiped device still has its identity, so it has some other place. A node now keeps a copy of the revocation there (`node/revocation.go`), and takes it before it hears anybody. That also covers a folder that is put back. A damaged copy counts as a lost list, so the device shares nothing until it has one. It costs one small synced file for each revocation, and nothing on the air.
+Rewriting the identity file was rejected on paper: systemd gives the service a read-only copy, and a torn write would lose the keys. That is also why there is a flag, `--revoked`.
+`TestTheListOutlivesTheDataFolder` and, on real processes, `TestAWipedBaseStillRefusesARevokedDevice` show it. The simulator's wipe still takes everything, so the marked stories now stand for a base that is set up anew from an identity file older than the revocation.
 
 **The rest of R1.21.** A deletion from before the revocation is the owner's own to every device, as [53](53-finder-blocks-name.md) shows. A list from an older folder cannot name a spare that it does not know, and `import` exits 2 with that name. Both have their tests in `finder_test.go`.
 

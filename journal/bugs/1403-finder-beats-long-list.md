@@ -14,3 +14,5 @@ A second tester found that a list which is imported while the link is up was nam
 **Left.** If the sender stays away for those 35 s, the base trusts callers again, as it does one that dials first ([1320](1320-wiped-device-hears-finder-first.md)). Until the list is whole, the base hears the same from a finder as from a sound device that lacks it, and the sender may never return. We tried waiting without limit. That kept the finder out, but a sound latecomer's link did not work either, so the base would be cut off from every site that lacks the list. Any limited wait has the same hole. The parts that have come cannot decide it, since only the whole list is signed. `TestAWipedBaseAdmitsNoFinderThoughTheListsSenderStaysAway` is marked. A restart of the receiver, or a further revocation, begins the list anew.
 
 **Tests.** `TestAWipedBaseAdmitsNoFinderWhileALongListIsOnItsWay`, `TestABaseAdmitsNoFinderWhileAListComesOverALinkThatWasUp` and `TestALongListCrossesConnectionsThatAreTooShortForIt` failed before. `TestASoundLatecomerWaitsOnlyWhileALongListIsOnItsWay` bounds the wait.
+
+A wiped base now has [its own copy of the list](1320-wiped-device-hears-finder-first.md), so what is left needs a base that has never had the whole list, or has lost that copy too.

@@ -36,6 +36,7 @@ const noteDevicesEvery = 2 * time.Second
 type Config struct {
 	Identity      *identity.Identity
 	DataDir       string
+	RevokedDir    string // for a copy of the revocation that outlives DataDir; empty for none
 	BudgetBytes   int64
 	BitsPerSecond int
 	Policy        string
@@ -77,6 +78,7 @@ type Device struct {
 	lateDrops uint64
 	forged    uint64
 	links     links
+	spare     spareList
 	output    radio.Output
 	lastID    uint64
 	reads     map[uint64]chan core.ReadResult
@@ -122,6 +124,9 @@ func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, erro
 	}
 	if config.BudgetBytes != core.LastBudget {
 		d.core.NoteBudget()
+	}
+	if config.RevokedDir != "" {
+		d.takeSpareList(config.RevokedDir)
 	}
 	return d, nil
 }
@@ -248,6 +253,7 @@ func (d *Device) step(clock core.Clock) {
 		d.core.NoteDevices(clock, false)
 		d.tellOutbox()
 	}
+	d.keepSpareList(clock.Running)
 	out := d.core.Step(clock)
 	// The radio comes first, so that the lab has heard of a holding before any client has.
 	d.output = radio.Output{Frames: out.Frames, Holdings: out.Holdings, Regroups: out.Regroups, At: clock.Running}

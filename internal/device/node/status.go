@@ -37,7 +37,7 @@ func (d *Device) Status() Status {
 		}
 		status.Links, status.NoRadio = d.links.describe(status.Uplinks), d.noRadio
 		status.LAN = d.links.camp.describe(clock.Running, status.Links)
-		status.Risks = slices.Concat(status.Risks, linkRisks(status.Links), status.LAN.risks(), d.batteryRisks())
+		status.Risks = slices.Concat(status.Risks, linkRisks(status.Links), status.LAN.risks(), d.batteryRisks(), d.spare.risks())
 		if d.inMemory {
 			status.Risks = append(status.Risks, InMemoryRisk)
 		}

@@ -117,6 +117,19 @@ func (in *Incident) SaveRevocation(path string) error {
 	return createJSON(path, revocationFile{revocationKind, in.Name, in.Revocation.Devices(), in.Revocation.Unreplaced, in.Revocation.fields()})
 }
 
+// KeepRevocation writes such a file for a device's own use, in place of any before.
+func (id *Identity) KeepRevocation(path string, r Revocation) error {
+	draft := path + ".new"
+	if err := disk.MakeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	_ = os.Remove(draft) // which a crash may have left
+	if err := createJSON(draft, revocationFile{revocationKind, id.Incident, r.Devices(), nil, r.fields()}); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(draft, path), disk.SyncName(path))
+}
+
 // ReadRevocations reads and checks what SaveRevocation wrote. Several such files may have been joined.
 func (id *Identity) ReadRevocations(r io.Reader) (all []Revocation, err error) {
 	text, err := readText(r, maxJoinedBytes+1)

@@ -3,6 +3,7 @@ package fieldtest
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -157,6 +158,27 @@ func TestARevokedBaseDoesNotKeepTheCamp(t *testing.T) { // bug 3120
 	f.run(f.path("cairn"), "revoke", "lost", "--incident", f.path("flood"), "--out", f.path("list"))
 	sound.cairn("import", f.path("list"))
 	ada.awaitBase(sound)
+}
+
+func TestAWipedBaseStillRefusesARevokedDevice(t *testing.T) { // bugs 1320, 1403
+	t.Parallel()
+	f := newField(t)
+	camp := f.addLAN()
+	base := camp.addWired("base", "flood", 1, "--copy-budget", "10GB")
+	lost := camp.addWired("lost", "flood", 2)
+	lost.awaitBase(base)
+	lost.crash()
+	f.run(f.path("cairn"), "revoke", "lost", "--incident", f.path("flood"), "--out", f.path("list"))
+	base.cairn("import", f.path("list"))
+	base.eventually("the list is beside the identity", func() bool {
+		kept, _ := filepath.Glob(f.path("base.id.revoked/*[0-9a-f]"))
+		return len(kept) > 0
+	})
+	base.crash()
+	f.check(os.RemoveAll(f.path("base.data")))
+	base.startNode()
+	lost.startNode()
+	lost.awaitLANProblem("hung up at once")
 }
 
 func TestTwinBasesFindEachOther(t *testing.T) { // bug 3123

@@ -82,6 +82,13 @@ func New(c Config, now time.Duration) *Guard {
 // Forgot reports whether the device has lost a list that it once had. Not knowing whom to shut out, it shuts out everybody.
 func (g *Guard) Forgot() bool { return g.held.Keys() < g.witnessed }
 
+// Miss takes word that the device once had a list, of unknown length.
+func (g *Guard) Miss() {
+	if g.witnessed = max(g.witnessed, 1); g.Forgot() {
+		g.Cipher.Rekey(g.secret())
+	}
+}
+
 // Take adopts a checked revocation, if it revokes more than was known.
 func (g *Guard) Take(now time.Duration, r identity.Revocation) error {
 	if newer, err := g.weigh(r.List); !newer {
@@ -152,6 +159,14 @@ func (g *Guard) List() identity.List { return g.held.List }
 
 // Held returns that list with its radio key, which is only for a device that it does not revoke.
 func (g *Guard) Held() identity.Revocation { return g.held }
+
+// Sound is Held on a device that has the list's real key, and else nothing.
+func (g *Guard) Sound() identity.Revocation {
+	if g.shutOut {
+		return identity.Revocation{}
+	}
+	return g.held
+}
 
 // RevokedAt returns a time up to which a device's disk counts as lost, or wire.LongAgo.
 func (g *Guard) RevokedAt(id item.DeviceID) time.Duration {
