@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -24,14 +25,18 @@ func TestARetiredNameFindsNoLookAlike(t *testing.T) {
 	reader := must(client.New(client.Config{URL: cy.URL}))
 	must(reader.Retire(t.Context(), ada.SignOrder(order)))
 	cy.MoveTo(0)
-	for giveUp := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		if _, err := reader.Get(t.Context(), "ada", decomposed, client.ReadOptions{}); err == nil {
-			break
-		} else if time.Now().After(giveUp) {
-			t.Fatal(err)
+	read := func(name, until string) {
+		for giveUp := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+			got, err := reader.Get(t.Context(), "ada", name, client.ReadOptions{})
+			if err == nil && got.Name != name {
+				t.Fatalf("%+q gave %+q", name, got.Name)
+			} else if strings.Contains(fmt.Sprint(err), until) {
+				return
+			} else if time.Now().After(giveUp) {
+				t.Fatalf("%+q gave %v", name, err)
+			}
 		}
 	}
-	if got, err := reader.Get(t.Context(), "ada", composed, client.ReadOptions{}); err == nil || !strings.Contains(err.Error(), "archived") {
-		t.Errorf("it gave %+q, %v", got.Name, err)
-	}
+	read(decomposed, fmt.Sprint(nil))
+	read(composed, "archived")
 }
