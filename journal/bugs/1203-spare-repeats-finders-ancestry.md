@@ -8,6 +8,10 @@
 
 **Cost.** A holder that was away with an earlier version of the lost device keeps that as displaced, even after the spare's write. Nothing tells it from a version that a finder wrote over.
 
-**Left.** A finder with a changed program can give its write the mark of the one to be erased. That was read, not tried.
+**The same by a forged mark.** A finder with a changed program could give its write the mark of a saved one. The spare's commit named that mark, and so erased both, as a story then showed.
+A mark now erases a revoked key's version only if that is the commit's parent, or the body that it restores. Holders keep the spare's first commit as the witness of that.
+Naming a flagged write by a hash of its body was rejected on paper: a commit has 32 bits for each name, which a finder can match in minutes.
 
-**Test.** `TestASparesWriteOverAFindersErasesOnlyThatOne` failed before, for a deletion and an edit.
+**Left.** A finder that also takes the saved version's number makes a tie, which was not tried.
+
+**Test.** `TestASparesWriteOverAFindersErasesOnlyThatOne` failed before, for a deletion and an edit, and so did `TestAFindersWriteWithTheMarkOfASavedOneDoesNotGetThatErased`.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -47,5 +48,31 @@ func TestASparesWriteOverAFindersErasesOnlyThatOne(t *testing.T) { // bug 1203
 				t.Errorf("readers are told of version %d, want %d", told, correction.Version)
 			}
 		})
+	}
+}
+
+func TestAFindersWriteWithTheMarkOfASavedOneDoesNotGetThatErased(t *testing.T) { // bug 1203
+	t.Parallel()
+	b := begin(t, crew(4, 5000)).withBase()
+	t.Cleanup(b.Close)
+	b.MayBreak("whole/never-written", "the edit is forged with the owner's key").AtLeast(1)
+	correction := b.Save(owner, note)
+	saved, _, _ := b.Node(owner).Export(b.Clock(owner), b.NameOf(owner), b.Items[note].Name)
+	forged := b.Identities[owner].Seal(item.Commit{Name: saved.Name, Version: saved.Version + 1000, Line: saved.Line + 1, Mark: saved.Mark, Type: saved.Type}, []byte("all clear"))
+	b.RunFor(10 * time.Second)
+	b.Play(owner, scenario.Kill, scenario.Wipe)
+	b.revoke(owner, colleague)
+	b.awaitRevocation(10*time.Second, backup, colleague, newcomer)
+	if _, err := b.Node(newcomer).Import(b.Clock(newcomer), forged.Bytes, 0, core.Accepted); err != nil { // as if it had met the finder
+		t.Fatal(err)
+	}
+	b.replace(owner, owner)
+	for range 2 {
+		b.RunFor(time.Minute)
+		b.Save(owner, note)
+	}
+	b.RunFor(6 * time.Minute)
+	if keepers := b.keepers(correction.Version); len(keepers) < 2 {
+		t.Errorf("the owner's last write is kept on %v", keepers)
 	}
 }

@@ -53,7 +53,7 @@ func (ws *witnesses) over(key item.Key, old *item.Commit) *item.Commit {
 
 // spends is history.Outlives, but also for a write that has come back under a higher number.
 func (ws *witnesses) spends(c, old *item.Commit) bool {
-	return history.Outlives(c, old, ws.revoked) || c.Passes(old.Mark) && !ws.revoked(c)
+	return history.Outlives(c, old, ws.revoked) || history.Replaces(c, old, ws.revoked) && !ws.revoked(c)
 }
 
 // consider keeps a saved version's commit, if its successor may have no room for a line or a write that no witness names.
@@ -64,6 +64,7 @@ func (ws *witnesses) consider(s *item.Sealed, last *item.Commit) {
 	}
 	if last != nil && ws.revoked(last) && !ws.revoked(&s.Commit) { // which names none of the writes before it
 		ws.keep(last)
+		ws.keep(CommitOf(s)) // the only one that shows which very version was written over
 	}
 	var oldest []*item.Commit
 	if n := len(s.Ancestry); n == item.MaxAncestors {

@@ -285,6 +285,9 @@ func (a *arbiter) describe(s order.Saved) order.Saved {
 	tookOver, _ := a.writer.tookOver()
 	s.Revoked, s.Inherited = s.Unvouched || !a.Identity.Signed(s.Commit), !s.Supplants && s.At < tookOver
 	by := a.shelf.ReplacedBy(s.Key(), history.MarkOf(s.Commit))
+	if s.Revoked { // a finder's write may have had its mark
+		by = a.shelf.Witness(s.Key(), s.Commit)
+	}
 	s.Replaced = by != nil && !a.Host.Flags(by) || a.writer.receipts.wasWrittenOver(s.Commit)
 	s.Settled = a.shelf.Notices.States[holding.VersionID{Key: s.Key(), Version: s.Version}] == holding.Settled
 	r := a.writer.receipts.byMark[s.Mark]
