@@ -223,3 +223,31 @@ func TestAConflictThatWasSettledBeforeSignaturesGetsOne(t *testing.T) {
 		t.Errorf("a newcomer has it as %v", newcomer.Notices.States[id])
 	}
 }
+
+// Bug 1283. No holder is in reach to tell of the version again.
+func TestARevocationUndoesOnlyTheDiscardsThatNoSoundDeviceHasSigned(t *testing.T) {
+	for name, signed := range map[string]bool{"a finder's": false, "a sound device's": true} {
+		t.Run(name, func(t *testing.T) {
+			const discarded = 5
+			c, id := inConflict(t)
+			c.join("reader")
+			reader := c.devices[len(c.devices)-1]
+			if c.run(time.Minute); !reader.Notices.Conflict(id.Key) {
+				t.Fatal("the reader has not been told")
+			}
+			if signed {
+				_, err := c.devices[1].Discard(0, id.Version)
+				c.must(err)
+			} else {
+				c.tellNotice(id, discarded)
+			}
+			c.run(10 * time.Second)
+			reader.island = 9
+			c.restartAll()
+			c.revoke()
+			if c.run(5 * time.Second); reader.Notices.Conflict(id.Key) == signed {
+				t.Errorf("it tells of a conflict: %v", signed)
+			}
+		})
+	}
+}

@@ -156,6 +156,7 @@ func (n *notices) record(id VersionID, state notice) {
 		n.Store.SetNote(NoteName(tieNotes, id), nil)
 		n.Store.SetNote(NoteName(beneathNotes, id), nil)
 		n.Store.SetNote(NoteName(settlingNotes, id), nil)
+		n.Store.SetNote(NoteName(discardingNotes, id), nil)
 		delete(n.States, id)
 		delete(n.hearsay, id)
 		n.Store.SetNote(NoteName(NoticeNotes, id), nil)
@@ -198,7 +199,7 @@ func (n *notices) Set(id VersionID, state notice) {
 	} else if n.hearsay[id] && state > Kept {
 		n.writeNote(beneathNotes, id, state, false)
 	}
-	if state == Settled && n.Store.Note(NoteName(settlingNotes, id)) == nil {
+	if (state == Settled || state == Discarded) && n.States[id] == state && n.Store.Note(n.proofNote(id)) == nil {
 		n.oweSettling(id)
 	}
 }
@@ -207,7 +208,7 @@ func (n *notices) Set(id VersionID, state notice) {
 func (n *notices) take(id VersionID, state notice) {
 	was := n.States[id]
 	if n.raise(id, state); n.States[id] > max(was, Kept) {
-		if was == Settled || was == cleared && !n.hearsay[id] {
+		if was == Settled || was == cleared && !n.hearsay[id] || was == Kept && state == hidden {
 			n.writeNote(beneathNotes, id, was, n.hearsay[id])
 		}
 		n.hearsay[id] = true
@@ -228,6 +229,7 @@ func (n *notices) raise(id VersionID, state notice) {
 	}
 	if n.record(id, state); state == hidden {
 		n.askSoon()
+		n.askForSettlingsSoon()
 	} else if state == Settled {
 		n.askForSettlingsSoon()
 	} else if state == Discarded {

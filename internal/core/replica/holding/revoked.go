@@ -33,13 +33,16 @@ func (d *Device) heededKeys() uint64 {
 	return keys
 }
 
-// dropHearsay keeps only what an owner has signed. A version that was said to be gone is left to its holders to tell of.
+// dropHearsay keeps only what a sound device has signed. A conflict that was only said to be discarded is one again.
+// Of any other version that was said to be gone, it is left to its holders to tell.
 func (n *notices) dropHearsay() {
 	clear(n.highest)
 	for at := range n.shares {
 		s := &n.shares[at]
 		for _, id := range slices.Clone(s.ids) {
-			if n.uncover(id); n.hearsay[id] {
+			if n.keepsDiscard(id) {
+				n.passOn(s)
+			} else if n.uncover(id); n.hearsay[id] {
 				if n.States[id] == Settled {
 					n.unsettle(id)
 				} else {

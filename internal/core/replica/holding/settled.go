@@ -9,10 +9,10 @@ import (
 )
 
 // Only an owner settles a version. Its signature of that is passed on by any device, and asked for by those that lack it.
-// Word without one is believed only until the next revocation.
+// Word without one is believed only until the next revocation. The same goes for a discard, which any device may sign.
 
 const (
-	settlingNotes = "settling/"
+	settlingNotes, discardingNotes = "settling/", "discarding/"
 	// An earlier build noted there the word that it had kept without proof over a revocation.
 	unconfirmedNotes = "unconfirmed/"
 	// A device asks at doubling intervals, since nobody may have it.
@@ -27,10 +27,60 @@ type settlings struct {
 	asked           int // so that each gets its turn
 }
 
-func settlingOf(id VersionID) []byte {
-	w := wire.Writer{byte(opSettling)}
+func settlingOf(id VersionID) []byte { return wordOn(opSettling, id) }
+
+func wordOn(op Op, id VersionID) []byte {
+	w := wire.Writer{byte(op)}
 	id.Write(&w)
 	return w
+}
+
+// proofNote names the note with the signature for a version's present state.
+func (n *notices) proofNote(id VersionID) string {
+	if n.States[id] >= hidden {
+		return NoteName(discardingNotes, id)
+	}
+	return NoteName(settlingNotes, id)
+}
+
+func (n *notices) provesState(id VersionID, proof []byte) bool {
+	if n.States[id] < hidden {
+		return n.provesSettling(id, proof)
+	}
+	r := wire.NewReader(proof)
+	signer, key, ok := n.Identity.ReadAttester(&r, wordOn(opDiscards, id))
+	return ok && !r.More() && !n.Host.Flags(&item.Commit{Owner: signer, PublicKey: key})
+}
+
+// proof returns that of a version's present state, or nil.
+func (n *notices) proof(id VersionID) []byte {
+	if n.States[id] == Settled {
+		return n.settling(id)
+	} else if n.States[id] < hidden {
+		return nil
+	}
+	proof := wire.Writer(n.Store.Note(n.proofNote(id)))
+	if proof == nil && n.States[id] == Discarded {
+		n.Identity.Attest(&proof, wordOn(opDiscards, id))
+		n.Store.SetNote(n.proofNote(id), proof)
+	}
+	return proof
+}
+
+// lacksProof reports whether a revocation would tell readers of a version again, for want of a signature.
+func (n *notices) lacksProof(id VersionID) bool {
+	undone := n.States[id] == Settled && n.Highest(id.Key) != 0 || n.States[id] == hidden && n.Store.Note(NoteName(beneathNotes, id)) != nil
+	return n.hearsay[id] && undone && n.proof(id) == nil
+}
+
+// keepsDiscard reports whether a revocation leaves a discard, since a sound device has signed it. Any other signature is dropped.
+func (n *notices) keepsDiscard(id VersionID) bool {
+	name := NoteName(discardingNotes, id)
+	if n.States[id] >= hidden && n.provesState(id, n.Store.Note(name)) {
+		return true
+	}
+	n.Store.SetNote(name, nil)
+	return false
 }
 
 // provesSettling reports whether a signature is the owner's, under a key that is not revoked.
@@ -52,7 +102,7 @@ func (n *notices) settling(id VersionID) []byte {
 }
 
 func (n *notices) oweSettling(id VersionID) {
-	if s := &n.settlings; n.States[id] == Settled && n.settling(id) != nil && !slices.Contains(s.owed, id) && len(s.owed) < noticesPerPage {
+	if s := &n.settlings; n.proof(id) != nil && !slices.Contains(s.owed, id) && len(s.owed) < noticesPerPage {
 		s.owed, s.sendAt = append(s.owed, id), min(s.sendAt, n.Now+shareDelay+wire.Between(n.Rand, 0, shareDelay)) // behind its notice
 		n.WakeBy(s.sendAt)
 	}
@@ -77,7 +127,7 @@ func (n *notices) stepSettlings() {
 		for _, id := range s.owed {
 			w := Message(opSettling, Anyone, 0)
 			id.Write(&w)
-			n.broadcast(append(w, n.Store.Note(NoteName(settlingNotes, id))...))
+			n.broadcast(append(w, n.Store.Note(n.proofNote(id))...))
 		}
 		s.owed, s.sendAt = nil, wire.Never
 	}
@@ -91,7 +141,7 @@ func (n *notices) askForSettlings() {
 	var lacking []VersionID
 	for at := range n.shares {
 		for _, id := range n.shares[at].ids {
-			if n.States[id] == Settled && n.hearsay[id] && n.Highest(id.Key) != 0 && n.settling(id) == nil {
+			if n.lacksProof(id) {
 				lacking = append(lacking, id)
 			}
 		}
@@ -116,11 +166,11 @@ func (n *notices) hearAskSettlings(m *Heard) {
 
 func (n *notices) hearSettling(m *Heard) {
 	id, proof := readVersionID(&m.Reader), m.Rest()
-	switch name := NoteName(settlingNotes, id); {
+	switch name := n.proofNote(id); {
 	case !m.OK() || n.States[id] == 0:
 	case slices.Equal(proof, n.Store.Note(name)):
 		n.settlings.owed = Without(n.settlings.owed, id)
-	case n.Store.Note(name) == nil && n.provesSettling(id, proof) && n.Store.SetNote(name, proof) == nil:
+	case n.Store.Note(name) == nil && n.provesState(id, proof) && n.Store.SetNote(name, proof) == nil:
 		n.oweSettling(id)
 		n.askForSettlingsSoon() // its sender may have more
 	}
