@@ -4,10 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 func TestAWriteWaitsForAStartingNeighbourThatHasRoom(t *testing.T) {
@@ -20,12 +18,7 @@ func TestAWriteWaitsForAStartingNeighbourThatHasRoom(t *testing.T) {
 	s.Play(backup, scenario.Kill)
 	s.RunFor(time.Minute)
 	s.Play(backup, scenario.Start)
-	write := s.Await(s.Write(owner, owner, theMap, bytes))
-	if write.WriteResult.Reason == writing.NoRoom {
-		knownbug.Expect(t, 1507, "^refused as no-room$").Error("refused as no-room")
-	} else {
-		s.Expect(write, record.Saved)
-	}
+	s.Expect(s.Write(owner, owner, theMap, bytes), record.Saved)
 	s.RunFor(3 * time.Second)
 	s.Expect(s.Write(owner, owner, theMap, bytes), record.Saved)
 	s.End()

@@ -36,7 +36,8 @@ type Device struct {
 	wake, reviewAt time.Duration
 	running        running
 	strainedUntil  time.Duration
-	flushes        []flush // oldest first
+	greetedAt      time.Duration // when a neighbour was last heard to start, or 0
+	flushes        []flush       // oldest first
 	effects        []Effect
 	hops           []*hop
 	bookings       *bookings
@@ -104,6 +105,12 @@ func (d *Device) aDayHasPassed(since time.Duration) bool {
 // airtime is how long the radio needs for this many bytes, with the air to itself.
 func (d *Device) airtime(bytes int) time.Duration {
 	return time.Duration(bytes) * 8 * time.Second / time.Duration(d.Host.BitsPerSecond())
+}
+
+// MayHearOfRoom reports whether this device or a neighbour has only just started, so that one with room may have yet to answer.
+func (d *Device) MayHearOfRoom() bool {
+	const answersWithin = 3 * time.Second
+	return d.Now < d.StartedAt+2*answersWithin || d.greetedAt != 0 && d.Now < d.greetedAt+answersWithin
 }
 
 // After spreads retries, so that devices that collided once do not again.

@@ -46,6 +46,7 @@ func (a *awaited) open(now time.Duration) bool { return !a.done() && !a.gone(now
 
 // Greeted says that a neighbour is starting.
 func (h *Holder) Greeted(now time.Duration) {
+	h.greetedAt = now
 	if n := h.Notices; len(n.States) > 0 && n.summaryAt > now+2*greetedWithin {
 		h.Now = now
 		n.summaryAt, n.agreeing = n.After(greetedWithin), 0

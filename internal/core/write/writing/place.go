@@ -126,7 +126,7 @@ func (wr *Writer) stepPlacing(t turn) {
 	if w.roomless = w.escaped && (w.roomless || p.Refused); wr.placer.Advance(p) {
 		return
 	}
-	if refusedByAll := p.Refusals > 0 && p.Silences == 0; refusedByAll && !w.escaped && w.again == nil {
+	if refusedByAll := p.Refusals > 0 && p.Silences == 0 && !wr.MayHearOfRoom(); refusedByAll && !w.escaped && w.again == nil {
 		wr.putOff(w, Result{Outcome: NotSaved, Reason: NoRoom})
 	} else {
 		wr.placer.NextRound(p)
