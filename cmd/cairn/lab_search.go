@@ -44,6 +44,7 @@ func init() {
 	flags.BoolVar(&c.Order, "order", false, "also draw pipelined writes, writes in a pause and tiny tables")
 	flags.BoolVar(&c.Shift, "shift", false, "also draw devices that have been off for hours, and whose news is slow to come")
 	flags.BoolVar(&c.Stream, "stream", false, "the same as --shift, with so much news that it comes as a stream")
+	flags.BoolVar(&c.Growth, "growth", false, "make edits append short lines, and large bodies pack")
 	flags.BoolVar(&c.Holders, "holders", false, "also draw handovers, rotten chunks and full cards, and check each pin on its disk")
 	flags.BoolVar(&c.Chain, "chain", false, "add a chain of linked sites, with resets, one-way queues and devices that dial each other")
 	flags.BoolVar(&c.Sites, "sites", false, "add sites that get only their share of the news from one or two bases, and couriers")

@@ -47,6 +47,8 @@
 //
 // --mesh plays each plan over a mesh.
 //
+// --growth makes the edits of every second item append a line, and large bodies pack.
+//
 // --retire adds two bases and orders of the office, with lost disks and splits during them. --holders adds handovers,
 // rotten chunks, cards with no free block, and reads with older=ok. What a node reports is held against what a power
 // cut would leave on the disks.

@@ -31,6 +31,7 @@ func (g *game) writeLarge(w Write, sending Sending) {
 	binary.LittleEndian.PutUint64(seed[:], g.plan.Seed<<32+uint64((w.At+sending.After).Milliseconds()))
 	fresh := make([]byte, w.LargeBytes)
 	_, _ = rand.NewChaCha8(seed).Read(fresh) // it never fails
+	g.thinOut(fresh)
 	if at := w.LargeBytes / 4; w.Changed < at && at < len(g.lastLarge) {
 		fresh = slices.Concat(g.lastLarge[:at], fresh[:w.Changed], g.lastLarge[at:])
 	}

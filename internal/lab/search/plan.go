@@ -37,6 +37,7 @@ type Plan struct {
 
 	Holders bool // it has the draws of withHolders, and pins are held against the disks as it goes
 	deeds   []deed
+	Growth  bool // its edits append, and its large bodies pack
 
 	Retire  bool  // it has the draws of withRetirements
 	retired int   // versions, once it has been played

@@ -27,7 +27,7 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 		return nil, err
 	}
 	defer s.Close()
-	g := &game{Sim: s, plan: p, large: map[record.Digest][]byte{}, settled: map[int]bool{}, toldOfDisplaced: map[int]bool{}}
+	g := &game{Sim: s, plan: p, logs: map[int][]byte{}, large: map[record.Digest][]byte{}, settled: map[int]bool{}, toldOfDisplaced: map[int]bool{}}
 	if p.Holders {
 		g.watch = watchHolders(g)
 	}
@@ -63,11 +63,12 @@ type game struct {
 	awaited         []awaited
 	large           map[record.Digest][]byte // the bodies, by their lists
 	lastLarge       []byte
-	settled         map[int]bool // by item in conflict: its owner has saved a new write
-	followed        []*followed  // in the order of their first requests
-	toldOfDisplaced map[int]bool // by item: its last final read was
-	watch           *watch       // nil unless the plan is for that
-	rotten          []int        // devices on which a chunk was damaged
+	logs            map[int][]byte // by item, see growth.go
+	settled         map[int]bool   // by item in conflict: its owner has saved a new write
+	followed        []*followed    // in the order of their first requests
+	toldOfDisplaced map[int]bool   // by item: its last final read was
+	watch           *watch         // nil unless the plan is for that
+	rotten          []int          // devices on which a chunk was damaged
 	onImages        []*onImage
 	replaced        []store.BodyFile // see followImages
 	levels          *levels
@@ -153,7 +154,7 @@ func (g *game) send(w Write, sending Sending, first *sim.Call) (call *sim.Call) 
 		return nil
 	}
 	if first == nil {
-		call = w.begin(g.Sim)
+		call = w.begin(g)
 	} else if call = g.Repeat(first); w.Dated {
 		call.WriteRequest.Guessed = w.Guessed
 	} else {
@@ -167,11 +168,12 @@ func (g *game) send(w Write, sending Sending, first *sim.Call) (call *sim.Call) 
 }
 
 // begin sends a write for the first time.
-func (w Write) begin(s *sim.Sim) (call *sim.Call) {
+func (w Write) begin(g *game) (call *sim.Call) {
 	if w.Kind == scenario.Delete {
-		call = s.Delete(w.Client, w.Device, w.Item)
+		call = g.Delete(w.Client, w.Device, w.Item)
 	} else {
-		call = s.Write(w.Client, w.Device, w.Item, w.Changed)
+		call = g.Write(w.Client, w.Device, w.Item, w.Changed)
+		g.addLine(call)
 	}
 	if !w.NamesVersion {
 		call.WriteRequest.SentOver, call.WriteRequest.Keyless = 0, true
@@ -249,6 +251,7 @@ type Search struct {
 	Wide    bool   // as in Plan
 	Order   bool   // as in Plan
 	Holders bool   // as in Plan
+	Growth  bool   // as in Plan
 	Chain   bool   // each plan gets a chain of linked sites
 	Shift   bool   // some devices of each plan have been off for hours
 	Stream  bool   // the same, and they lack thousands of versions
@@ -267,7 +270,7 @@ func (s Search) Replay(seed uint64) string {
 		name string
 		on   bool
 	}{
-		{"wide", s.Wide}, {"order", s.Order}, {"chain", s.Chain}, {"sites", s.Sites}, {"holders", s.Holders},
+		{"wide", s.Wide}, {"order", s.Order}, {"chain", s.Chain}, {"sites", s.Sites}, {"holders", s.Holders}, {"growth", s.Growth},
 		{"shift", s.Shift}, {"stream", s.Stream}, {"retire", s.Retire}, {"mesh", s.Mesh},
 	} {
 		if flag.on {
@@ -296,7 +299,7 @@ func (s Search) Run(ctx context.Context) Totals {
 			if s.Sites {
 				plan = plan.withSites()
 			}
-			if s.Holders {
+			if plan.Growth = s.Growth; s.Holders {
 				plan = plan.withHolders()
 			}
 			if s.Shift || s.Stream {

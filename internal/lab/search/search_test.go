@@ -141,3 +141,8 @@ func TestSeedsOfHoldersBreakNoPromise(t *testing.T) {
 	}
 	searchWidely(t, search)
 }
+
+func TestSeedsWithAppendsAndPackedBodiesBreakNoPromise(t *testing.T) {
+	longtest.Slow(t)
+	searchWidely(t, Search{First: 1, Seeds: 10, Wide: true, Growth: true})
+}
