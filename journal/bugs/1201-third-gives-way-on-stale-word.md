@@ -15,6 +15,7 @@ A model testing from outside then showed that on real nodes: both partners died,
 | --- | --- |
 | Word of 10 s for repairs too | On paper. Repairs begin within seconds of a collapse, so they fall into just that time |
 | Fresh word of both partners | On paper. One answer proves that this is not the last copy, and a crew whose owner is away could make no room |
+| Have a request wait until thirds have freed its room | Built. A third that is also kept frees none, so all gave way in turn while a write's time ran out: `TestProtectedCopiesGiveWayToWritesAndTheirRepair` failed on 2 seeds of 12 |
 | Count such thirds against the backups' share after 10 s too | Built. It refused a write for which copies could give way |
 
 **Left.** A full card still goes by beacons of up to 10 s, since the write or read that has met it cannot wait. Deaths do not fill cards.

@@ -8,6 +8,8 @@
 
 **Fix.** Only a [tagged receipt](1282-false-receipt-outlasts-revocation.md) saves a write, or pins it on its owner. News of it only makes the owner repeat its offer at once, and then the write goes on to a neighbour as any other.
 
+That first broke the retry of a write whose own disk had failed after its receipt, which had gone by the news too. A write now remembers its receipt.
+
 **Cost.** A lost receipt delays a write by one repeat. If its keeper leaves in that moment, others may serve the version while its owner still calls it unconfirmed, and does not serve it, until any neighbour has taken it.
 With this and the fixes of bugs 1282 and 1627, `edits --crews 4 --seconds 300` missed 30.3% where it had missed 29.3%, and `storms` 38.5% where it had missed 38.4%. Both saved all writes within 5 s. That is one run each.
 

@@ -8,6 +8,8 @@
 
 **Fix.** `addsNothing` weighs the two bodies as they are stored, without their commits. The writer and the keeper both use it. So a keeper that is past its share now takes an edit of the same size, which it had refused.
 
+The shortest notes could also fill the budgets to the byte, so that one urgent note then cost a repair. `TestNotesOutlastPhotosAndAHazardOutlastsNotes` showed that on one seed of 12. They now leave a tenth of the reserve.
+
 **Left.** Urgent notes may take the room of repairs by design. Enough of them can still make a crew pass for one that has shrunk.
 
 **Cost.** None in bytes. In a full crew an edit that packs a byte longer is refused when the shortest notes are.

@@ -42,7 +42,7 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 	// A crew that is past its share must be able to delete or edit its way back.
 	frees := v.motive == ForWrite && (total <= before || version == 0 && in.shelf.addsNothing(v.key, v.size))
 	fits := frees || in.hasRoom(v, version != 0, total+in.reservedBeside(v))
-	if fits && in.shelf.askThirdsAway(int64(in.roomFor(v))+in.reservedBeside(v)-in.Host.SpareRoom()) {
+	if fits && in.shelf.awaitsThirds(int64(in.roomFor(v))+in.reservedBeside(v)) {
 		return awaitThirds
 	}
 	fits = fits && in.makeRoom(v, in.roomFor(v))

@@ -72,7 +72,7 @@ func (pl *Placer) losesTo(counts func(booking) bool, p *Placement, peers []Peer)
 	// all its reserves. To refuse its notes could not bring that room back, and they are repaired first.
 	ofReserve := 0.25
 	if grows <= item.MaxHeadBytes+wire.MaxMessageBytes {
-		ofReserve = 0.5
+		ofReserve = 0.4 // half would fill the budgets to the byte, and the next urgent note would cost a repair
 	}
 	return !c.canRepair(grows, 1, ofReserve) && c.canRepair(grows, 1, 1)
 }

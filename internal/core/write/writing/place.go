@@ -69,7 +69,7 @@ func (wr *Writer) startPlacing(w *write) (started bool) {
 		Key: w.key, Size: whole + wr.Chunks.Count(w.parts()).Stored, Fresh: wr.freshBytes(w), Sends: sends, Motive: holding.ForWrite, StandsFor: standsFor,
 		Urgent: item.IsUrgent(w.Type), Preferred: []item.DeviceID{last.Partner, wr.HeldOf(w.key).Partner},
 		Stored: func(by item.DeviceID, disk uint32) {
-			w.body.Partner, w.body.PartnerDisk = by, disk
+			w.body.Partner, w.body.PartnerDisk, w.receipted = by, disk, w.sealed
 			wr.settle(w)
 		},
 	}
@@ -133,7 +133,7 @@ func (wr *Writer) stepPlacing(t turn) {
 	}
 }
 
-// settle ends a write that is on two devices. If only the news has told so, the search for a backup finds the other.
+// settle ends a write that is on two devices. If this disk has failed since the receipt, the search for a backup finds the other.
 func (wr *Writer) settle(w *write) {
 	b := w.body
 	if b.Since = wr.Now; b.Partner == wr.Self {

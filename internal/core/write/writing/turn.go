@@ -188,6 +188,8 @@ func (wr *Writer) lacksReplaced(w *write) bool {
 // prepare ends a write whose fate is already decided, and reports whether it can go on.
 func (wr *Writer) prepare(t turn) bool {
 	switch w := t.write; {
+	case w.sealed != nil && t.verdict == order.IsTip && w.sealed == w.receipted: // this disk has yet to pin it whole
+		wr.settle(w)
 	case w.sealed != nil && t.verdict == order.IsTip && w.placement != nil && wr.placer.AskIfStored(w.placement): // news is unsigned, and so no receipt
 	case w.sealed != nil && t.verdict == order.Superseded:
 		wr.overtake(w)

@@ -71,6 +71,7 @@ type write struct {
 	placement *holding.Placement
 	sealed    *item.Sealed // nil until signed
 	body      store.Body   // set with sealed
+	receipted *item.Sealed // the last that another device has confirmed
 	follows   item.Version // the held version that it has replaced as its descendant. A commit of format 1 names none
 	beside    bool         // it was signed without proof that it is the later
 	escaped   bool         // a commit was signed for it, so it can never be called not saved
