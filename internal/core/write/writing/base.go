@@ -73,6 +73,19 @@ func (wr *Writer) standsFor(base item.Version, by *receipt, t tip) bool {
 	return r != nil && (t.Ticket != nil && t.Ticket.Seq < r.ticket.Seq && t.receipt.joinedAt < r.ticket.Seq || wr.standsFor(r.ticket.Base, r, t))
 }
 
+// noteJoining is for a write that comes into its queue. Later ones may have been given as the tip while it was not there.
+func (wr *Writer) noteJoining(r *receipt) {
+	if wr.receipts.last[r.key].Seq <= r.ticket.Seq {
+		return
+	}
+	for _, later := range wr.receipts.recent {
+		if later.key == r.key && later.ticket.Seq > max(r.ticket.Seq, r.joinedAt) && (later.wasTip || later.ticket.Run != wr.run) {
+			r.joinedAt = later.ticket.Seq
+		}
+	}
+	wr.receipts.put(r)
+}
+
 func (r *receipt) isUnsavedBase(base item.Version, of *receipt) bool {
 	return r.key == of.key && r.ending != saved && r.ticket.Seq < of.ticket.Seq && base != 0 && (r.ticket.Ceiling() == base || r.version == base)
 }

@@ -127,6 +127,7 @@ func (wr *Writer) Tip(name string) item.Version {
 	key := wr.keyOfName(name)
 	number := wr.Highest(key)
 	for _, w := range wr.queues[key] {
+		w.wasTip = true
 		// It gives only what is synced, or a crash would leave a base that stands for nothing.
 		if w.sealed != nil && !w.flushing {
 			number = max(number, w.version)

@@ -110,9 +110,8 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 	known.key, known.ending = fresh.key, open
 	hadTicket := known.ticket.Seq != 0
 	if wr.ticket(known, r); w == nil {
-		if last := wr.receipts.last[known.key].Seq; last > known.ticket.Seq && r.Ticket.Seq == 0 && !r.Inherited {
-			known.joinedAt = last
-			wr.receipts.put(known)
+		if r.Ticket.Seq == 0 && !r.Inherited {
+			wr.noteJoining(known)
 		}
 		w = &write{Request: r, receipt: known, since: order.Unknown, timing: wr.timingOf(r), escaped: known.version != 0, repeat: hadTicket && r.Ticket.Seq == 0}
 	} else if w.IdempotencyKey == "" { // it was resumed from its commit, which has no conditions

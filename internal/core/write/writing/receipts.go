@@ -62,11 +62,12 @@ type receipt struct {
 	hasBase    bool           // it is no plain overwrite
 	base       item.Version   // that its client has named
 	missed     bool           // it was signed beside over, which it had not named, or was queued behind such a write
-	joinedAt   uint64         // the Seq of the item's last ticket when it came into its queue behind later ones, or 0. The disk notes only whether it did
+	joinedAt   uint64         // the Seq of the last later write that was the tip before this one came into the queue, or 0. The disk notes only whether there was one
 	settles    []item.Version // the conflicts that the owner knew of when it met the write as new
 
 	lastBefore order.Ticket // what its ticket was drawn above. It is not noted on the disk
 	noting     store.Ticket // the flush of that ticket, in this run
+	wasTip     bool         // Tip has given its number in this run
 	counted    bool         // in receipts.tickets. Nor are these
 }
 
