@@ -10,4 +10,7 @@
 
 **Cost.** In that case the write that was taken back may be saved before its deletion.
 
+**The checker** had the same mistake. It took the number of a write that is never saved to name all that its device had, and so called the conflict needless on seeds 531 and 916 of the search.
+It now allows a conflict under a deletion of waiting writes if one of those was queued after the kept version, lacked it, and was never saved. `TestADeletionKeepsOnlyWhatAWriteThatItPassesHadMissed` has the edges.
+
 **Test.** `TestAQueuedDeletionErasesNothingThatTheWriteBeforeItHadToKeep`.

@@ -136,3 +136,25 @@ func TestAWipedOwnerMaySignAgainWhatABaseLacked(t *testing.T) {
 		{name: "on a whole disk", broken: breaks(notSavedAppeared), play: signs(10, backup)},
 	})
 }
+
+// A write of 25 waits, and is never saved. The deletion names it.
+func TestADeletionKeepsOnlyWhatAWriteThatItPassesHadMissed(t *testing.T) {
+	passes := func(base uint64, outcome record.Outcome) func(*script) {
+		return func(s *script) {
+			s.save(1000, 20)
+			waiting := s.write(3000, 25, outcome)
+			waiting.Min, waiting.Queued = base, true
+			s.delete(5000, 30).Min = 27
+			s.onDisks(30, 0, owner, backup)
+			s.onDisks(20, 20, owner, backup)
+			read := s.read(9000, backup, 30, 5000)
+			read.Outcome, read.Digest, read.Told = record.Deleted, 0, record.OfConflict
+		}
+	}
+	tell(t, []story{
+		{name: "missed", play: passes(10, record.Unconfirmed)},
+		{name: "named", broken: breaks(needlessConflict), play: passes(20, record.Unconfirmed)},
+		{name: "overwritten", broken: breaks(needlessConflict), play: passes(0, record.Unconfirmed)},
+		{name: "refused", broken: breaks(needlessConflict), play: passes(10, record.NotSaved)},
+	})
+}

@@ -36,7 +36,7 @@ func (j *judge) wentUnnamed(low, high uint64, at record.Ms) bool {
 		below, v := j.it.Versions[n-1].Number, j.it.Versions[n].Number
 		w := j.madeBy(v)
 		missed := func(op record.Op) bool {
-			return op.Kind.Writes() && op.Sent <= at && j.baseLacks(&op, cmp.Or(low, below)) && op.Sent <= j.writeOf(&op).acked &&
+			return op.Kind.Writes() && op.Sent <= at && (j.baseLacks(&op, cmp.Or(low, below)) || j.passesMiss(&op, cmp.Or(low, below))) && op.Sent <= j.writeOf(&op).acked &&
 				(w == nil && j.writeOf(&op).lowest >= v || j.writeOf(&op) == w)
 		}
 		if below >= low && v <= high && slices.ContainsFunc(j.it.Ops, missed) {
@@ -63,6 +63,21 @@ func (j *judge) baseLacks(op *record.Op, version uint64) bool {
 	}
 	had := j.it.Held(last.Device, last.Sent)
 	return (had == nil || had.Version < version) && j.baseLacks(last, version)
+}
+
+// passesMiss reports whether a deletion was made over waiting writes, of which one was never saved and had to keep a version. The deletion does so in its place.
+func (j *judge) passesMiss(deletion *record.Op, version uint64) bool {
+	kept := j.madeBy(version)
+	if deletion.Kind != record.Delete || deletion.Min <= version || j.it.Version(deletion.Min) != nil || kept == nil {
+		return false
+	}
+	return slices.ContainsFunc(j.it.Ops, func(o record.Op) bool {
+		if !o.Kind.Writes() || !o.Queued || o.Outcome == record.NotSaved {
+			return false
+		}
+		w := j.writeOf(&o)
+		return w.acked == timeline.Never && kept.firstSent <= w.firstSent && w.firstSent < j.writeOf(deletion).firstSent && j.baseLacks(&o, version)
+	})
 }
 
 // sharedPause reports whether two writes have by then waited out one pause, and their device could not date the second.
