@@ -38,11 +38,12 @@ So a rule that keeps the word for the second phone keeps it for the first, and t
 
 A model that reviewed the open bugs pointed out that both arguments are about detecting the case, and not about losing the word. "An archive grows the same" assumed an item for each word, and chat's logs have since shown another way.
 
-**Fix.** Before a word takes another off the map, its device quotes that in a log, `tak-replaced/HOUR/ID`. That goes for a feed's readings, and for every word of another client that an edit or a deletion replaces. The 33rd text is no longer refused: the oldest gives way. The dispute's notice says where to look.
+**Fix.** As a word takes another off the map, its device quotes that in a log, `tak-replaced/HOUR/ID`. That goes for a feed's readings, and for every word of another client that an edit or a deletion replaces. The 33rd text is no longer refused: the oldest gives way. The dispute's notice says where to look.
 
 The numbers now only choose which word leaves the map first. Dropping the oldest whatever it says would take "GAS" off every phone for a gauge's readings, which `TestAFeedThatConnectsForEachEventLeadsInBoundedRoomAndErasesNoWarning` forbids.
 
 **Failed.** Logging the events as they are. The map then drew a log that had one event, so a deleted route came back. A test of routes caught it.
+Logging each copy of a word by itself, ahead of the edit, held that up for over a second where it replaced 20, and a test failed under the race detector. It is now one write, and goes first only where the edit takes that word's item.
 
 **Cost.** One more write for each such edit, and for each reading of a feed that never reports itself. A marker that another client has deleted stays readable in the log.
 

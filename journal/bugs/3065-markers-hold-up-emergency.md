@@ -4,8 +4,10 @@
 
 **Cause.** An edit has to know what it edits, so every event waited for the whole picture. Looking for clients' cards and for missing bodies walked it.
 
-**Fix.** Until all is loaded, an event loads its own subject. The picture keeps the sets of subjects that have cards or lack bodies.
+**Fix.** Until all is loaded, an event loads its own subject. So does each chat message and emergency that is due to a client. The picture keeps the sets of subjects that have cards or lack bodies.
+
+The script's emergency now leaves 1.7 s after a start with 12,000 markers.
 
 **Cost.** A listing for each event during the load. A word that a program has stored under an unusual name may not be known by then, and stays as a dispute.
 
-**Test.** `TestAnEventIsStoredBeforeAllItemsHaveBeenGoneThrough`.
+**Test.** `TestEmergenciesAndChatPassBeforeAllItemsHaveBeenGoneThrough`.

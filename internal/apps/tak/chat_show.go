@@ -166,7 +166,7 @@ func (r *chatReader) sendDue(ctx context.Context) (isLeft bool, _ error) {
 				return true
 			})
 		}
-		if err := r.sendChat(due); err != nil {
+		if err := r.sendChat(ctx, due); err != nil {
 			return false, err
 		}
 	}
@@ -231,7 +231,7 @@ func (r *chatReader) lacking() (wants []want) {
 
 // sendChat takes each device's messages in their order. It merges them by their times, but never changes the order of one writer's.
 // It leaves out a message that has been deleted, or of whose uid the picture has a later one.
-func (r *chatReader) sendChat(due []message) error {
+func (r *chatReader) sendChat(ctx context.Context, due []message) error {
 	turns := map[[2]string]time.Time{}
 	for i, m := range due {
 		writer := [2]string{m.log.owner, cmp.Or(m.Find("detail/link", "uid"), m.Find("detail/__chat", "senderCallsign"))}
@@ -240,6 +240,7 @@ func (r *chatReader) sendChat(due []message) error {
 	}
 	slices.SortStableFunc(due, func(a, b message) int { return a.turn.Compare(b.turn) })
 	for _, m := range due {
+		r.server.learnSubject(ctx, m.subject)
 		if err := r.sendMessage(m); err != nil {
 			return err
 		}

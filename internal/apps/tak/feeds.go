@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/cairn/internal/apps/cot"
@@ -26,14 +27,21 @@ const (
 // replacedPrefix starts the names of the logs of the words that have left the map without proof that anybody had seen them.
 const replacedPrefix = "tak-replaced/"
 
-// logReplaced goes ahead of the word that replaces them. A device that cannot store them must still take that.
+// logReplaced takes one write, however many copies the words have. A device that cannot store them must still take what replaces them.
 func (s *Server) logReplaced(ctx context.Context, words []*entry) {
+	var quotes []string
+	isQuoted := map[string]bool{}
 	for _, e := range words {
-		// It is only quoted, or a map would draw the log.
-		quote := notice(rand.Text(), fmt.Sprintf("This word from %q has been replaced: %s", e.word.Owner, e.Bytes()))
-		if _, err := s.appendTo(ctx, &s.replaced, replacedPrefix, quote); err != nil {
-			s.report(ctx, fmt.Errorf("%.2000q gives way, and is in no log: %w", e.Bytes(), err))
+		if !isQuoted[e.word.Says] {
+			isQuoted[e.word.Says], quotes = true, append(quotes, fmt.Sprintf("This word from %q has been replaced: %s", e.word.Owner, e.Bytes()))
 		}
+	}
+	if quotes == nil {
+		return
+	}
+	text := strings.Join(quotes, "\n") // they are only quoted, or a map would draw the log
+	if _, err := s.appendTo(ctx, &s.replaced, replacedPrefix, notice(rand.Text(), text)); err != nil {
+		s.report(ctx, fmt.Errorf("%.4000q is in no log: %w", text, err))
 	}
 }
 

@@ -78,18 +78,23 @@ func TestWhatIsOutOfReachIsSeldomTriedAndHoldsUpNothingNew(t *testing.T) {
 }
 
 // Bug 3065.
-func TestAnEventIsStoredBeforeAllItemsHaveBeenGoneThrough(t *testing.T) {
+func TestEmergenciesAndChatPassBeforeAllItemsHaveBeenGoneThrough(t *testing.T) {
 	s := newStations(t, "ada", "bo")
 	s[0].connectAs("Crew").say(s, emergency("sos", "TRAPPED", time.Now()))
 	s[0].serveThrough(func(w http.ResponseWriter, r *http.Request) bool {
-		listsAll := r.URL.Path == "/v1/items" && r.URL.Query().Get("prefix") == cot.Prefix
+		listsAll := r.URL.Path == "/v1/items" && r.URL.Query().Get("prefix") == cot.Prefix && r.URL.Query().Get("urgent") != "true"
 		if listsAll {
 			time.Sleep(50 * time.Millisecond)
 			io.WriteString(w, `{"items": [], "next": "and so on for ever"}`)
 		}
 		return listsAll
 	})
-	s[0].connect().send(report("phone-Crew", "Crew"), chatText(0, ""), emergency("sos", "HURT", time.Now()))
+	crew := s[0].connect()
+	crew.send(report("phone-Crew", "Crew"), chatText(0, ""), emergency("sos", "HURT", time.Now()))
 	s[1].connect().see("sos", "HURT")
 	s[1].draws("sos", "HURT")
+
+	s[1].connect().send(emergency("fire", "SMOKE", time.Now()), chatText(1, ""))
+	crew.see("fire", "SMOKE")
+	crew.hasChat(1, 2)
 }

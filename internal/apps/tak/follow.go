@@ -60,6 +60,23 @@ func (s *Server) learnKey(ctx context.Context, key string) {
 	s.report(ctx, errors.Join(failed, err))
 }
 
+// learnAlarms follows the emergencies while the other items are gone through, which may take minutes on a slow device.
+func (s *Server) learnAlarms(ctx context.Context) {
+	for nap.For(ctx, alarmsEvery) && !s.isLoaded() {
+		for page, err := range s.device.List(ctx, client.Query{Filter: client.Filter{Prefix: cot.Prefix}, UrgentOnly: true}) {
+			s.report(ctx, err)
+			for _, listed := range page.Items {
+				if !listed.Ended {
+					s.learnKey(ctx, schema.EventForAll(listed.Name))
+					s.alarms.Store(schema.EventForAll(listed.Name), nil)
+				}
+			}
+		}
+	}
+}
+
+const alarmsEvery = time.Second
+
 func (s *Server) isLoaded() bool {
 	select {
 	case <-s.loaded:

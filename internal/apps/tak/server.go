@@ -47,6 +47,7 @@ type Server struct {
 
 	loaded     chan struct{} // closed once the items have been gone through
 	markLoaded func()
+	alarms     sync.Map // the keys of the emergencies that have been loaded ahead of that
 	started    time.Time
 
 	fetching *semaphore.Weighted // packages for offers
@@ -90,6 +91,7 @@ func (s *Server) Serve(stopping context.Context, listener net.Listener) error {
 	workers.Go(func() { s.keepFollowing(ctx, s.follow) })
 	workers.Go(func() { s.keepFollowing(ctx, s.followChat) })
 	workers.Go(func() { s.fetchLacking(ctx, s.lackingWords, func(got client.Version) { s.takeWord(ctx, got) }) })
+	workers.Go(func() { s.learnAlarms(ctx) })
 	workers.Go(func() { s.watchOutbox(ctx) })
 	workers.Go(func() { s.followDevices(ctx) })
 	workers.Go(func() { s.sharePaced(stopping) })

@@ -85,7 +85,9 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 	senders.Go(func() {
 		if c.awaitStart(ctx) {
 			senders.Go(func() { c.followChat(ctx) })
-			c.follow(ctx)
+			if c.awaitPicture(ctx) {
+				c.follow(ctx)
+			}
 		}
 	})
 	var left []event

@@ -57,7 +57,13 @@ func (s *Server) share(ctx context.Context, c *session, e event) error {
 				d = s.draftOf(c, e, came, taken)
 			}
 		}
-		return d.word.Name, s.shareDraft(ctx, c, d)
+		// Only a word that is written over has to be logged first. The others stay in their items, and must not hold up an emergency.
+		s.logReplaced(ctx, slices.DeleteFunc(slices.Clone(d.replaced), d.spares))
+		err := s.shareDraft(ctx, c, d)
+		if err == nil {
+			s.logReplaced(ctx, slices.DeleteFunc(d.replaced, func(e *entry) bool { return !d.spares(e) }))
+		}
+		return d.word.Name, err
 	})
 }
 
@@ -65,7 +71,6 @@ func (s *Server) shareDraft(ctx context.Context, c *session, d draft) error {
 	next, word := d.entry, d.word
 	// Its writer gets a new date back, since it would take an event that has crossed it for the later.
 	note := func() { c.has(next, d.isRedated && d.repeated == nil) }
-	s.logReplaced(ctx, d.replaced)
 	switch {
 	case word.Kind == cot.Track && !next.isCard && (!d.isFirst || word.Holds < cot.StandsFor):
 		s.tracks.join(next, maxWaitingTracks)
@@ -95,6 +100,12 @@ type draft struct {
 	isRedated bool
 	isFirst   bool     // of its subject
 	replaced  []*entry // the words that it takes off the map, though its writer may not have seen them
+}
+
+// spares reports whether an entry is in none of the items that the draft takes.
+func (d draft) spares(old *entry) bool {
+	takes := func(e *entry) bool { return idOf(e.word) == idOf(old.word) }
+	return !takes(d.entry) && !slices.ContainsFunc(d.further, takes)
 }
 
 // draftOf makes a word that replaces only what its writer knew of, by naming it or by taking its item.

@@ -41,11 +41,24 @@ type shown struct {
 func (c *session) awaitStart(ctx context.Context) bool {
 	for nap.For(ctx, firstWord) && c.isBusy.Load() && time.Since(c.began) < grace {
 	}
-	select {
-	case <-c.server.loaded: // or it would be sent words that others have replaced
-		return true
-	case <-ctx.Done():
-		return false
+	return ctx.Err() == nil
+}
+
+// awaitPicture sends only emergencies until all is loaded, or the client would be sent words that others have replaced.
+func (c *session) awaitPicture(ctx context.Context) bool {
+	for {
+		select {
+		case <-c.server.loaded:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-time.After(alarmsEvery):
+		}
+		for key := range c.server.alarms.Range {
+			if c.show(shownKey{c.server.shared, key.(string)}, c.knownAs(), c.itsClock()) != nil {
+				return false
+			}
+		}
 	}
 }
 
