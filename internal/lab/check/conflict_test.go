@@ -146,7 +146,6 @@ func TestADeletionKeepsOnlyWhatAWriteThatItPassesHadMissed(t *testing.T) {
 			waiting.Min, waiting.Queued = base, true
 			s.delete(5000, 30).Min = 27
 			s.onDisks(30, 0, owner, backup)
-			s.onDisks(20, 20, owner, backup)
 			read := s.read(9000, backup, 30, 5000)
 			read.Outcome, read.Digest, read.Told = record.Deleted, 0, record.OfConflict
 		}
