@@ -81,7 +81,7 @@ func (o *exportOptions) run(s *session, args []string) (err error) {
 	}
 	err = s.report(map[string]any{
 		"file": path, "versions": contents.Versions, "may_lack": ownersIn(contents.Gaps),
-		"behind": gaps.Behind, "retired": gaps.Retired, "other_sites": gaps.Abroad, "queued": gaps.Queued, "unconfirmed": gaps.Unconfirmed, "displaced": gaps.Displaced, "unread": gaps.Unread, "carried": gaps.Carried, "damage": append([]string{}, gaps.Damage...),
+		"behind": gaps.Behind, "retired": gaps.Retired, "other_sites": gaps.Abroad, "links_down": append([]string{}, gaps.LinksDown...), "queued": gaps.Queued, "unconfirmed": gaps.Unconfirmed, "displaced": gaps.Displaced, "unread": gaps.Unread, "carried": gaps.Carried, "damage": append([]string{}, gaps.Damage...),
 	}, "Exported %s to %s", formatCount(contents.Versions, "version"), path)
 	if gaps.Unread > 0 {
 		return errors.Join(fmt.Errorf("the file lacks %s that the device had; export again, or from another device", formatCount(gaps.Unread, "item")), err)

@@ -61,6 +61,7 @@ func describeGaps(gaps archive.Gaps) (sentences []string) {
 	say(gaps.Unread > 0, "Of those, %d had been on the device, but were damaged, or edited or evicted during the export.", gaps.Unread)
 	say(len(silent) > 0, "It may lack later items of owners of whom there has been no news for a while: %s.", firstFew(silent))
 	say(gaps.Behind, "It may lack later items of any owner, since its device's catalog was not level with another's.")
+	say(len(gaps.LinksDown) > 0, "It may lack later items from beyond its device's links that were down: %s.", firstFew(gaps.LinksDown))
 	say(gaps.Abroad, `It may lack items and edits of other sites, whose news stays there; export on a base that is enrolled as NAME@all, or after "cairn keep".`)
 	say(gaps.Retired, "It may lack items that the office has retired, since its device is no base that has them all.")
 	say(len(gaps.Damage) > 0, "It may lack items and deletions of any owner, since its device's folder was damaged: %s.", strings.Join(gaps.Damage, "; "))

@@ -24,7 +24,7 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
-	others := g.listRecords()
+	others := g.listRecords(t)
 	g.fetch(func(l core.Listed) bool { return l.Bytes <= board.MaxBytes })
 	var records []schema.Record
 	for _, l := range g.Items {
@@ -50,7 +50,7 @@ func (s *Server) board(w http.ResponseWriter, r request) error {
 
 // listRecords lists the selection's records, and returns the other items among which their follow-ups are.
 // Those have other owners, and a record's name may be spelled in other ways than the prefix.
-func (g *gathering) listRecords() (others []core.Listed) {
+func (g *gathering) listRecords(t threads) (others []core.Listed) {
 	query, unplaced := core.Query{Contains: schema.RecordHint, PictureOnly: true}, 0
 	if g.request.query.Has("name") {
 		query.Prefix = g.selected.Prefix
@@ -60,7 +60,7 @@ func (g *gathering) listRecords() (others []core.Listed) {
 		_, _, isRecord := board.KindOf(l.Name)
 		if !isRecord {
 			others = append(others, l)
-		} else if g.selected.Near.Known && !l.Place.Known && g.selects(l.Owner, l.Name, g.selected.Near) {
+		} else if g.isUnplaced(l.Owner, l.Name, l.Place) && len(t.waitingFor(l.Owner, l.Name)) == 0 {
 			unplaced++
 		}
 		return isRecord && g.isNamed(l) && g.selects(l.Owner, l.Name, l.Place)
@@ -100,7 +100,13 @@ func (g *gathering) savedRecord(t threads, l core.Listed) (_ schema.Record, isRe
 // queuedRecord gives a record that is still in the outbox, so that whoever is alone sees their own.
 func (g *gathering) queuedRecord(t threads, entry outbox.Entry) (_ schema.Record, isRecord bool) {
 	kind, _, isRecord := board.KindOf(entry.Write.Name)
-	if !isRecord || entry.Write.Delete || !g.selects(g.device.Identity().Device, entry.Write.Name, entry.Write.Place) {
+	if !isRecord || entry.Write.Delete {
+		return schema.Record{}, false
+	}
+	if self := g.device.Identity().Device; !g.selects(self, entry.Write.Name, entry.Write.Place) {
+		if g.isUnplaced(self, entry.Write.Name, entry.Write.Place) {
+			g.Unplaced++
+		}
 		return schema.Record{}, false
 	}
 	record, q := parsedRecord(kind, entry.Write.Body), t.queuedJSON(entry)
@@ -115,6 +121,11 @@ func (g *gathering) selects(owner, name string, place item.Place) bool {
 	s := g.selected
 	return item.Look(cmp.Or(s.Owner, owner)) == item.Look(owner) && board.HasPrefix(item.Look(name), item.Look(s.Prefix)) && (!g.request.query.Has("name") || item.Look(name) == item.Look(s.Prefix)) &&
 		(!s.Near.Known || place.Known && s.Distance(place) <= s.WithinM)
+}
+
+// isUnplaced reports whether an area leaves a record out only for having no place.
+func (g *gathering) isUnplaced(owner, name string, place item.Place) bool {
+	return g.selected.Near.Known && !place.Known && g.selects(owner, name, g.selected.Near)
 }
 
 func parsedRecord(kind schema.Kind, body []byte) schema.Record {

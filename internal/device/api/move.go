@@ -1,11 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/device/node"
 	"example.com/cairn/internal/device/outbox"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/archive"
@@ -23,8 +26,8 @@ type recordDevice interface {
 }
 
 func (s *Server) export(w http.ResponseWriter, r request) error {
-	queued := s.outbox.Count()
-	order := archive.Order{Queued: queued.Waiting + queued.Refused, Displaced: len(s.device.Status().Displaced)}
+	queued, order := s.outbox.Count(), exportOrder(s.device.Status())
+	order.Queued = queued.Waiting + queued.Refused
 	order.Prefix, order.Owner = s.filter(r)
 	w.Header().Set("Content-Type", archive.MediaType)
 	w.Header().Set("Content-Disposition", `attachment; filename="items.cairn"`)
@@ -34,6 +37,18 @@ func (s *Server) export(w http.ResponseWriter, r request) error {
 		return refuse(http.StatusNotFound, schema.NotFound, "This device knows of no item or deletion with that prefix and owner.").because("no-match")
 	}
 	return nil
+}
+
+// exportOrder leaves out the links on a LAN, which end whenever a crew leaves camp.
+func exportOrder(status node.Status) archive.Order {
+	order := archive.Order{Displaced: len(status.Displaced)}
+	for _, l := range status.Links {
+		works := func(other node.LinkStatus) bool { return other.Working && other.Device == l.Device }
+		if !l.LAN && !slices.ContainsFunc(status.Links, works) {
+			order.LinksDown = append(order.LinksDown, cmp.Or(l.Device, l.Address))
+		}
+	}
+	return order
 }
 
 func (s *Server) importFile(w http.ResponseWriter, r request) error {

@@ -2,12 +2,10 @@ package stories
 
 import (
 	"fmt"
-	"math"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -27,6 +25,9 @@ func TestThePictureAndDeletionsComeUnaskedHoweverManyThereAre(t *testing.T) { //
 	for n, name := range []string{"records/victim/7", "tak-chat/14/a", "notes/deleted", "notes/other"} {
 		sc.Items[n].Name = name
 	}
+	for n := 100; n < 500; n++ { // which only the base will have, so that any range of keys that they share with the picture differs
+		sc.Items[n].Name, sc.Items[n].Exists = fmt.Sprint("notes/", n), false
+	}
 	sc.Items[marker].Exists = false
 	s := beginFed(t, sc)
 	unasked := s.Save(owner, other)
@@ -43,6 +44,7 @@ func TestThePictureAndDeletionsComeUnaskedHoweverManyThereAre(t *testing.T) { //
 		t.Errorf("a listing of the markers has %+v", page.Coverage)
 	}
 
+	s.awaitNews(time.Minute, theBase, s.editMany(100, 400))
 	before := s.Paths[1].Carried
 	s.Play(eastVan, scenario.Kill, scenario.Start)
 	s.RunFor(15 * time.Second)
@@ -50,54 +52,6 @@ func TestThePictureAndDeletionsComeUnaskedHoweverManyThereAre(t *testing.T) { //
 		t.Errorf("after a restart the link has carried %d bytes, and behind is %t", carried, s.Status(eastVan).Behind)
 	}
 	s.End()
-}
-
-// beginStar has five of the east's devices two hops from their van, each through a relay of its own. They overhear the van's answers only through those.
-func beginStar(t *testing.T) (s story, askers []int) {
-	sc := namedSites(simtest.Together, 100)
-	sc.Radio.Loss, sc.Radio.Fade, sc.Items[0].Exists = 0, 0, false
-	for n := range 5 {
-		sin, cos := math.Sincos(2 * math.Pi * float64(n) / 5)
-		for _, metres := range []float64{135, 270} {
-			sc.Movement = append(sc.Movement, mobility.Still(siteAt(1).Add(mobility.Point{X: 30 + metres*cos, Y: metres * sin}))...)
-		}
-		askers = append(askers, sc.Devices()-1)
-	}
-	sc.SetSite("east", theBase+1, 10)
-	s = beginFed(t, sc)
-	s.RunFor(20 * time.Second)
-	return s, askers
-}
-
-func TestAnOldAnswerDoesNotLiveOnItsEchoes(t *testing.T) { // bug 3041
-	t.Parallel()
-	for name, passesForWhole := range map[string]func(s story, device int) bool{
-		"a listing": func(s story, device int) bool {
-			return s.Node(device).AskSites(s.Clock(device), core.Query{}) == core.ReachWhole
-		},
-		"no such item": func(s story, device int) bool {
-			read := s.Read(device, device, 0)
-			read.ReadRequest.Wait, read.Unrecorded = time.Second, true
-			return true
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s, askers := beginStar(t)
-			var made *sim.Call
-			for turn := range 50 {
-				if turn == 10 {
-					made = s.Edit(owner, 0)
-				}
-				device := askers[turn%len(askers)]
-				if passesForWhole(s, device) && turn >= 40 && s.listedAt(device, 0) < made.Version {
-					t.Fatalf("at %v, device %d still has no news of the item", s.Now(), device)
-				}
-				s.RunFor(2200 * time.Millisecond)
-			}
-			s.awaitNews(0, eastVan, s.Expect(made, record.Saved))
-		})
-	}
 }
 
 func TestAnOwnerAtAnotherSiteWritesOnlyOnceItKnowsItsVersions(t *testing.T) { // bug 3043

@@ -46,6 +46,7 @@ type Order struct {
 	Prefix, Owner string   // either may be empty
 	Queued        int      // writes in the device's outbox
 	Displaced     int      // versions that it keeps
+	LinksDown     []string // the far ends of its links that do not work
 	Stopped       bool     // the device is not running
 	Damage        []string // that was found in its folder then, and that no neighbour has made up for
 }

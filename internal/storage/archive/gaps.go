@@ -32,6 +32,7 @@ type Gaps struct {
 	Damage    []string        `json:"damage,omitempty"`      // of a stopped device's folder
 	Retired   bool            `json:"retired,omitempty"`     // it may lack what the office has retired
 	Abroad    bool            `json:"other_sites,omitempty"` // it may lack other sites' items, whose news stays there
+	LinksDown []string        `json:"links_down,omitempty"`  // far ends, beyond which anything may have been written since
 	// Unconfirmed counts its own items with a later write that it has signed, and that another device may have saved.
 	Unconfirmed int `json:"unconfirmed,omitempty"`
 	// Disputes has the items with a displaced version, whoever holds that. An import tells its readers of them too.
@@ -76,7 +77,7 @@ func surveyGaps(d Device, order Order) *survey {
 	selected := d.List(core.Query{Prefix: order.Prefix, Owner: order.Owner, Limit: 1})
 	s := &survey{byOwner: map[string]Gap{}, Gaps: Gaps{
 		Device: d.Identity().Device, Prefix: order.Prefix, Owner: order.Owner, HeardOf: []item.DeviceID{},
-		Behind: !selected.Level && !order.Stopped, Queued: order.Queued, Displaced: order.Displaced, Damage: order.Damage,
+		Behind: !selected.Level && !order.Stopped, Queued: order.Queued, Displaced: order.Displaced, Damage: order.Damage, LinksDown: order.LinksDown,
 		Unread: d.Unnamed(), Retired: selected.Retired, Abroad: selected.Sites != core.ReachWhole,
 	}}
 	if !s.leavesOut(s.Device) {

@@ -146,6 +146,54 @@ func TestABasesNextRunNeedsItsOwnAnswerAndEndsTheWaitForTheLast(t *testing.T) {
 	}
 }
 
+// Bug 3041. Each asker is two hops from the van, which overhears its own answer as that is passed on.
+func TestAnOldSumDoesNotLiveOnItsEchoes(t *testing.T) {
+	base, van := start("base@all", 1, 0, 1), start("van@east", 1, 0, 1)
+	for now := time.Duration(0); now < time.Minute; now += 2 * time.Second {
+		if now == 10*time.Second {
+			base.learn(2)
+		}
+		asker := start("asker@east", 1, now, 1)
+		base.tell(now, van)
+		van.tell(now, asker)
+		asker.List(now, Scope{})
+		asker.tell(now, van)
+		van.tell(now, base)
+		base.tell(now, van)
+		answer := van.Talk(now, asker.peer(), 1000)
+		for _, hearer := range []*device{asker, van} {
+			r := wire.NewReader(answer)
+			hearer.Hear(now, Peer{}, &r)
+		}
+		if whole := asker.Reach(now, Scope{}) == Whole; !whole && now < 10*time.Second || whole && now >= 30*time.Second {
+			t.Fatalf("after %v, a catalog with the first version is whole: %t", now, whole)
+		}
+	}
+}
+
+func TestABaseThatKnowsNoSuchItemPromisesItsFirstVersion(t *testing.T) { // bug 3041, since that answer is echoed too
+	base, van, key := start("base@all", 1, 0, 1), start("van@east", 1, 0, 1), item.KeyOf(farOwner, "new")
+	base.tell(0, van)
+	van.Absent(0, farOwner, key)
+	van.tell(0, base)
+	base.tell(0, van)
+	i := must(base.Store.Learn(store.Listing{Owner: farOwner, Name: "new", Version: 7}))
+	if absent, tells := van.Absent(0, farOwner, key), base.Tells("van@east", i); !absent || !tells {
+		t.Errorf("it is absent: %t, and its first version is told: %t", absent, tells)
+	}
+}
+
+func TestABaseOfRelease8AnswersForThePictureAndNeverMakesAListingWhole(t *testing.T) {
+	van := start("van@east", 1, 0, 1)
+	var w wire.Writer
+	word{source: source{item.IDOf("base@all"), 1, "east"}, beat: 5, worth: 5}.write(&w)
+	r := wire.NewReader(w)
+	van.HearWords(0, Peer{item.IDOf("base@all"), "base@all"}, &r)
+	if !van.Filters(farOwner, "tak/route") || van.Reach(0, Scope{InPicture: true}) != Unknown {
+		t.Error("it relies on that base for the picture")
+	}
+}
+
 func FuzzHear(f *testing.F) {
 	base, van := start("base@all", 1, 0, 1), start("van@east", 1, 0, 1)
 	base.tell(0, van)
