@@ -8,6 +8,9 @@
 
 **Cost.** A device with no radio that starts beside such a far end answers and writes nothing until that backlog has come. One with a radio waits up to 42 s. A state has one more byte.
 
-**Left.** After those 42 s, a device with a radio may write before it knows its latest version, if none of its neighbours does either.
+**Later.** After those 42 s, a device with a radio still passed an outdated `If-Match`, if none of its neighbours knew its latest version either. Now only its reads go on then, under doubt. Its writes wait until the far end has that news and has told it of its own items, and queued ones stay in the outbox meanwhile.
+Holding every conditional write during any doubt was rejected on paper, since no new victim could then be recorded in a jam.
 
-**Test.** `TestAStartWaitsForNewsThatItsFarEndStillLacks`.
+**Left.** That covers the link's own end. Its neighbours rely on the spans that put forgotten versions ahead of a backlog.
+
+**Tests.** `TestAStartWaitsForNewsThatItsFarEndStillLacks` and `TestAVanAmongNeighboursWritesOnlyOnceItsFarEndHasItsNews`.

@@ -8,4 +8,12 @@
 
 **Fix.** It still asks the base nothing, but looks whether word of the base is coming (`sites.Unasked`). From 15 s after its last word the listing is `behind` and `unreached`, unless it is of one owner of this site.
 
-**Tests.** `TestAListingOfUrgentOrHeldItemsNeedsALinkButNoAnswer`, and `TestASiteWithNoLinkServesWhatItHasAndSaysWhatItCannotKnow`.
+**Tests.** `TestEveryAnswerFromTheCatalogSaysHowCompleteItIs`, and `TestASiteWithNoLinkServesWhatItHasAndSaysWhatItCannotKnow`.
+
+## A courier stopped a site's reads
+
+The known issues had a second bug under this number. **Fixed.** A device that came from another linked site brought word of that site's feed, which led nowhere. So the island refused its older items for the rest of a minute.
+
+A new or silent feed is now spared while another feed of the same run of the same base has been live for the promised minute. Sparing it for any live feed would be wrong: the courier's word looks live for 15 s, and would then excuse its own site's items. A device that has itself only just started still obeys both.
+
+**Test.** `TestACourierFromAnotherLinkedSiteStopsNoReads`.
