@@ -11,6 +11,25 @@ The first comes before scoring begins, so the report shows only 0.34%. The known
 
 **It may be new.** From 240 to 360 s the release 8756eff2 missed 46.7% on the same seed, and this build 50.1. The release's run was stopped early, so its reasons were not seen, and one seed may be luck.
 
-**It was not traced.** A crew refuses a steady share of its reads, which looks like [claims](../claims.md) that have widened from owners to lots and are renewed. That is a guess. Six crews showed next to none of it on two seeds.
+**At first it was not traced.** A crew refuses a steady share of its reads, which looks like [claims](../claims.md) that have widened from owners to lots and are renewed. That is a guess. Six crews showed next to none of it on two seeds.
 
 **Test.** None but that run. Count `catching-up` in its `history.csv.gz` by crew and by 5 s. [The comparison with the release](../many-writes.md) has the rest.
+
+## Traced
+
+We played the first 300 s of that seed again, at c2d1f1be. Every 5 s each device logged its ripe claims, and its gaps of over 30 s. It refused 6,629 reads in doubt, in bursts at 140 to 170 s, 195 to 215 s and 245 to 275 s, each on 30 to 146 devices.
+The long burst above did not come before the run was stopped. **Nothing was changed.**
+
+| Question | Finding |
+| --- | --- |
+| Whose evidence is it? | Another device's, in 1,057 of 1,073 looks at a device in doubt |
+| How many claims? | A few at a time, and mostly on over 20 of the 32 lots |
+| Which gaps last? | Of 22 looks at one that had been open for 25 s, 20 had a link below 0.5, and in 16 the neighbour had been silent for 13 s or more. In 12 no lot had been cleared |
+| Do claims widen from owners to lots, as we had guessed? | Not in those that we looked at. They begin wide, and some narrow later |
+
+So the usual source is a neighbour that is heard for a few seconds at the edge of the range, and then no more. Among so many writes its catalog differs, and no tally crosses in that time.
+By the code, unanswered calls show that it has left only while the hushes are kept, which on such air they are not. Its claim then ripens on all owners.
+
+One burst was of another kind. From 150 to 170 s, 33 devices had claims on two others renewed, up to an age of 70 s, though no device had a gap to either of over 30 s. Any young gap to a claim's subject renews it. We did not find out whether that news was truly still lacking.
+
+**Next.** Have a gap's first call carry a tally, so that a short meeting leaves a narrow claim. Taking silence for departure is no way out, since a drowned neighbour is silent too.
