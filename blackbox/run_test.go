@@ -105,7 +105,7 @@ func TestLargePlans(t *testing.T) {
 		judge(knownbug.Expect(t, 161, "^broken: (unreadable-at-end|not-kept)$"), record(t, harbor(t)), nil)
 	})
 	t.Run("overload", func(t *testing.T) {
-		judge(knownbug.Expect(t, 42, "^broken: (slow-repair, .*|still-serving|displaced-lost)$"), record(t, overload(t)), nil)
+		judge(knownbug.Expect(t, 42, "^broken: slow-repair, .*$"), record(t, overload(t)), nil)
 	})
 }
 
@@ -113,9 +113,11 @@ func TestInVirtualTime(t *testing.T) {
 	if !*large {
 		t.Skip("takes 25 minutes of 8 cores; add -args -large")
 	}
-	t.Run("harbor", func(t *testing.T) { simulate(t, harbor(t)) })
+	t.Run("harbor", func(t *testing.T) { simulate(t, harbor(t), nil) })
 	t.Run("overload", func(t *testing.T) {
-		simulate(knownbug.Always(t, 42, "^broken: (survives/(version-lost|late-repair|displaced-lost)|converged/(not-erased|still-serving)),"), overload(t))
+		// Any change draws the run anew, so these are about twice what the last one had (journal/bugs/42-overload-plan.md).
+		known := map[string]int{"survives/version-lost": 210, "survives/late-repair": 20, "converged/not-erased": 400}
+		simulate(knownbug.Always(t, 42, "^broken as is known: "), overload(t), known)
 	})
 }
 
@@ -144,7 +146,8 @@ func TestWrittenItemsAreNotLost(t *testing.T) {
 	}
 }
 
-func simulate(t testing.TB, c Config) {
+// simulate tells apart the rules that are broken no more often than is known.
+func simulate(t testing.TB, c Config, known map[string]int) {
 	s, err := Simulate(prepared(t, c))
 	if err != nil {
 		t.Fatal(err)
@@ -153,7 +156,11 @@ func simulate(t testing.TB, c Config) {
 		t.Error("nothing was played or judged")
 	}
 	for _, rule := range slices.Sorted(maps.Keys(s.Violations)) {
-		t.Errorf("broken: %s, %d times", rule, s.Violations[rule])
+		if times := s.Violations[rule]; times > known[rule] {
+			t.Errorf("broken: %s, %d times", rule, times)
+		} else {
+			t.Errorf("broken as is known: %s, %d times", rule, times)
+		}
 	}
 }
 

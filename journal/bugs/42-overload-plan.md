@@ -115,3 +115,17 @@ It sensed 32 s of needed pieces, some for later losses, 27 s of talk and 10 s of
 | none | 71 | 26 |
 | once the repairs nearby need over 50 s of air, the smallest bodies of all survivors go first | 81 | 26 |
 | senders [give way after any loss nearby](160-black-box-plans-fail.md#giving-way-after-any-loss-nearby) | 94 | 30 |
+
+## Narrower marks
+
+The marks passed any number of lost versions, lost displaced bodies and outdated answers. We played the whole plan once in the simulator at 1e7227e9, which has the fix of [bug 3081](3081-answers-silence-a-device.md).
+
+| Rule | Broken, without excuse | The mark now passes |
+| --- | --- | --- |
+| `version-lost` | 104 | 210 |
+| `late-repair` | 9 | 20 |
+| `not-erased` | 192 | 400 |
+| `still-serving`, `displaced-lost` | 0 | none |
+
+The checker excused 1,934 further cases. In the last minute 98% of reads still missed, so that fix does not end this bug. The bounds are about twice one draw, so another may exceed them by chance.
+On real processes the plan has never had a verdict, and its mark now passes only late repairs. `TestAJamEndsWithItsLoad` still passes any count. It had 159 devices behind, and 1,307 versions on one holder.
