@@ -44,3 +44,6 @@ func (n uplinkHost) Stock(yield func(store.Index) bool) {
 		n.uplinks.stock.Each(n.cache, yield)
 	}
 }
+
+// HasDiskRoom reports whether the disk would take any usual version.
+func (n *Node) HasDiskRoom() bool { return n.store.RoomSoon() >= item.MaxBodyBytes }

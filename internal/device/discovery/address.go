@@ -14,20 +14,16 @@ type Address struct{ V4, V6 netip.Addr }
 // Everyone is in these groups without joining them, and no router forwards them.
 var Everyone = Address{netip.AddrFrom4([4]byte{224, 0, 0, 1}), netip.IPv6LinkLocalAllNodes()}
 
-// AddressOf returns an interface's first address of each family, but a link-local one only if it has no other.
-func AddressOf(iface *net.Interface) (a Address) {
-	all, _ := iface.Addrs() // an interface that has just gone has none
-	for _, each := range all {
-		prefix, err := netip.ParsePrefix(each.String())
-		ip, part := prefix.Addr(), &a.V6
-		if ip.Is4() {
-			part = &a.V4
-		}
-		if err == nil && (!part.IsValid() || part.IsLinkLocalUnicast() && !ip.IsLinkLocalUnicast()) {
-			*part = ip
-		}
+// part returns the one of ip's family.
+func (a *Address) part(ip netip.Addr) *netip.Addr {
+	if ip.Is4() {
+		return &a.V4
 	}
-	return a
+	return &a.V6
+}
+
+func isHost(ip netip.Addr) bool {
+	return !ip.Is4In6() && (ip.IsGlobalUnicast() || ip.IsLinkLocalUnicast())
 }
 
 // Toward returns the part of another address that this one can send to. It is not valid if they have no family in common.
@@ -55,7 +51,7 @@ func ReadAddress(r *wire.Reader) Address {
 	read := func(size int) netip.Addr {
 		bytes := r.Bytes(size)
 		ip, _ := netip.AddrFromSlice(bytes)
-		if len(bytes) > 0 && (len(bytes) != size || ip.Is4In6() || !ip.IsGlobalUnicast() && !ip.IsLinkLocalUnicast()) {
+		if len(bytes) > 0 && (len(bytes) != size || !isHost(ip)) {
 			r.Fail()
 		}
 		return ip

@@ -43,9 +43,9 @@ func open(iface *net.Interface, port int) (*Socket, error) {
 		closed := raw.Control(func(fd uintptr) {
 			err = errors.Join(
 				unix.BindToDevice(int(fd), iface.Name),
-				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
-				// A socket of both families otherwise hears no IPv4 group that it has not joined.
-				unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MULTICAST_ALL, 1),
+				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1),
+				// A socket of both families hears no IPv4 group that it has not joined. Joining this one sends nothing.
+				unix.SetsockoptIPMreqn(int(fd), unix.IPPROTO_IP, unix.IP_ADD_MEMBERSHIP, &unix.IPMreqn{Multiaddr: Everyone.V4.As4(), Ifindex: int32(iface.Index)}),
 			)
 		})
 		return errors.Join(closed, err)
@@ -71,8 +71,8 @@ func (s *Socket) Send(to netip.Addr, packet []byte) (err error) {
 
 // Hear calls heard with each packet, and how long it has waited in the kernel, until Close. The bytes are reused.
 func (s *Socket) Hear(heard func(packet []byte, waited time.Duration)) {
-	buffer, control := make([]byte, maxPacketBytes), make([]byte, unix.CmsgSpace(int(unsafe.Sizeof(unix.Timespec{}))))
-	stamp := (*unix.Timespec)(unsafe.Pointer(&control[unix.CmsgLen(0)]))
+	buffer, control := make([]byte, maxPacketBytes), make([]byte, unix.CmsgSpace(int(unsafe.Sizeof(unix.Timeval{}))))
+	stamp := (*unix.Timeval)(unsafe.Pointer(&control[unix.CmsgLen(0)]))
 	for {
 		n, _, _, _, err := s.conn.ReadMsgUDPAddrPort(buffer, control)
 		if errors.Is(err, net.ErrClosed) {

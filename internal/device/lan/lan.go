@@ -1,7 +1,7 @@
 // Package lan decides who is a base on a camp's network, and which base a device links to.
 //
 // Every base announces itself. Each device links to the best base that it hears, unless it is a better one itself, so the
-// links form one star. An announcement is only a hint: the link's handshake says who has answered. The package has no
+// links form one star. A few more make up for what that base cannot do. An announcement is only a hint: the link's handshake says who has answered. The package has no
 // sockets or clock, so a process and the simulator follow the same rule.
 package lan
 
@@ -51,18 +51,25 @@ type Base struct {
 	At  netip.AddrPort
 }
 
+// State is what may change while a base runs. Devices of 68afbae6 rank by the Member alone, so none of it moves the star's centre for long.
+type State struct {
+	RevokedKeys int  // that it knows of
+	Full        bool // its disk has lately taken nothing
+	AllSites    bool // it is enrolled to hold every site's items
+}
+
 // Finder is one device's table of bases.
 type Finder struct {
-	Self        Member
-	RevokedKeys int     // that the device knows of
-	bases       []heard // the best first
+	Self  Member
+	State         // the device's own
+	bases []heard // the best first
 }
 
 type heard struct {
 	Base
 	firstAt, at, restUntil time.Duration
 	linkedUntil            time.Duration // it counts as heard until then, since a network can lose multicast alone
-	revokedKeys            int           // that it says it knows of
+	says                   State
 	revokedAt              time.Duration
 }
 
@@ -83,13 +90,13 @@ func (f *Finder) Hear(now time.Duration, b Base) {
 	f.bases = f.bases[:min(len(f.bases), maxBases)]
 }
 
-// HearRevoked takes how many revoked keys a base that has been heard says it knows of.
-func (f *Finder) HearRevoked(now time.Duration, b Base, keys int) {
+// HearState takes what a base that has been heard says of itself.
+func (f *Finder) HearState(now time.Duration, b Base, its State) {
 	if at := f.find(b); at >= 0 {
-		if f.bases[at].revokedKeys <= f.RevokedKeys {
+		if f.bases[at].says.RevokedKeys <= f.RevokedKeys {
 			f.bases[at].revokedAt = now
 		}
-		f.bases[at].revokedKeys = keys
+		f.bases[at].says = its
 	}
 }
 
@@ -109,13 +116,13 @@ func (f *Finder) find(b Base) int {
 func (f *Finder) Choice(now time.Duration) (best Base, found bool) {
 	var ahead []Base
 	for _, h := range f.bases {
-		if !h.isHeard(now) || now < h.restUntil || f.hasRestarted(h) {
+		if !f.mayCall(now, h) {
 			continue
 		}
 		if !found {
 			best, found = h.Base, true
 		}
-		if h.revokedKeys > f.RevokedKeys && now >= h.revokedAt+passOnWithin {
+		if h.says.RevokedKeys > f.RevokedKeys && now >= h.revokedAt+passOnWithin {
 			ahead = append(ahead, h.Base)
 		}
 	}
@@ -123,6 +130,27 @@ func (f *Finder) Choice(now time.Duration) (best Base, found bool) {
 		best = ahead[int(now/turn)%len(ahead)]
 	}
 	return best, found
+}
+
+// Choices returns the Choice, and then those to link to besides: the best that has room, if that one is full. And the bases of
+// all sites link to each other, since they compare what they keep only over a link of their own.
+func (f *Finder) Choices(now time.Duration) []Base {
+	first, found := f.Choice(now)
+	if !found {
+		return nil
+	}
+	all, lacksRoom := []Base{first}, f.bases[f.find(first)].says.Full
+	for _, h := range f.bases {
+		isCalled := slices.ContainsFunc(all, func(b Base) bool { return b.ID == h.ID })
+		if f.mayCall(now, h) && !isCalled && (lacksRoom && !h.says.Full || f.AllSites && h.says.AllSites) {
+			all, lacksRoom = append(all, h.Base), lacksRoom && h.says.Full
+		}
+	}
+	return all
+}
+
+func (f *Finder) mayCall(now time.Duration, h heard) bool {
+	return h.isHeard(now) && now >= h.restUntil && !f.hasRestarted(h)
 }
 
 // hasRestarted reports whether a base has been silent since another run of it began. Of twins, both go on, and all choose the same.

@@ -1,6 +1,7 @@
 package lan
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -79,7 +80,7 @@ func TestEachBaseWithALongerListGetsATurn(t *testing.T) { // bug 3120
 	announce := func(now time.Duration) {
 		for m, keys := range map[Member]int{office: 0, standby: 99, van: 1} { // the standby lies
 			f.Hear(now, Base{Member: m})
-			f.HearRevoked(now, Base{Member: m}, keys)
+			f.HearState(now, Base{Member: m}, State{RevokedKeys: keys})
 		}
 	}
 	announce(0)
@@ -117,4 +118,32 @@ func TestABaseWhoseLinkWorksNeedsNoAnnouncements(t *testing.T) { // bug 3130
 	later := time.Minute + linkSilentAfter + AnnounceEvery
 	f.Hear(later, next)
 	expectChoice(t, f, later, next)
+}
+
+func TestFurtherLinksMakeUpForTheBestBase(t *testing.T) { // bugs 3130, 3253
+	for _, c := range []struct {
+		own    State
+		states [3]State
+		want   string
+	}{
+		{State{}, [3]State{{}, {AllSites: true}, {Full: true}}, "[1]"},
+		{State{}, [3]State{{Full: true}, {}, {}}, "[1 2]"},
+		{State{}, [3]State{{Full: true}, {Full: true}, {}}, "[1 3]"},
+		{State{AllSites: true}, [3]State{{}, {AllSites: true}, {AllSites: true}}, "[1 2 3]"},
+		{State{AllSites: true}, [3]State{{AllSites: true}, {}, {}}, "[1]"},
+	} {
+		f := Finder{State: c.own}
+		for at, state := range c.states {
+			b := Base{Member: Member{ID: item.DeviceID(1 + at), BudgetBytes: BaseBudgetBytes}}
+			f.Hear(0, b)
+			f.HearState(0, b, state)
+		}
+		var got []int
+		for _, b := range f.Choices(0) {
+			got = append(got, int(b.ID))
+		}
+		if fmt.Sprint(got) != c.want {
+			t.Errorf("with %+v and %+v it links to %v, want %s", c.own, c.states, got, c.want)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,8 +39,10 @@ type LANStatus struct {
 
 // camp keeps a device linked to the best base that it hears. Its lock is never held while the device's is taken.
 type camp struct {
-	config  LAN
-	station *announce.Station
+	config        LAN
+	station       *announce.Station
+	stopAnswering func()        // on the last interface; only the station calls it
+	fullUntil     time.Duration // the device's lock guards it
 
 	mu        sync.Mutex
 	finder    lan.Finder
@@ -58,22 +61,35 @@ type call struct {
 // twinPause renews the proof of a twin long before that lapses.
 const twinPause = 5 * time.Second
 
+// fullFor keeps a disk that is just at its limit from making and ending a camp's links again and again.
+const fullFor = time.Minute
+
 var errNoFamily = errors.New("one of the two has only IPv4 there, and the other only IPv6")
 
 // newCamp's station dials the chosen base whenever it hears any.
 func (d *Device) newCamp(ctx context.Context, config Links, endpoint *tunnel.Endpoint, workers *sync.WaitGroup) *camp {
 	config.LAN.Self.ID = d.identity.DeviceID
-	c := &camp{config: config.LAN, finder: lan.Finder{Self: config.LAN.Self}, calls: map[lan.Base]*call{}}
+	c := &camp{config: config.LAN, finder: lan.Finder{Self: config.LAN.Self}, calls: map[lan.Base]*call{}, stopAnswering: func() {}}
 	var listens netip.AddrPort
 	if config.Listener != nil {
 		listens = config.Listener.Addr().(*net.TCPAddr).AddrPort()
 	}
-	revokedKeys := func() int { return look(d, func(core.Clock) int { return d.core.RevokedKeys() }) }
 	c.station = announce.New(announce.Config{
-		Interface: config.LAN.Interface, FirstKey: d.identity.RadioKey, Self: config.LAN.Self, Listens: listens, Dropped: c.drop, RevokedKeys: revokedKeys,
-		Heard: func(heard lan.Base, itsKeys int) {
-			if base, ctx := c.hear(ctx, heard, itsKeys, revokedKeys()); ctx != nil {
+		Interface: config.LAN.Interface, FirstKey: d.identity.RadioKey, Self: config.LAN.Self, Listens: listens, Dropped: c.drop,
+		State: func() lan.State { return d.stateAsBase(c) },
+		Heard: func(heard lan.Base, its lan.State) {
+			for base, ctx := range c.hear(ctx, heard, its, d.stateAsBase(c)) {
 				workers.Go(func() { d.callBase(ctx, config, endpoint, c, base) })
+			}
+		},
+		Attached: func() {
+			if c.stopAnswering(); config.Listener == nil || !config.LAN.Self.IsBase() {
+				return
+			}
+			// Without this listener, calls are still answered wherever the routing table leads back to the LAN.
+			if listener, err := tunnel.ListenBeside(config.Listener, config.LAN.Interface); err == nil {
+				c.stopAnswering = func() { listener.Close() }
+				workers.Go(func() { d.answerCalls(ctx, config, endpoint, listener, c, workers) })
 			}
 		},
 	})
@@ -86,27 +102,36 @@ func (c *camp) drop() {
 	c.dropped, c.droppedAt = c.dropped+1, radio.Uptime()
 }
 
-// hear returns a base to call, with the call's context, or else nil. Other calls end only once the chosen base has answered,
+// hear returns the bases to call, each with its call's context. Other calls end only once the first choice has answered,
 // so an announcement that leads nowhere breaks no link.
-func (c *camp) hear(ctx context.Context, heard lan.Base, itsKeys, ownKeys int) (lan.Base, context.Context) {
+func (c *camp) hear(ctx context.Context, heard lan.Base, its, own lan.State) map[lan.Base]context.Context {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.finder.RevokedKeys = ownKeys
+	c.finder.State = own
 	c.finder.Hear(radio.Uptime(), heard)
-	c.finder.HearRevoked(radio.Uptime(), heard, itsKeys)
-	base, found := c.finder.Choice(radio.Uptime())
-	if chosen := c.calls[base]; found && chosen == nil {
-		ctx, end := context.WithCancel(ctx)
-		c.calls[base] = &call{end: end}
-		return base, ctx
-	} else if found && chosen.answered {
-		for _, other := range c.calls {
-			if other != chosen {
-				other.end()
-			}
+	c.finder.HearState(radio.Uptime(), heard, its)
+	chosen, fresh := c.finder.Choices(radio.Uptime()), map[lan.Base]context.Context{}
+	for _, base := range chosen {
+		if c.calls[base] == nil {
+			ctx, end := context.WithCancel(ctx)
+			c.calls[base], fresh[base] = &call{end: end}, ctx
 		}
 	}
-	return base, nil
+	for base, other := range c.calls {
+		if len(chosen) > 0 && c.calls[chosen[0]].answered && !slices.Contains(chosen, base) {
+			other.end()
+		}
+	}
+	return fresh
+}
+
+func (d *Device) stateAsBase(c *camp) lan.State {
+	return look(d, func(clock core.Clock) lan.State {
+		if !d.core.HasDiskRoom() {
+			c.fullUntil = clock.Running + fullFor
+		}
+		return lan.State{RevokedKeys: d.core.RevokedKeys(), Full: clock.Running < c.fullUntil, AllSites: item.IsBase(d.identity.Device)}
+	})
 }
 
 func (d *Device) callBase(ctx context.Context, config Links, endpoint *tunnel.Endpoint, c *camp, base lan.Base) {
@@ -168,8 +193,8 @@ func (c *camp) describe(now time.Duration, links []LinkStatus) *LANStatus {
 	if c == nil {
 		return nil
 	}
-	address, problem := c.station.State()
-	s := &LANStatus{Interface: c.config.Interface, Address: address, IsBase: c.config.Self.IsBase()}
+	networks, problem := c.station.State()
+	s := &LANStatus{Interface: c.config.Interface, Address: networks.First(), IsBase: c.config.Self.IsBase()}
 	for _, l := range links {
 		if l.LAN && l.Working && l.Dialled {
 			s.Base = l.Device

@@ -98,14 +98,21 @@ func (d *Device) Link(ctx context.Context, config Links) error {
 			workers.Go(func() { d.keepDialling(ctx, config, endpoint, state) })
 		}
 	})
-	if config.Listener == nil {
-		return nil
+	if config.Listener != nil {
+		d.answerCalls(ctx, config, endpoint, config.Listener, camp, &workers)
 	}
-	listener := netutil.LimitListener(config.Listener, maxCallers)
+	return nil
+}
+
+// answerCalls returns when ctx ends or the listener is closed.
+func (d *Device) answerCalls(ctx context.Context, config Links, endpoint *tunnel.Endpoint, listener net.Listener, camp *camp, workers *sync.WaitGroup) {
+	listener = netutil.LimitListener(listener, maxCallers)
 	context.AfterFunc(ctx, func() { listener.Close() })
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
-		if err != nil { // such as a lack of descriptors, which must not stop the device
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // such as a lack of descriptors, which must not stop the device
 			nap.For(ctx, redialPause)
 			continue
 		} else if !camp.admits(raw) {
@@ -120,7 +127,6 @@ func (d *Device) Link(ctx context.Context, config Links) error {
 			}
 		})
 	}
-	return nil
 }
 
 func (d *Device) keepDialling(ctx context.Context, config Links, endpoint *tunnel.Endpoint, state *LinkStatus) {

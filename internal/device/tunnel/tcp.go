@@ -9,6 +9,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -35,6 +37,26 @@ func limitSegments(_, _ string, raw syscall.RawConn) (err error) {
 func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: noKeepAlive, Control: limitSegments}
 	return config.Listen(context.Background(), "tcp", address)
+}
+
+// ListenBeside takes those of a listener's calls that come in on an interface, and answers there whatever the routing table says.
+// The port is opened to sharing only now that the first has it, so a second node still finds it taken.
+func ListenBeside(first net.Listener, iface string) (net.Listener, error) {
+	share := func(raw syscall.RawConn) (err error) {
+		closed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+		return errors.Join(closed, err)
+	}
+	raw, err := first.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, err
+	} else if err := share(raw); err != nil {
+		return nil, err
+	}
+	config := net.ListenConfig{KeepAlive: noKeepAlive, Control: func(network, address string, raw syscall.RawConn) (err error) {
+		closed := raw.Control(func(fd uintptr) { err = syscall.BindToDevice(int(fd), iface) })
+		return errors.Join(closed, err, share(raw), limitSegments(network, address, raw))
+	}}
+	return config.Listen(context.Background(), "tcp", first.Addr().String())
 }
 
 // FarEnd is a HOST:PORT that one goroutine dials again and again.

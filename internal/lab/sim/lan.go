@@ -59,7 +59,7 @@ func (s *Sim) carryLAN() {
 				if d != b {
 					d.port.finder.RevokedKeys = s.Node(d.index).RevokedKeys()
 					d.port.finder.Hear(s.Now(), base)
-					d.port.finder.HearRevoked(s.Now(), base, s.Node(b.index).RevokedKeys())
+					d.port.finder.HearState(s.Now(), base, lan.State{RevokedKeys: s.Node(b.index).RevokedKeys()})
 				}
 			}
 		}

@@ -7,12 +7,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"example.com/cairn/internal/device/api/schema"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 // campLAN is a second bridge, beside the air.
@@ -206,7 +204,7 @@ func TestABaseIsDialledOnTheLANsInterface(t *testing.T) { // bug 3127
 	ada.awaitBase(base)
 }
 
-func TestABaseAnswersOnTheLANsInterface(t *testing.T) {
+func TestABaseAnswersOnTheLANsInterface(t *testing.T) { // bug 3127
 	t.Parallel()
 	f := newField(t)
 	camp := f.addLAN()
@@ -215,12 +213,14 @@ func TestABaseAnswersOnTheLANsInterface(t *testing.T) {
 	base.radio = []string{"--lan", "lan0", "--copy-budget", "10GB"}
 	camp.plug(base, 1)
 	base.startNode()
-	if ada := camp.addWired("ada", "flood", 2); !ada.linksWithin(15*time.Second, base) {
-		knownbug.Expect(t, 3127, "no link").Error("no link comes up")
-	}
+	ada := camp.addWired("ada", "flood", 2)
+	ada.awaitBase(base)
+	base.link("delete", "lan0")
+	camp.plug(base, 3)
+	camp.addWired("bob", "flood", 4).awaitBase(base)
 }
 
-func TestTheSpareTakesOverFromAFullBase(t *testing.T) {
+func TestTheSpareTakesOverFromAFullBase(t *testing.T) { // bug 3130
 	t.Parallel()
 	f := newField(t)
 	camp := f.addLAN()
@@ -230,22 +230,41 @@ func TestTheSpareTakesOverFromAFullBase(t *testing.T) {
 	f.check(unix.Prlimit(full.node.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil)) // no file can grow
 	f.check(os.WriteFile(f.path("note"), []byte("gas"), 0o600))
 	ada.cairn("put", "hazard", f.path("note"), "--queue", "--wait", "0")
-	if !ada.linksWithin(15*time.Second, spare) {
-		knownbug.Expect(t, 3130, "stays with").Error("it stays with the base that stores nothing")
-	}
+	ada.awaitLAN("is linked to the spare", func(l schema.LAN) bool { return l.Base == spare.name })
+	spare.reads("ada/hazard", "gas")
+}
+
+func TestTwoBasesLinkBesideALargerComputer(t *testing.T) { // bug 3253
+	t.Parallel()
+	camp := newField(t).addLAN()
+	camp.addWired("office", "flood", 1, "--copy-budget", "30GB")
+	camp.addWired("one@all", "flood", 2, "--copy-budget", "20GB")
+	two := camp.addWired("two@all", "flood", 3, "--copy-budget", "10GB")
+	two.eventually("it is linked to both", func() bool {
+		links := two.status().Links
+		return len(links) == 2 && links[0].Up && links[1].Up
+	})
+}
+
+func TestAMeshAndALANWorkOn32BitARM(t *testing.T) { // bug 3421
+	t.Parallel()
+	f := newField(t, "qemu-arm-static")
+	f.run("env", "CGO_ENABLED=0", "GOARCH=arm", "go", "build", "-o", f.path("cairn-arm"), "example.com/cairn/cmd/cairn")
+	camp := f.addLAN()
+	bob := camp.addWired("bob", "flood", 1, "--mesh", "lan0")
+	base := camp.addWired("base", "flood", 2, "--copy-budget", "10GB")
+	ada := f.enroll("ada", "flood")
+	ada.radio = []string{"--mesh", "lan0", "--lan", "lan0"}
+	camp.plug(ada, 3)
+	ada.node = ada.start(append([]string{"qemu-arm-static", f.path("cairn-arm")}, ada.nodeCommand()[1:]...)...)
+	ada.awaitBase(base)
+	ada.eventually("ada has a neighbour", func() bool { return len(ada.status().Neighbours) == 1 })
+	ada.saves("hazard", "gas")
+	bob.reads("ada/hazard", "gas")
 }
 
 func (d *device) joinAnotherNetworkLikeTheLAN() {
 	d.link("add", "name", "other", "up", "type", "veth", "peer", "name", "beyond")
 	d.link("set", "dev", "beyond", "up")
 	d.run("ip", "-n", d.namespace, "address", "add", "10.8.0.200/24", "dev", "other")
-}
-
-func (d *device) linksWithin(limit time.Duration, base *device) bool {
-	for began := time.Now(); time.Since(began) < limit; time.Sleep(100 * time.Millisecond) {
-		if lan := d.status().LAN; lan != nil && lan.Base == base.name {
-			return true
-		}
-	}
-	return false
 }

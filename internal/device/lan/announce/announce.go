@@ -31,13 +31,15 @@ var (
 
 // Config describes one device on a LAN.
 type Config struct {
-	Interface   string
-	FirstKey    [32]byte
-	Self        lan.Member
-	Listens     netip.AddrPort // where a base takes links, with an unspecified address for the interface's own
-	RevokedKeys func() int     // that the device knows of
+	Interface string
+	FirstKey  [32]byte
+	Self      lan.Member
+	Listens   netip.AddrPort // where a base takes links, with an unspecified address for the interface's own
+	State     func() lan.State
+	// Attached follows the finding of the interface, or of a new one of its name.
+	Attached func()
 	// Heard takes each sound announcement of another's, and Dropped follows any other packet.
-	Heard   func(b lan.Base, revokedKeys int)
+	Heard   func(b lan.Base, its lan.State)
 	Dropped func()
 }
 
@@ -50,9 +52,9 @@ type Station struct {
 	socket *discovery.Socket // nil while there is no interface
 	index  int               // of the interface that it is on
 
-	mu      sync.Mutex
-	address discovery.Address
-	problem error
+	mu       sync.Mutex
+	networks discovery.Networks
+	problem  error
 }
 
 // New opens nothing yet.
@@ -60,11 +62,11 @@ func New(config Config) *Station {
 	return &Station{config: config, seal: discovery.NewSeal(config.FirstKey, purpose), run: rand.Uint32()}
 }
 
-// State returns the device's address on the LAN, and what keeps it off that, if anything does.
-func (s *Station) State() (discovery.Address, error) {
+// State returns the device's addresses on the LAN, and what keeps it off that, if anything does.
+func (s *Station) State() (discovery.Networks, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.address, s.problem
+	return s.networks, s.problem
 }
 
 // Run follows the interface until ctx ends.
@@ -73,12 +75,12 @@ func (s *Station) Run(ctx context.Context) {
 	defer listeners.Wait()
 	defer s.detach()
 	for ; ctx.Err() == nil; nap.For(ctx, lan.AnnounceEvery) {
-		address, err := s.look(&listeners)
+		networks, err := s.look(&listeners)
 		if err == nil && s.config.Self.IsBase() {
-			err = s.announce(address)
+			err = s.announce(networks)
 		}
 		s.mu.Lock()
-		s.address, s.problem = address, err
+		s.networks, s.problem = networks, err
 		s.mu.Unlock()
 	}
 }
@@ -90,35 +92,37 @@ func (s *Station) detach() {
 	}
 }
 
-func (s *Station) look(listeners *sync.WaitGroup) (address discovery.Address, err error) {
+func (s *Station) look(listeners *sync.WaitGroup) (networks discovery.Networks, err error) {
 	iface, err := net.InterfaceByName(s.config.Interface)
 	if err != nil {
-		return address, errMissing
+		return nil, errMissing
 	}
 	if s.socket == nil || iface.Index != s.index {
 		s.detach()
 		socket, err := discovery.ListenAt(iface, Port)
 		if err != nil {
-			return address, err
+			return nil, err
 		}
 		s.socket, s.index = socket, iface.Index
 		listeners.Go(func() { socket.Hear(s.hear) })
+		s.config.Attached()
 	}
-	if address = discovery.AddressOf(iface); iface.Flags&net.FlagRunning == 0 {
+	if networks = discovery.NetworksOf(iface); iface.Flags&net.FlagRunning == 0 {
 		err = errUnplugged
-	} else if address == (discovery.Address{}) {
+	} else if len(networks) == 0 {
 		err = errNoAddress
 	}
-	return address, err
+	return networks, err
 }
 
 // announce fails only if it does in every family. A new IPv6 address cannot send for a second or two.
-func (s *Station) announce(own discovery.Address) (err error) {
-	m := message{s.config.Self, s.run, own, s.config.Listens.Port(), s.config.RevokedKeys()}
+func (s *Station) announce(networks discovery.Networks) (err error) {
+	own := networks.First()
+	m := message{s.config.Self, s.run, own, s.config.Listens.Port(), s.config.State(), networks.Further(own)}
 	if ip := s.config.Listens.Addr().Unmap().WithZone(""); ip.Is4() && !ip.IsUnspecified() {
-		m.address = discovery.Address{V4: ip}
+		m.address, m.further = discovery.Address{V4: ip}, nil
 	} else if !ip.IsUnspecified() {
-		m.address = discovery.Address{V6: ip}
+		m.address, m.further = discovery.Address{V6: ip}, nil
 	}
 	packet, sent := s.seal.Close(m.encode()), false
 	for _, to := range []discovery.Address{{V4: discovery.Everyone.V4}, {V6: discovery.Everyone.V6}} {
@@ -138,12 +142,12 @@ func (s *Station) hear(packet []byte, _ time.Duration) {
 	m, sound := decode(opened)
 	if !sealed || !sound {
 		s.config.Dropped()
-	} else if own, _ := s.State(); own != (discovery.Address{}) && !s.leadsHere(m, own) {
-		s.config.Heard(m.base(own, s.config.Interface), m.revokedKeys)
+	} else if own, _ := s.State(); len(own) > 0 && !s.leadsHere(m, own) {
+		s.config.Heard(m.base(own, s.config.Interface), m.State)
 	}
 }
 
 // leadsHere is true also of a recording of an earlier run, since a device that called itself would find a twin.
-func (s *Station) leadsHere(m message, own discovery.Address) bool {
-	return m.ID == s.config.Self.ID && (m.run == s.run || own.Has(own.Toward(m.address)) && m.port == s.config.Listens.Port())
+func (s *Station) leadsHere(m message, own discovery.Networks) bool {
+	return m.ID == s.config.Self.ID && (m.run == s.run || own.Has(m.base(own, "").At.Addr()) && m.port == s.config.Listens.Port())
 }

@@ -14,6 +14,8 @@ const (
 	awaitCardsFor = reportEvery + time.Second
 	// News is gathered for a moment. Without any, the choice is made again only as people walk.
 	gatherFor, chooseEvery = 200 * time.Millisecond, 30 * time.Second
+	// strandedAfter leaves time for new neighbours to answer, and for both to report that.
+	strandedAfter = goneAfter + 2*reportEvery
 )
 
 // choosing is what a chooser knows of its island.
@@ -21,6 +23,7 @@ type choosing struct {
 	followers map[choice.ID]*follower // itself too
 	seated    []contact               // at the last choice
 	chooseAt  time.Duration
+	surveyAt  time.Duration // for the stranded
 	fullUntil time.Duration // a device has been turned away
 }
 
@@ -31,6 +34,9 @@ type follower struct {
 	heardAt time.Duration
 	seating message
 	told    int // of the others, so far
+
+	answering []choice.ID   // of its neighbours
+	joinedAt  time.Duration // when such neighbours last led from it to the chooser
 }
 
 func (o *Overlay) chooseSoon() { o.choosing.chooseAt = min(o.choosing.chooseAt, o.now+gatherFor) }
@@ -52,7 +58,7 @@ func (c *choosing) lacksCards() bool {
 }
 
 // enter takes a card. It returns nil if that is a repeat, or there is no room.
-func (o *Overlay) enter(from contact, stamp uint64, card choice.Card) *follower {
+func (o *Overlay) enter(from contact, stamp uint64, card choice.Card, unanswering []choice.ID) *follower {
 	c := &o.choosing
 	f := c.followers[from.id]
 	switch {
@@ -61,7 +67,7 @@ func (o *Overlay) enter(from contact, stamp uint64, card choice.Card) *follower 
 		return nil
 	case f == nil:
 		maps.DeleteFunc(c.followers, func(_ choice.ID, earlier *follower) bool { return earlier.Address == from.Address })
-		f = &follower{seating: message{kind: seating}}
+		f = &follower{seating: message{kind: seating}, joinedAt: o.now}
 		c.followers[from.id] = f
 	case int64(stamp-f.stamp) <= 0:
 		return nil
@@ -70,6 +76,7 @@ func (o *Overlay) enter(from contact, stamp uint64, card choice.Card) *follower 
 		o.chooseSoon()
 	}
 	f.contact, f.card, f.stamp, f.heardAt = from, card, stamp, o.now
+	f.answering = answering(card, unanswering)
 	return f
 }
 
@@ -78,11 +85,12 @@ func (o *Overlay) hearReport(m *message) {
 		return // it would take this device's place
 	} else if !o.chooses() {
 		o.reply(talk, m, message{kind: welcome}) // which names the one that this device has found
-	} else if f := o.enter(m.from, m.stamp, m.card); f != nil {
+	} else if f := o.enter(m.from, m.stamp, m.card, m.unanswering); f != nil {
 		o.remember(m.from)
 		o.noteIslander(m.from)
 		answer, all := f.seating, o.choosing.seated
 		answer.islanders = len(o.choosing.followers)
+		answer.islands, answer.tellsIslands = o.islandsHeard()
 		for range min(maxOthers, len(all)) {
 			answer.others, f.told = append(answer.others, all[f.told%len(all)]), f.told+1
 		}
@@ -93,7 +101,7 @@ func (o *Overlay) hearReport(m *message) {
 // choose makes the choice again when it is due, and tells those whose seats have changed.
 func (o *Overlay) choose() {
 	c := &o.choosing
-	o.enter(o.self, uint64(o.now), o.card())
+	o.enter(o.self, uint64(o.now), o.card(), o.unanswering())
 	for id, f := range c.followers {
 		if o.now > f.heardAt+goneAfter+o.patience() {
 			delete(c.followers, id)

@@ -53,13 +53,14 @@ func (o *Overlay) ask(lane Lane, to discovery.Address, m message) (sent bool) {
 // reply goes back on the family on which its question came.
 func (o *Overlay) reply(lane Lane, question *message, m message) {
 	m.echo = question.stamp
-	o.send(lane, o.toward(question.from.Address, question.ipv6), m)
+	o.send(lane, o.toward(o.sender(question).Address, question.ipv6), m)
 }
 
 // noteWay takes only a fresh message, so a recording cannot turn a device to a family that does not work.
 func (o *Overlay) noteWay(m *message) {
-	if _, known := o.ways[m.from.Address]; known || len(o.ways) < maxWays {
-		o.ways[m.from.Address] = way{ipv6: m.ipv6, answered: true, usedAt: o.now}
+	at := o.sender(m).Address
+	if _, known := o.ways[at]; known || len(o.ways) < maxWays {
+		o.ways[at] = way{ipv6: m.ipv6, answered: true, usedAt: o.now}
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 // passesFrames is how long two devices send to each other without a break, at most, within a time.
@@ -30,7 +28,7 @@ func sendsToAddress(from, to *device) bool {
 }
 
 func TestEveryDeviceThatReachesOnlyAHubGetsItsTurn(t *testing.T) { // bug 3122
-	for count, t := range map[int]testing.TB{7: t, 10: t, 30: knownbug.Always(t, 3122, "they pass frames")} {
+	for _, count := range []int{7, 10, 30} {
 		for seed := range uint64(10) {
 			n := newNetwork(seed, count)
 			n.run(joinWithin)

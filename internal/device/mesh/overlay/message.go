@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -36,6 +37,9 @@ const (
 	sentToIPv6   = 1 << iota
 	countsWide   // that count follows
 	countsIsland // and then this one
+	listsFurther // and then these lists
+	listsUnanswering
+	listsIslands
 )
 
 const (
@@ -64,6 +68,11 @@ type message struct {
 	islanders   int         // how many report to the chooser; only in answer to a report
 	mates, ties []contact
 	others      []contact // a few of the island, by turns, so that each device could find the rest without a seed
+
+	further      []netip.Addr // the sender's other addresses
+	unanswering  []choice.ID  // of a report: neighbours that have yet to answer
+	islands      []choice.ID  // of a seating: the others that the chooser hears
+	tellsIslands bool
 }
 
 // isReply reports whether a message was sent the moment that its question came, so that its echo measures a round trip.
@@ -127,6 +136,15 @@ func (m *message) encode() []byte {
 	if m.islanders > 0 {
 		flags |= countsIsland
 	}
+	if m.further != nil {
+		flags |= listsFurther
+	}
+	if m.unanswering != nil {
+		flags |= listsUnanswering
+	}
+	if m.tellsIslands {
+		flags |= listsIslands
+	}
 	if flags != 0 {
 		w.Byte(flags)
 	}
@@ -135,6 +153,15 @@ func (m *message) encode() []byte {
 	}
 	if m.islanders > 0 {
 		w.Uint(uint64(m.islanders))
+	}
+	if m.further != nil {
+		discovery.AppendFurther(&w, m.further)
+	}
+	if m.unanswering != nil {
+		appendList(&w, m.unanswering, appendID)
+	}
+	if m.tellsIslands {
+		appendList(&w, m.islands, appendID)
 	}
 	return w
 }
@@ -162,6 +189,15 @@ func decode(bytes []byte) (m message, ok bool) {
 		}
 		if flags&countsIsland != 0 {
 			m.islanders = int(r.Uint(MaxDevices))
+		}
+		if flags&listsFurther != 0 {
+			m.further = discovery.ReadFurther(&r)
+		}
+		if flags&listsUnanswering != 0 {
+			m.unanswering = readList(&r, choice.MaxMates+choice.MaxTies, readID)
+		}
+		if m.tellsIslands = flags&listsIslands != 0; m.tellsIslands {
+			m.islands = readList(&r, maxIslandsTold, readID)
 		}
 	}
 	return m, r.OK()

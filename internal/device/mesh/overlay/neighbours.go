@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,26 +8,20 @@ import (
 	"example.com/cairn/internal/device/mesh/pace"
 )
 
-const (
-	// Guests are neighbours that no chooser has given. They stay while they have another chooser.
-	// There is room for maxGuests of each island, and for maxIslands unless the network is jammed. Beyond that they take turns.
-	maxGuests, maxIslands, guestFor = 2, 8, 3*announceEvery + time.Second
-	// A pair that has failed is avoided for so long.
-	maxUnreached, unreachedFor = 48, 5 * time.Minute
-)
+// A pair that has failed is avoided for so long.
+const maxUnreached, unreachedFor = 48, 5 * time.Minute
 
 type neighbour struct {
 	contact
+	guest
 	path       *pace.Path
 	seated     bool
-	guestUntil time.Duration
-	guestFrom  choice.ID     // its chooser
-	turnUntil  time.Duration // after that it gives way to another guest
 	apartSince time.Duration // when it last named this device's chooser, or came
 	answeredAt time.Duration // or when it came
 	reviewedAt time.Duration
 	triedFor   time.Duration // since its last answer, while its address was open
 	silent     bool
+	answers    bool   // it has, at least once
 	heard      uint32 // frames
 	width      width
 }
@@ -77,49 +70,6 @@ func (o *Overlay) noteIslander(c contact) {
 	}
 }
 
-// entertain takes a guest from an island, or keeps one longer, and reports whether there was room.
-func (o *Overlay) entertain(c contact, from choice.ID) bool {
-	n := o.neighbour(c.id)
-	if n == nil || o.now >= n.guestUntil {
-		if !o.makeRoomForGuest(from) {
-			return false
-		}
-		n = o.meet(c)
-		n.turnUntil = o.now + guestFor
-	}
-	if n.guestUntil, n.guestFrom = o.now+guestFor, from; !n.seated {
-		n.contact = c // it may have a new address
-	}
-	return true
-}
-
-func (o *Overlay) makeRoomForGuest(from choice.ID) bool {
-	var all []*neighbour
-	alike := 0
-	for _, n := range o.neighbours {
-		if o.now >= n.guestUntil {
-			continue
-		}
-		if all = append(all, n); n.guestFrom == from {
-			alike++
-		}
-	}
-	switch {
-	case alike >= maxGuests: // those join the two islands already
-		return false
-	case len(all) < maxGuests, len(all) < maxGuests*maxIslands && !o.jammed():
-		return true
-	case o.jammed():
-		return false
-	}
-	longest := slices.MinFunc(all, func(a, b *neighbour) int { return cmp.Compare(a.turnUntil, b.turnUntil) })
-	if o.now < longest.turnUntil+o.spread(announceEvery) { // or the same one could always be next to ask
-		return false
-	}
-	longest.guestUntil = o.now
-	return true
-}
-
 func (o *Overlay) reviewNeighbours() {
 	o.unreached = slices.DeleteFunc(o.unreached, func(f failure) bool { return o.now > f.at+unreachedFor })
 	o.neighbours = slices.DeleteFunc(o.neighbours, func(n *neighbour) bool {
@@ -159,7 +109,7 @@ func (o *Overlay) hearProbe(m *message) {
 
 func (o *Overlay) hearAnswer(m *message, sentAt time.Duration) {
 	if n := o.neighbour(m.from.id); n != nil {
-		n.answeredAt, n.silent, n.triedFor = o.now, false, 0
+		n.answeredAt, n.answers, n.silent, n.triedFor = o.now, true, false, 0
 		o.unreached = slices.DeleteFunc(o.unreached, func(f failure) bool { return f.id == n.id })
 		if m.chooser.id == o.following.chooser.id {
 			n.apartSince = o.now

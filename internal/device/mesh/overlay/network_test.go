@@ -25,6 +25,7 @@ type network struct {
 	noMulticast bool
 	reaches     func(a, b *device) bool
 	answersAt   func(from *device, to netip.Addr) []*device // who gets a packet for an IPv4 address, if not its numbered device
+	holder      func(from *device, to netip.Addr) []*device // if not nil, it decides who gets each unicast
 	bridge      *bridge                                     // if any, it carries all packets
 
 	multicasts int
@@ -89,6 +90,8 @@ func (n *network) carry(from *device, to netip.Addr, packet []byte) {
 		if n.multicasts++; n.noMulticast {
 			return
 		}
+	} else if n.holder != nil {
+		hearers, loss = n.holder(from, to), loss/5
 	} else if to.Is4() && n.answersAt != nil {
 		hearers, loss = n.answersAt(from, to), loss/5
 	} else if numberOf(to) < len(n.devices) {

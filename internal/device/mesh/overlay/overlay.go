@@ -10,6 +10,7 @@ package overlay
 import (
 	"cmp"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -39,7 +40,7 @@ const (
 	// knockEvery bounds what hints can make a device send: one knock at each of maxKnocks addresses.
 	knockEvery, maxKnocks = 500 * time.Millisecond, 8
 	// An announcer that has not joined this device's chooser after rivalAfter is taken to be out of that one's reach.
-	rivalAfter, maxRivals = 4 * time.Second, 8
+	rivalAfter, maxRivals = 4 * time.Second, 128
 
 	purpose = "mesh"
 )
@@ -65,11 +66,12 @@ const (
 
 // Standing is what the overlay must know of its device.
 type Standing struct {
-	Address discovery.Address
-	Seeds   []netip.Addr // with any, the network is not trusted to pass multicast
-	Key     [32]byte     // the present radio key
-	Crew    []item.DeviceID
-	Place   item.Place
+	Address  discovery.Address
+	Networks discovery.Networks // with all its addresses
+	Seeds    []netip.Addr       // with any, the network is not trusted to pass multicast
+	Key      [32]byte           // the present radio key
+	Crew     []item.DeviceID
+	Place    item.Place
 }
 
 // Overlay is one device's part. It is not safe for concurrent use.
@@ -82,6 +84,7 @@ type Overlay struct {
 	now            time.Duration
 
 	following  following
+	followedAt time.Duration // when it took that chooser
 	choosing   choosing
 	seat       choice.Seat
 	neighbours []*neighbour
@@ -95,6 +98,11 @@ type Overlay struct {
 
 	announceAt    time.Duration
 	announcements int
+	announceDue   float64 // a follower announces at 1
+	planned       []planned
+	islands       map[choice.ID]time.Duration // the choosers of others, and when each was last announced
+	toldIslands   []choice.ID                 // those that the chooser hears
+	toldAt        time.Duration
 	knocked       map[netip.Addr]time.Duration
 	awaited       awaited
 	yielded       contact // the last lower announcer that was new
@@ -131,9 +139,9 @@ func New(c Config, now time.Duration) *Overlay {
 		self: contact{id: choice.IDOf(c.Device, c.Rand.Uint32()|2)}, standing: Standing{Key: c.FirstKey},
 		first: discovery.NewSeal(c.FirstKey, purpose+" hints"), present: discovery.NewSeal(c.FirstKey, purpose),
 		knocked: map[netip.Addr]time.Duration{}, ways: map[discovery.Address]way{}, rivals: map[choice.ID]rival{},
-		uses: map[netip.Addr]use{},
+		uses: map[netip.Addr]use{}, islands: map[choice.ID]time.Duration{}, toldAt: now - freshFor,
 	}
-	o.seat.Cell = uint32(c.Device) | 1
+	o.seat.Cell, o.announceDue = uint32(c.Device)|1, float64(o.offset)/math.MaxUint64
 	o.standAlone()
 	return o
 }
@@ -160,6 +168,9 @@ func (o *Overlay) Step(now time.Duration, s Standing) {
 	}
 	o.standing, o.self.Address = s, s.Address
 	o.forget()
+	if o.config.Rand.IntN(3) == 0 { // the first to ask gets the turn for a new address
+		o.payVisits()
+	}
 	o.knockAgain()
 	o.reviewNeighbours()
 	f := &o.following
@@ -171,9 +182,10 @@ func (o *Overlay) Step(now time.Duration, s Standing) {
 	if o.chooses() {
 		f.chooser = o.self
 		o.choose()
+		o.visitStranded()
 	} else if now >= f.reportAt {
 		f.reportAt = now + repeatEvery
-		o.ask(talk, f.chooser.Address, message{kind: report, echo: f.stamp, card: o.card()})
+		o.ask(talk, f.chooser.Address, message{kind: report, echo: f.stamp, card: o.card(), unanswering: o.unanswering()})
 	}
 	if o.yields() {
 		o.announceAt = max(o.announceAt, now+o.rankIn(announceEvery))
@@ -207,6 +219,7 @@ func (o *Overlay) send(lane Lane, to netip.Addr, m message) {
 	if !o.chooses() && o.now > o.following.answeredAt+2*reportEvery {
 		m.chooser = o.self // word of a chooser that has gone would have everybody knock there
 	}
+	m.further = o.furtherFor(lane, to, m.kind)
 	seal := o.present
 	if m.kind.isHint() {
 		seal = o.first
@@ -230,7 +243,7 @@ func (o *Overlay) Hear(now time.Duration, packet []byte) {
 	if m.from.id == o.self.id {
 		return
 	} else if m.kind != announce {
-		o.heardFrom(o.toward(m.from.Address, m.ipv6))
+		o.heardFrom(o.toward(o.sender(&m).Address, m.ipv6))
 	}
 	switch {
 	case m.kind.isHint() && m.check != o.present.Check:
@@ -267,7 +280,7 @@ func (o *Overlay) hearFresh(m *message, age time.Duration) {
 	case welcome:
 		if o.remember(m.from); m.from == m.chooser && o.prefers(m.from) {
 			*f = following{chooser: m.from, stamp: m.stamp, answeredAt: o.now, reportAt: o.now, roundTrip: age}
-			o.choosing = choosing{}
+			o.choosing, o.followedAt = choosing{}, o.now
 		}
 	case report:
 		o.hearReport(m)
@@ -277,7 +290,9 @@ func (o *Overlay) hearFresh(m *message, age time.Duration) {
 		}
 		// The next report is due from the last that the chooser has had, since it also sends seats unasked.
 		*f = following{m.from, m.stamp, o.now, o.now - age + reportEvery, min(f.roundTrip, age)}
-		o.islanders = cmp.Or(m.islanders, o.islanders)
+		if o.islanders = cmp.Or(m.islanders, o.islanders); m.tellsIslands {
+			o.toldIslands, o.toldAt = m.islands, o.now
+		}
 		for _, other := range m.others {
 			o.remember(other)
 			o.noteIslander(other)
@@ -288,10 +303,10 @@ func (o *Overlay) hearFresh(m *message, age time.Duration) {
 	case answer:
 		o.hearAnswer(m, o.now-age)
 	case visit:
-		if o.entertain(m.from, m.chooser.id) {
+		if o.entertain(m) {
 			o.reply(talk, m, message{kind: host})
 		}
 	case host:
-		o.entertain(m.from, m.chooser.id)
+		o.entertain(m)
 	}
 }

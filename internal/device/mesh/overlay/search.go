@@ -57,10 +57,9 @@ func (o *Overlay) roundsApart(devices int) int {
 // does, in case its chooser's multicast does not go as far as its own. With seeds, each device also
 // knocks at those, and where devices have been. A follower tries only a few, for those that its chooser has never met.
 func (o *Overlay) announce() {
-	known := o.known()
-	if o.announcements++; o.chooses() || o.config.Rand.IntN(followersPart*known*o.roundsApart(known)) == 0 {
+	if o.chooses() || o.hasTurnToAnnounce() {
 		from := o.self.Address
-		if from.V6.IsValid() && o.announcements%2 == 0 {
+		if o.announcements++; from.V6.IsValid() && o.announcements%2 == 0 {
 			from.V4 = netip.Addr{}
 		}
 		o.send(talk, from.Toward(discovery.Everyone), message{kind: announce})
@@ -78,6 +77,19 @@ func (o *Overlay) announce() {
 			o.ask(search, m.address, message{kind: knock})
 		}
 	}
+}
+
+// hasTurnToAnnounce shares the rounds out among the followers. By chance alone, the only follower that another island hears could wait far longer.
+func (o *Overlay) hasTurnToAnnounce() bool {
+	size := o.known()
+	if o.now > o.followedAt+FindsWithin && !o.jammed() { // all who will have joined by now
+		size = max(o.islanders, 2)
+	}
+	if o.announceDue += 1 / float64(followersPart*size*o.roundsApart(size)); o.announceDue < 1 {
+		return false
+	}
+	o.announceDue--
+	return true
 }
 
 // rankIn returns a wait of up to a span, which is shorter for a lower ID. Of many that begin to wait together, the lowest
@@ -112,10 +124,7 @@ func (o *Overlay) hearAnnouncer(m *message) {
 		return
 	}
 	o.spell.note(o.now)
-	if n := o.neighbour(m.from.id); n != nil && o.now < n.guestUntil && len(o.rivals) >= maxRivals {
-		delete(o.rivals, m.from.id) // its answers keep it a guest, and others wait for a place
-		return
-	}
+	o.noteIsland(m.chooser.id)
 	visits := true // it may be long before a follower is heard again
 	if m.chooser == m.from {
 		if visits = o.now > o.noteRival(m)+rivalAfter+o.patience(); o.invites() {
@@ -123,7 +132,12 @@ func (o *Overlay) hearAnnouncer(m *message) {
 		}
 	}
 	if visits && o.answersFor(m.from) {
-		o.ask(talk, m.from.Address, message{kind: visit, echo: m.stamp})
+		o.ask(talk, o.visitAt(m), message{kind: visit, echo: m.stamp})
+	}
+	if m.chooser != m.from {
+		o.planVisit(m, o.now+rivalAfter)
+	} else if visits {
+		o.planVisit(m, o.now+knockEvery)
 	}
 }
 
@@ -142,16 +156,4 @@ func (o *Overlay) noteRival(m *message) (since time.Duration) {
 		o.rivals[m.from.id] = rival{r.since, o.now, m.stamp}
 	}
 	return r.since
-}
-
-// hearOtherKey lets frames pass between two devices of which one lacks a revocation, so that their cores can hand it over.
-func (o *Overlay) hearOtherKey(m *message) {
-	if m.kind != knock && !o.chooses() && len(o.standing.Seeds) == 0 || !o.entertain(m.from, m.chooser.id) {
-		return
-	}
-	o.open(m.from.V4, guestFor) // it cannot answer
-	o.open(m.from.V6, guestFor)
-	if m.kind == knock {
-		o.reply(talk, m, message{kind: announce})
-	}
 }

@@ -29,6 +29,7 @@ type observations struct {
 	iface      *net.Interface
 	unusable   error
 	address    discovery.Address
+	networks   discovery.Networks
 	revoked    bool
 	unresolved map[string]error
 

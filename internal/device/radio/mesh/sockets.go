@@ -31,17 +31,17 @@ func (s *sockets) attach(iface *net.Interface) error {
 // look follows the interface. An adapter that was unplugged comes back as a new one of the same name.
 func (s *sockets) look() {
 	r := s.radio
-	var address discovery.Address
+	var networks discovery.Networks
 	iface, err := net.InterfaceByName(r.config.Interface)
 	if err == nil {
-		address = discovery.AddressOf(iface)
+		networks = discovery.NetworksOf(iface)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err == nil && iface.Index != s.iface.Index {
 		err = s.attach(iface)
 	}
-	r.seen.iface, r.seen.unusable, r.seen.address = iface, err, address
+	r.seen.iface, r.seen.unusable, r.seen.address, r.seen.networks = iface, err, networks.First(), networks
 }
 
 func (s *sockets) send(lane overlay.Lane, to netip.Addr, packet []byte) error {
