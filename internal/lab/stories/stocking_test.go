@@ -185,6 +185,25 @@ func TestWhatTheBaseLacksHoldsUpNoStocking(t *testing.T) {
 	s.Within(20*time.Second, "most of its room is used", func() bool { return s.Status(campFirst).UsedBytes > stockBudget*3/4 })
 }
 
+func TestWhatTheBaseLacksHoldsUpNoDeviceThatHasRoomForAll(t *testing.T) { // bug 3129
+	t.Parallel()
+	const maps, away = 80, 1500
+	sc, base := campOf(1, 100e6, notes(maps, 20_000)...)
+	for n := range sc.Items {
+		sc.Items[n].Edited = time.Hour
+	}
+	for n := range away { // newer, so they come first
+		sc.Items = append(sc.Items, scenario.Item{Owner: sc.Devices(), Name: fmt.Sprint("away/", n), Bytes: 100, Exists: true})
+	}
+	addSite(sc, 3, 2, 1)
+	s := begin(t, sc)
+	s.plug(base, campOffice)
+	s.Within(10*time.Minute, "the base has the office's items", func() bool { return s.Status(base).Base && s.Status(base).BaseLacks <= away })
+	s.Play(campOffice, scenario.Unplug)
+	s.plug(campFirst)
+	s.Within(time.Minute, "it has the maps", func() bool { return s.Status(campFirst).Base && s.Status(campFirst).BaseLacks <= away })
+}
+
 func TestWhatIsAwayHoldsUpNoGuestsWork(t *testing.T) {
 	t.Parallel()
 	const work, away = 200, 1000

@@ -61,7 +61,7 @@ func (u *Uplinks) shareLAN() {
 // What the base turns out to lack gives up its place for a while, or the work of crews that are still out would hold up all the rest.
 func (u *Uplinks) stock() {
 	l := u.toBase()
-	if l == nil || u.IsBase() {
+	if l == nil {
 		return
 	}
 	for _, a := range l.asks.open {
@@ -71,5 +71,7 @@ func (u *Uplinks) stock() {
 			u.Stir()
 		}
 	}
-	u.Host.Stock(func(i store.Index) bool { return u.place(Want{Index: i, Class: AtRisk, Reads: oldReads}) })
+	if !u.IsBase() { // which asks for everything anyway
+		u.Host.Stock(func(i store.Index) bool { return u.place(Want{Index: i, Class: AtRisk, Reads: oldReads}) })
+	}
 }
