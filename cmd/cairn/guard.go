@@ -125,6 +125,8 @@ func (s *session) unconfirmedChange(id client.ItemID) change {
 	last := change{told: "another write of it has been sent, and is unconfirmed"}
 	if u, err := s.Unconfirmed(s.ctx, id.Name); err == nil && u != nil {
 		last.version, last.digest, last.deleted = u.Version, u.SHA256, u.Delete
+	} else if status, err := s.Status(s.ctx); err == nil && status.Retirement != nil {
+		last.told = `it has a write that is unconfirmed, or one that the office has retired, which "cairn get" brings back`
 	}
 	return last
 }

@@ -3,9 +3,11 @@ package core
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"example.com/cairn/internal/core/cache/plan"
 	"example.com/cairn/internal/core/catalog/retire"
 	"example.com/cairn/internal/core/peers/presence"
 	"example.com/cairn/internal/core/replica/bases"
@@ -98,6 +100,9 @@ func (n *Node) Retire(clock Clock, signed []byte) (serial uint32, err error) {
 	err = n.retirements.Take(n.at(clock), signed)
 	return n.retirements.Order().Serial, err
 }
+
+// Order returns the latest that this device has, which the caller must not change.
+func (n *Node) Order() *retirement.Order { return n.retirements.Order() }
 
 // Retirement says what the office's orders have come to on one device.
 type Retirement struct {
@@ -299,6 +304,14 @@ func (n retireHost) Durable(b store.Body) bool { return !n.config.InMemory && n.
 func (n retireHost) Behind() bool { return n.behind() || n.lacksOrder() }
 
 func (n retireHost) Keeps(i store.Index) bool { return n.coveredByKeep(i) }
+
+// Needs leaves out a keep of everything, which an export leaves behind, and the TAK server's of all chat. Those would undo every order.
+func (n retireHost) Needs(i store.Index) bool {
+	owner, name := n.store.Owner(i), n.store.Name(i)
+	return n.holdsWhole(i) && !n.store.Entry(i).Deleted && !item.GoesEverywhere(name) && slices.ContainsFunc(n.plans.book.Plans(), func(p plan.Plan) bool {
+		return p.Kind != plan.Forecast && p.Selection != plan.Selection{} && p.Covers(owner, name, n.store.Place(i))
+	})
+}
 
 func (n retireHost) TellMate(to item.DeviceID, message []byte) { n.tellFar(to, message) }
 

@@ -17,7 +17,7 @@
 
 **A wrong guess** was to go by the owner's last matching sum. That does not cross links, so every order was a list of names. A test that should have failed without another fix showed it. Plain word crosses only every few minutes, hence the 10 minutes of grace.
 
-**Cost.** About 9 bytes and the name for each such version, in every later order until a wider limit takes it in.
+**Cost.** About 9 bytes and the name for each such version, in every later order until a wider limit takes it in. In `BenchmarkTwoWeeksWithOrders`, whose 5,000 owners are never heard of, every other order has 190 KB in place of 130.
 
 **Left.** An order has room for 60 KB of such names, and 500 of one owner. Beyond that the limit is on the prefix, as before. A limit on a name also covers an older item whose name begins with it. Both stay hidden only until a base is in reach, and their backups stay pinned.
 

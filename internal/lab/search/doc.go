@@ -51,10 +51,11 @@
 //
 // --retire adds two bases and orders of the office, with lost disks and splits during them. --holders adds handovers,
 // rotten chunks, cards with no free block, and reads with older=ok. What a node reports is held against what a power
-// cut would leave on the disks.
+// cut would leave on the disks. The two together also fill the bases' cards, and have retired bodies rot on one.
 //
 // These rules must hold:
 //
+//   - signed-under-order: No write is covered by the order that its owner had when it was first sent.
 //   - pin-not-synced: A pinned version is synced with every chunk, unless that disk was damaged.
 //   - unsafe-release: A pin becomes a copy only beside two others that are not both low, unless a disk was lost or
 //     damaged.

@@ -155,6 +155,7 @@ func (g *game) send(w Write, sending Sending, first *sim.Call) (call *sim.Call) 
 	}
 	if first == nil {
 		call = w.begin(g)
+		g.office.watchWrite(call)
 	} else if call = g.Repeat(first); w.Dated {
 		call.WriteRequest.Guessed = w.Guessed
 	} else {

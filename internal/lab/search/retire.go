@@ -45,12 +45,34 @@ func (plan *Plan) withRetirements() *Plan {
 			}
 		}
 	}
+	if p.Holders {
+		p.tryBases(unlucky)
+	}
 	for device := range p.devices {
 		p.play(p.Storm, device, scenario.DiskOK, scenario.Resume, scenario.Start, scenario.Start)
 	}
 	p.Seconds = int((p.Storm + calm) / time.Second) // since that has brought back any device that was lost for good
 	p.sort()
 	return &p.Plan
+}
+
+// tryBases fills the bases' cards for a while, and has bodies rot at rest on the one that may lose its disk.
+func (p *planner) tryBases(unlucky int) {
+	for range p.IntN(3) {
+		at, base := p.moment(), pick(p, p.bases...)
+		until := min(at+p.awhile(), p.Storm)
+		p.deeds = append(p.deeds, deed{at, func(g *game) {
+			if g.Now() < until {
+				g.FillCard(base)
+			}
+		}})
+		p.play(until, base, scenario.DiskOK)
+	}
+	for range p.IntN(2) * p.IntN(8) {
+		n := p.IntN(1000)
+		p.deeds = append(p.deeds, deed{p.moment(), func(g *game) { g.office.rotAtRest(unlucky, n) }})
+	}
+	p.play(p.Storm, unlucky, scenario.Kill) // after a start it reads all back, for which the calm is otherwise too short
 }
 
 // addMates gives the plan two bases that are linked to each other.

@@ -9,8 +9,10 @@ import (
 	"example.com/cairn/internal/lab/check"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/retirement"
+	"example.com/cairn/internal/storage/store"
 )
 
 // answerAge is how old a base's answer may be when a handheld acts on it, with the time until that is reported.
@@ -87,6 +89,33 @@ func (o *office) step() {
 	case c.planning.Done || o.Node(c.base) != c.node:
 		o.current = nil
 	}
+}
+
+// rotAtRest damages one of a base's pins that an order covers.
+func (o *office) rotAtRest(base, n int) {
+	files, _ := store.BodyFiles(o.Disk(base)) // a fake disk always lists
+	files = slices.DeleteFunc(files, func(f store.BodyFile) bool {
+		_, isItem := o.ItemOf(f.Key)
+		return !isItem || f.Role != store.Pinned || !o.covers(f.Key, f.Version)
+	})
+	if len(files) > 0 && o.Now() < o.plan.Storm {
+		o.Spoil(base, files[n%len(files)].Name, false)
+		o.rotten = append(o.rotten, base)
+	}
+}
+
+// watchWrite makes sure that a write which is first sent to an owner that has an order does not fall under that.
+func (o *office) watchWrite(call *sim.Call) {
+	node := o.Node(int(call.Device))
+	if len(o.signed) == 0 || node == nil {
+		return
+	}
+	had, it := node.Order(), int(call.Item)
+	o.when(call, func() {
+		if call.Outcome == record.Saved && had.Covers(item.IDOf(o.Owner(it)), o.Items[it].Name, item.KeyOf(o.Owner(it), o.Items[it].Name), item.Version(call.Version)) {
+			o.flag(check.Converged, "signed-under-order", int(call.Device), it, "saves version %d, which its order %d covers", call.Version, had.Serial)
+		}
+	})
 }
 
 // covers reports whether some order retires a version.

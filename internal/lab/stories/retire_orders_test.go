@@ -171,3 +171,23 @@ func TestTwoBasesInRadioRangeWorkAsAPair(t *testing.T) {
 	s.Within(time.Minute, "it has all again", func() bool { return s.atRest(secondBase).Items == 3 && len(s.Status(secondBase).Risks) == 0 })
 	s.End()
 }
+
+// Bug 2173.
+func TestWhatAHandheldKeepsComesBackAfterAnOrder(t *testing.T) {
+	t.Parallel()
+	const basemap, keeper, courier = 0, 2, 3
+	sc := crewAndBases(simtest.Together, notes(3, 500)...)
+	sc.Items[basemap].Name = "maps/city"
+	s := beginWithBases(t, sc)
+	lacks, lacksAny := s.keep(keeper, "maps/"), s.keep(courier, "")
+	s.Within(time.Minute, "they are kept", func() bool { return lacks()+lacksAny() == 0 })
+	s.retire(core.Retiring{}, 3)
+	s.RunFor(time.Minute)
+	s.Play(crewVan, scenario.Unlink)
+	s.RunFor(time.Minute)
+	if s.Get(keeper, basemap); s.Status(courier).Items != 1 {
+		t.Errorf("a keep of everything leaves %d items", s.Status(courier).Items)
+	}
+	s.Play(crewVan, scenario.Relink)
+	s.EndTogether()
+}

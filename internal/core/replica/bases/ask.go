@@ -118,6 +118,8 @@ func (b *Bases) unconfirmed() (pins []store.Index) {
 			b.Seek(b.now, b.Store.Entry(i).Key)
 		}
 		switch held, _ := b.Store.Held(i); {
+		case b.Host.Needs(i): // which the base that drafted the order could not know
+			b.Seek(b.now, b.Store.Entry(i).Key)
 		case b.Holder.Shelf.AtBases(held) && b.asking.rested.Has(int(i)):
 		case held.Role == store.Pinned:
 			pins = append(pins, i)

@@ -37,6 +37,8 @@ type Host interface {
 	Behind() bool
 	// Keeps reports whether a keep covers an item.
 	Keeps(i store.Index) bool
+	// Needs reports whether a person has asked this device to keep an item that it holds, though that is retired.
+	Needs(i store.Index) bool
 	// Like lists a few of the items that a Likeness means.
 	Like(Likeness) []store.Index
 	// TellMate sends a message by the link, even to a base that is in radio range too.

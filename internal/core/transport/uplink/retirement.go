@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/cairn/internal/model/item"
@@ -114,6 +115,12 @@ func (u *Uplinks) withMate(i store.Index, likely []*link) []*link {
 		return append(slices.Clip(likely), l)
 	}
 	return likely
+}
+
+// mendsMate reports whether another base asks for a retired version, or a chunk of one. This base may have its last copy.
+func (u *Uplinks) mendsMate(q *request) bool {
+	i, known := u.Store.Find(cmp.Or(q.of.key, q.Key))
+	return q.ofMate && known && u.Store.IsRetired(i)
 }
 
 // Mates yields the name of each base that a working link leads to, and the number of its run. The first is the same for as long as that works.

@@ -37,6 +37,7 @@ type request struct {
 	absent  bool // it could not be sent, and nobody waits, so it is passed over until the next look
 	isChunk bool
 	pushed  bool // it was made before the far end asked
+	ofMate  bool // one base asks another
 	whole   int  // bytes, by the catalog
 	bytes   int  // of a version that is Written
 
@@ -126,7 +127,7 @@ func (u *Uplinks) admit(l *link, q *request) {
 	if i, known := u.Store.Find(q.Key); known {
 		q.perByte, q.whole = u.perByte(i, q.reads), int(u.bytesOf(i))
 	}
-	if q.class == Written {
+	if q.ofMate = item.IsBase(l.Peer.Device) && item.IsBase(u.Identity.Device); q.class == Written {
 		q.bytes = u.bytesHere(q.Ref)
 	}
 	if q.yield(); rs.of == nil {
@@ -277,7 +278,9 @@ func (u *Uplinks) Pace(id item.DeviceID) (perSecond, waiting int) {
 // canSend holds back a version in doubt, unless it is a write or a last copy on its way to a backup.
 func (u *Uplinks) canSend(q *request) bool {
 	i, known := u.Store.Find(q.Key)
-	if known && (u.Store.Entry(i).Version > q.Version || q.class != Written && u.Host.Withholds(i)) || u.Host.WithholdsBackup(q.Ref, q.of.key) {
+	if known && u.Store.Entry(i).Version > q.Version {
+		return false
+	} else if (known && q.class != Written && u.Host.Withholds(i) || u.Host.WithholdsBackup(q.Ref, q.of.key)) && !u.mendsMate(q) {
 		return false
 	}
 	return q.data != nil || q.stands(u.now) && (u.Transfers.Has(q.Ref) || u.Transfers.DeltaBytes(q.Ref, q.base) > 0)
