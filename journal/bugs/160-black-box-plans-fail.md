@@ -236,3 +236,6 @@ Thirds take about 6% of that air. Pausing those of sound versions beside an owne
 
 Repairs share the step that [answers could hold back for ever](3081-answers-silence-a-device.md). We counted the turns that only that fix gives, in plans 1, 2 and 3 in the simulator, and found none. On real processes seed 2's longest repair took 69 s before the fix, and 69 s after it.
 **So that was not the cause here, and the mark stays.** We did not count this at 640 devices.
+
+Three further plays of seed 2, on a machine with a load of about 90, took 87, 69 and 87 s. So we played that plan six times each in the simulator, at 6ee898b6 and at f60c3446. The last repair after device 33's loss ended at 135 to 178 s, and at 135 to 180 s. That shows no change.
+The tail is a few of device 39's largest items. From 140 s on, most repairs that we counted around it were those of device 42, which had just been off for 23 s with a heavier debt. Grades stop rising 22 s after a deadline, so the two may be tied. That was not traced further.
