@@ -7,12 +7,13 @@ type Standing struct {
 	RadioKey [32]byte        // the present one, which revoked devices lack
 	Revoked  bool            // this device is, and knows it
 	Crew     []item.DeviceID // the others in its named crew
+	Sought   []item.DeviceID // those that a running handover names
 	Place    item.Place      // unknown if it is stale, or withheld from the air
 }
 
 // Standing is cheap enough to ask for several times a second.
 func (n *Node) Standing(clock Clock) Standing {
-	s := Standing{RadioKey: n.radio.cipher.Key(), Crew: n.plans.book.Mates(), Revoked: n.config.Identity.RevokedBy(n.revocations.List())}
+	s := Standing{RadioKey: n.radio.cipher.Key(), Crew: n.plans.book.Mates(), Sought: n.keeper.HandsOverTo(n.at(clock)), Revoked: n.config.Identity.RevokedBy(n.revocations.List())}
 	if n.links.HasFix(n.at(clock)) && !n.config.WithholdPosition {
 		s.Place = n.beacons.place
 	}

@@ -24,8 +24,8 @@ func (d *Device) TellBattery(b *core.Battery) {
 
 // FollowBattery reads Linux's power supply class, under a folder such as /sys, until ctx ends.
 func (d *Device) FollowBattery(ctx context.Context, sys string) {
-	for {
-		b, unreadable := readBattery(sys)
+	for seen := (trends{}); ; {
+		b, unreadable := readBattery(sys, seen)
 		d.do(func(clock core.Clock) {
 			if d.ownBattery, d.unreadBatteries = &b, unreadable; d.toldBattery == nil {
 				d.core.SetBattery(clock, b)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -36,7 +37,7 @@ func TestReadBattery(t *testing.T) {
 		"idle on the mains":    {[]string{"type=Battery status=Not_charging capacity=2", "type=Mains online=0", "type=USB online=2"}, core.Battery{Percent: 2, Left: -1, Charging: true}},
 		"on a weak charger":    {[]string{"type=Battery status=Charging capacity=2 charge_now=50000 current_now=-300000", "type=USB online=1"}, core.Battery{Percent: 2, Left: 10 * time.Minute}},
 	} {
-		if got, unreadable := readBattery(sysWith(t, c.supplies...)); got != c.want || len(unreadable) > 0 {
+		if got, unreadable := readBattery(sysWith(t, c.supplies...), trends{}); got != c.want || len(unreadable) > 0 {
 			t.Errorf("%s: got %+v and cannot read %v, want %+v", name, got, unreadable, c.want)
 		}
 	}
@@ -44,9 +45,26 @@ func TestReadBattery(t *testing.T) {
 
 func TestABatteryThatCannotBeReadIsARisk(t *testing.T) {
 	for _, supply := range []string{"type=Battery capacity=lots", "type=Battery status=Discharging capacity=" + failing, "type=" + failing} {
-		got, unreadable := readBattery(sysWith(t, supply))
+		got, unreadable := readBattery(sysWith(t, supply), trends{})
 		if d := (Device{unreadBatteries: unreadable}); got != core.NoBattery || len(d.batteryRisks()) != 1 {
 			t.Errorf("%s: got %+v, with risks %q", supply, got, d.batteryRisks())
+		}
+	}
+}
+
+func TestABatteryThatGainsChargeIsChargingWhateverTheCurrentsSign(t *testing.T) { // bug 3146
+	sys, seen := sysWith(t, "type=Battery status=Charging"), trends{}
+	for _, reading := range []struct {
+		percent, current int
+		charging         bool
+	}{{14, -2_800_000, false}, {17, -2_800_000, true}, {17, -2_700_000, true}, {17, 100_000, false}, {16, -100_000, false}, {17, 100_000, true}} {
+		for file, value := range map[string]int{"capacity": reading.percent, "charge_now": 30_000 * reading.percent, "current_now": reading.current} {
+			if err := os.WriteFile(filepath.Join(sys, "class/power_supply/A", file), fmt.Append(nil, value), 0o644); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got, _ := readBattery(sys, seen); got.Charging != reading.charging {
+			t.Errorf("after %+v: got %+v", reading, got)
 		}
 	}
 }

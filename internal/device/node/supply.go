@@ -67,8 +67,27 @@ func (s supply) flow() (stored, rate int64) {
 	return stored, rate
 }
 
+// trend is what a battery's last readings have shown while it was charging.
+type trend struct {
+	level    int64
+	inverted bool // its driver counts the current into the battery as negative
+}
+
+type trends map[supply]trend
+
+// drains reports whether a battery that is said to be charging loses charge, as on a weak charger.
+// A negative rate means that, unless the charge has been seen to rise with one.
+func (all trends) drains(s supply, level, rate int64) bool {
+	t, known := all[s]
+	if known && level != t.level && rate != 0 {
+		t.inverted = (level > t.level) == (rate < 0)
+	}
+	all[s] = trend{level, t.inverted}
+	return rate != 0 && (rate < 0) != t.inverted
+}
+
 // readBattery takes the machine's batteries for one. A laptop with two drains them in turn. It names those that it cannot read.
-func readBattery(sys string) (b core.Battery, unreadable []string) {
+func readBattery(sys string, seen trends) (b core.Battery, unreadable []string) {
 	folder := filepath.Join(sys, "class/power_supply")
 	entries, err := os.ReadDir(folder)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -91,12 +110,12 @@ func readBattery(sys string) (b core.Battery, unreadable []string) {
 			online, offline = online || state > 0, offline || known && state == 0
 		}
 	}
-	b, mute := sumBatteries(batteries, offline && !online)
+	b, mute := sumBatteries(batteries, offline && !online, seen)
 	return b, append(unreadable, mute...)
 }
 
 // sumBatteries is told whether all outside power is known to be off.
-func sumBatteries(batteries []supply, unplugged bool) (b core.Battery, unreadable []string) {
+func sumBatteries(batteries []supply, unplugged bool, seen trends) (b core.Battery, unreadable []string) {
 	var count, percents, stored, drain, seconds int64
 	var draining, charging bool
 	for _, s := range batteries {
@@ -109,8 +128,12 @@ func sumBatteries(batteries []supply, unplugged bool) (b core.Battery, unreadabl
 		if !known && !timed && (amount == 0 || rate == 0) {
 			unreadable = append(unreadable, string(s))
 		}
-		switch status := s.text("status"); {
-		case status == "Discharging", unplugged && status != "Charging", status == "Charging" && rate < 0: // the last is on a weak charger
+		status := s.text("status")
+		if status != "Charging" {
+			delete(seen, s)
+		}
+		switch {
+		case status == "Discharging", unplugged && status != "Charging", status == "Charging" && seen.drains(s, cmp.Or(amount, percent), rate):
 			draining, drain, seconds = true, drain+max(rate, -rate), cmp.Or(own, seconds)
 		case status == "Charging", status == "Full", status == "Not charging":
 			charging = true

@@ -66,7 +66,7 @@ func (d *device) tendMesh(now time.Duration, atOnce bool) {
 	}
 	s := d.node.Standing(d.clock(now))
 	v.revoked = s.Revoked
-	v.Step(now, overlay.Standing{Address: discovery.Address{V4: medium.AddressOf(d.index)}, Key: s.RadioKey, Crew: s.Crew, Place: s.Place})
+	v.Step(now, overlay.Standing{Address: discovery.Address{V4: medium.AddressOf(d.index)}, Key: s.RadioKey, Crew: s.Crew, Sought: s.Sought, Place: s.Place})
 	if state := v.State(); v.IsNews(state, v.told) {
 		v.told = state
 		d.node.AssignGroup(state.Cell, state.HearsPart, state.Apart)

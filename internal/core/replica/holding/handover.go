@@ -81,6 +81,14 @@ func (h *Holder) Handover(now time.Duration, to ...item.DeviceID) Progress {
 // Holdup explains the last Progress.
 func (h *Holder) Holdup() Holdup { return h.spread.handover.holdup }
 
+// HandsOverTo returns the devices that a running handover names.
+func (h *Holder) HandsOverTo(now time.Duration) []item.DeviceID {
+	if ho := h.spread.handover; now < ho.until {
+		return ho.to
+	}
+	return nil
+}
+
 // GoesWith names a device that leaves with this one, so that a handover counts it only if it is named.
 func (h *Holder) GoesWith(now time.Duration, id item.DeviceID) {
 	h.Now = now
@@ -148,6 +156,13 @@ func (h *handover) noteMates() {
 	}
 	h.notedMatesAt = h.Now
 }
+
+// namedFarEnds count beside the neighbours. A link may be metered, so only a person can choose it for all that a device holds.
+func (h *handover) namedFarEnds() []Peer {
+	return slices.DeleteFunc(h.Host.FarEnds(), func(p Peer) bool { return !slices.Contains(h.to, p.ID) })
+}
+
+func (h *handover) peers() []Peer { return append(h.Host.Peers(), h.namedFarEnds()...) }
 
 // mayStay reports whether a peer is worth asking. It may still answer that it is leaving.
 func (h *handover) mayStay(peer Peer) bool {
@@ -237,7 +252,7 @@ func (h *handover) report() (report Progress) {
 	}
 	report.Left = len(left) + h.Store.Strays()
 	report.Items = max(report.Items, report.Left)
-	for _, peer := range h.Host.Peers() {
+	for _, peer := range h.peers() {
 		switch a, answered := h.answers[peer.ID]; {
 		case !h.mayStay(peer):
 		case answered && !a.stays:

@@ -87,6 +87,7 @@ type Placement struct {
 	Urgent    bool                        // it may take the room of repairs
 	Preferred []item.DeviceID             // best first
 	suits     func(Peer) bool             // nil if any peer will do
+	namedFar  []Peer                      // far ends that a handover names, which are as good as neighbours
 	Stored    func(item.DeviceID, uint32) // is told the peer and its disk
 	unsaved   bool                        // its owner is in memory and it has one disk, so a low device will do
 	ifHeard   bool                        // it is only for a peer that has the body, or most of its pieces
@@ -348,7 +349,7 @@ func (pl *Placer) needsLastRoom(p *Placement) bool {
 }
 
 func (pl *Placer) engageNext(p *Placement) bool {
-	peers := pl.Host.Peers()
+	peers := append(pl.Host.Peers(), p.namedFar...)
 	if p.far != 0 {
 		peers = []Peer{{ID: p.far, Quality: 1}}
 	}

@@ -269,6 +269,8 @@ func (s *spread) prepare(j job, peers []Peer) *Placement {
 		p.Motive, p.Preferred = forRelief, slices.Collect(s.Host.Copies(b.Index))
 	case s.handover.needs(b):
 		p.suits = func(peer Peer) bool { return s.handover.takes(peer, b, s.underWay) }
+		p.namedFar = s.handover.namedFarEnds()
+		peers = slices.Concat(peers, p.namedFar)
 		if p.Preferred = append(p.Preferred, s.handover.lacking[s.idOf(b)]); s.shelf.isExtra(b) {
 			p.Motive = forCopy
 		}

@@ -104,7 +104,7 @@ func (h *handover) nextBatch(s *stocktake) {
 	s.batch, s.left, s.copyOn = slices.Clone(s.left[:size]), s.left[size:], map[VersionID]item.DeviceID{}
 	var toAsk []item.DeviceID
 	strangers := 0 // a few more are asked each time, for as long as a body is lacking
-	for _, peer := range h.Host.Peers() {
+	for _, peer := range h.peers() {
 		if stays := h.answers[peer.ID].stays; h.mayStay(peer) && !slices.Contains(s.useless, peer.ID) && (stays || strangers < Volunteers) {
 			if toAsk = append(toAsk, peer.ID); !stays {
 				strangers++

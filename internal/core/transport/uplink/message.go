@@ -120,6 +120,13 @@ func (u *Uplinks) fill(l *link, d *draft) {
 	u.settleLead(l, d, len(d.Writer)-before)
 }
 
+// HastenWords has each link tell at once of a change in the device's own state, since it may be off before their turn.
+func (u *Uplinks) HastenWords() {
+	for _, l := range u.open {
+		l.wordsAt = wire.LongAgo
+	}
+}
+
 func (u *Uplinks) tellWords(l *link, d *draft) {
 	if u.now < l.wordsAt || d.room() <= 0 {
 		return

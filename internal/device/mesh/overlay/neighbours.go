@@ -67,6 +67,7 @@ func (o *Overlay) sit(cell uint32, mates, ties []contact) {
 func (o *Overlay) noteIslander(c contact) {
 	if c.id != o.self.id && o.neighbour(c.id) == nil {
 		o.partialUntil = o.now + FindsWithin
+		o.noteSought(c)
 	}
 }
 

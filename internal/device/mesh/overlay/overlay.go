@@ -71,6 +71,7 @@ type Standing struct {
 	Seeds    []netip.Addr       // with any, the network is not trusted to pass multicast
 	Key      [32]byte           // the present radio key
 	Crew     []item.DeviceID
+	Sought   []item.DeviceID // that it must have as neighbours for now
 	Place    item.Place
 }
 
@@ -88,6 +89,8 @@ type Overlay struct {
 	choosing   choosing
 	seat       choice.Seat
 	neighbours []*neighbour
+	sought     map[item.DeviceID]contact
+	seekAt     time.Duration
 	unreached  []failure
 	pace       *pace.Controller
 
@@ -139,7 +142,7 @@ func New(c Config, now time.Duration) *Overlay {
 		self: contact{id: choice.IDOf(c.Device, c.Rand.Uint32()|2)}, standing: Standing{Key: c.FirstKey},
 		first: discovery.NewSeal(c.FirstKey, purpose+" hints"), present: discovery.NewSeal(c.FirstKey, purpose),
 		knocked: map[netip.Addr]time.Duration{}, ways: map[discovery.Address]way{}, rivals: map[choice.ID]rival{},
-		uses: map[netip.Addr]use{}, islands: map[choice.ID]time.Duration{}, toldAt: now - freshFor,
+		sought: map[item.DeviceID]contact{}, uses: map[netip.Addr]use{}, islands: map[choice.ID]time.Duration{}, toldAt: now - freshFor,
 	}
 	o.seat.Cell, o.announceDue = uint32(c.Device)|1, float64(o.offset)/math.MaxUint64
 	o.standAlone()
@@ -172,6 +175,7 @@ func (o *Overlay) Step(now time.Duration, s Standing) {
 		o.payVisits()
 	}
 	o.knockAgain()
+	o.seek()
 	o.reviewNeighbours()
 	f := &o.following
 	if !o.chooses() && now > f.answeredAt+goneAfter+o.patience() {
@@ -278,6 +282,7 @@ func (o *Overlay) prefers(c contact) bool {
 func (o *Overlay) hearFresh(m *message, age time.Duration) {
 	switch f := &o.following; m.kind {
 	case welcome:
+		o.visitIfSought(m)
 		if o.remember(m.from); m.from == m.chooser && o.prefers(m.from) {
 			*f = following{chooser: m.from, stamp: m.stamp, answeredAt: o.now, reportAt: o.now, roundTrip: age}
 			o.choosing, o.followedAt = choosing{}, o.now

@@ -143,7 +143,7 @@ func (r *Radio) step(s core.Standing) overlay.State {
 	defer r.mu.Unlock()
 	seeds := slices.Concat(slices.Collect(maps.Values(r.seeds))...)
 	r.seen.revoked = s.Revoked
-	r.overlay.Step(radio.Uptime(), overlay.Standing{Address: r.seen.address, Networks: r.seen.networks, Seeds: seeds, Key: s.RadioKey, Crew: s.Crew, Place: s.Place})
+	r.overlay.Step(radio.Uptime(), overlay.Standing{Address: r.seen.address, Networks: r.seen.networks, Seeds: seeds, Key: s.RadioKey, Crew: s.Crew, Sought: s.Sought, Place: s.Place})
 	r.network.keep(r.overlay.Uses)
 	r.seen.note(radio.Uptime(), r.overlay.State())
 	return r.seen.State
