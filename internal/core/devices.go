@@ -65,8 +65,7 @@ func (n *Node) OtherDevices(clock Clock) []OtherDevice {
 		devices[id] = OtherDevice{ID: id, Name: name}
 	}
 	for note := range n.store.Notes(heardNotes) {
-		number, _ := strconv.ParseUint(note[len(heardNotes):], 16, 32)
-		id, noted := item.DeviceID(number), n.noteOfDevice(note)
+		id, noted := deviceOfNote(note), n.noteOfDevice(note)
 		devices[id] = OtherDevice{ID: id, Name: n.bestName(id, noted.name), Ago: max(now-noted.at, 0), AgoAtLeast: (n.store.Guessed() - noted.guessed).AtLeast()}
 	}
 	for id, at := range n.presence.Heard() {
@@ -97,7 +96,8 @@ func (n *Node) NoteDevices(clock Clock, last bool) {
 		noted := n.noteOfDevice(note)
 		name, exactly := n.bestName(id, noted.name), last || now > at+silentAfter
 		silence, vitals := n.presence.Silence(now, id), n.lastVitals(id, noted)
-		if name != noted.name || silence != noted.silence || vitals.Alarms() != noted.vitals.Alarms() || vitals.Dismissed != noted.vitals.Dismissed ||
+		_, disk, _, _ := n.presence.Word(id)
+		if disk = cmp.Or(disk, noted.disk); disk != noted.disk || name != noted.name || silence != noted.silence || vitals.Alarms() != noted.vitals.Alarms() || vitals.Dismissed != noted.vitals.Dismissed ||
 			noted.guessed != n.store.Guessed() || at > noted.at+noteLag || at > noted.at && exactly {
 			var w wire.Writer
 			w.String(name)
@@ -106,6 +106,7 @@ func (n *Node) NoteDevices(clock Clock, last bool) {
 			n.lastSighting(id, noted).Write(&w, at)
 			w.Byte(byte(silence))
 			w.Further(vitals.Field(at))
+			w.Fixed(uint64(disk), 4)
 			_ = n.store.SetNote(note, w) // it is short
 		}
 		if name != noted.name {
@@ -116,6 +117,20 @@ func (n *Node) NoteDevices(clock Clock, last bool) {
 
 func heardNote(id item.DeviceID) string { return heardNotes + strconv.FormatUint(uint64(id), 16) }
 
+func deviceOfNote(note string) item.DeviceID {
+	number, _ := strconv.ParseUint(note[len(heardNotes):], 16, 32)
+	return item.DeviceID(number)
+}
+
+// recallDisks is for the end of a link. Of a far device it passes on only word of a loss, and all others who knew that disk may have restarted too.
+func (n *Node) recallDisks() {
+	if n.config.Links.Dials > 0 || n.config.Links.Listens {
+		for note := range n.store.Notes(heardNotes) {
+			n.presence.RecallDisk(deviceOfNote(note), n.noteOfDevice(note).disk)
+		}
+	}
+}
+
 // deviceNote says when a device was last heard of, and in which run.
 type deviceNote struct {
 	name    string
@@ -124,12 +139,13 @@ type deviceNote struct {
 	seen    presence.Sighting
 	silence presence.Silence
 	vitals  presence.Vitals
+	disk    uint32 // or 0, as in the notes of earlier releases
 }
 
 func (n *Node) noteOfDevice(note string) deviceNote {
 	r := wire.NewReader(n.store.Note(note))
 	name, at, guessed := r.String(item.MaxOwnerBytes), time.Duration(r.Int()), store.Guess(r.Int())
-	return deviceNote{name, at, guessed, presence.ReadSighting(&r, at), presence.Silence(r.Byte()), presence.ReadVitals(r.SkipFurther(), at)}
+	return deviceNote{name, at, guessed, presence.ReadSighting(&r, at), presence.Silence(r.Byte()), presence.ReadVitals(r.SkipFurther(), at), uint32(r.Fixed(4))}
 }
 
 func (n *Node) lastVitals(id item.DeviceID, noted deviceNote) presence.Vitals {

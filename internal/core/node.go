@@ -182,6 +182,7 @@ func (n *Node) assemble() error {
 	n.startRetirements()
 	n.group = group.New(n.self, n.links)
 	n.presence = presence.New(c.Identity.Device, n.countStart(), n.rand)
+	n.recallDisks()
 	n.recall()
 	n.demand = demand.New()
 	n.view = &policy.View{

@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/cairn/internal/model/item"
@@ -28,7 +29,7 @@ func readDisk(r *wire.Reader) Disk { return Disk{uint32(r.Fixed(4)), uint16(r.Fi
 // noteDisk takes word of a device's disk. A device cannot tell that its own is old,
 // but whoever knew it can: it has started again, and its count has not risen.
 func (d *device) noteDisk(at time.Duration, session uint32, disk Disk) {
-	replaced := d.lastDisk != 0 && d.lastDisk != disk.ID
+	replaced := d.lastDisk != 0 && disk.ID != 0 && d.lastDisk != disk.ID
 	rewound := disk.Starts != 0 && d.starts != 0 && session != d.countedIn && int16(disk.Starts-d.starts) <= 0
 	if replaced || rewound {
 		d.lostAt = max(d.lostAt, at)
@@ -38,9 +39,17 @@ func (d *device) noteDisk(at time.Duration, session uint32, disk Disk) {
 			d.restartAirings = airings
 		}
 	}
-	if d.disk, d.lastDisk = disk.ID, disk.ID; replaced || disk.Starts != 0 {
+	if d.disk, d.lastDisk = disk.ID, cmp.Or(disk.ID, d.lastDisk); replaced || disk.Starts != 0 {
 		d.starts, d.countedIn = disk.Starts, session
 	}
+}
+
+// RecallDisk takes the disk that a device had in an earlier run of this one, so that another counts as a loss.
+func (t *Table) RecallDisk(id item.DeviceID, disk uint32) {
+	if t.earlierDisks == nil {
+		t.earlierDisks = map[item.DeviceID]uint32{}
+	}
+	t.earlierDisks[id] = disk
 }
 
 // startsNow returns the count of the device's present session, or 0 if no beacon has told it yet.

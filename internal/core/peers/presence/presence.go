@@ -57,6 +57,8 @@ type direct struct {
 
 // Table is one device's knowledge of the others.
 type Table struct {
+	earlierDisks map[item.DeviceID]uint32 // see RecallDisk
+
 	Own       Sighting // what this device tells of itself
 	OwnVitals Vitals
 
@@ -104,7 +106,7 @@ func (t *Table) device(id item.DeviceID) *device {
 		t.byID.Delete(d.id)
 	}
 	const ago = wire.LongAgo
-	*d = device{id: id, heardAt: ago, check: noCheck, airedAt: ago, lostAt: ago, airedLoss: ago, missedAt: ago}
+	*d = device{id: id, heardAt: ago, check: noCheck, airedAt: ago, lostAt: ago, airedLoss: ago, missedAt: ago, lastDisk: t.earlierDisks[id]}
 	t.byID.Put(id, d)
 	return d
 }
