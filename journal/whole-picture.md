@@ -47,6 +47,7 @@ They take 21 to 26 kbit/s, which is 5% of `region`'s links of 512 kbit/s, or 230
 | --- | --- | --- | --- | --- |
 | 12.5, filtered | 13.6 | 0.2 | 2.6 | 0 |
 | 12.5, shared | 14.8 | 0.8 | 4.4 | 0 |
+| 50, shared | 19.2 | 2.5 | 7.9 | 0 |
 
 Where TAK runs, its keeps had asked for all of those names already, up to 4,096. The new cost falls on sites that run none.
 

@@ -96,8 +96,8 @@ func (n *Node) NoteDevices(clock Clock, last bool) {
 		noted := n.noteOfDevice(note)
 		name, exactly := n.bestName(id, noted.name), last || now > at+silentAfter
 		silence, vitals := n.presence.Silence(now, id), n.lastVitals(id, noted)
-		_, disk, _, _ := n.presence.Word(id)
-		if disk = cmp.Or(disk, noted.disk); disk != noted.disk || name != noted.name || silence != noted.silence || vitals.Alarms() != noted.vitals.Alarms() || vitals.Dismissed != noted.vitals.Dismissed ||
+		run := cmp.Or(n.presence.LastStart(id), noted.run)
+		if run != noted.run || name != noted.name || silence != noted.silence || vitals.Alarms() != noted.vitals.Alarms() || vitals.Dismissed != noted.vitals.Dismissed ||
 			noted.guessed != n.store.Guessed() || at > noted.at+noteLag || at > noted.at && exactly {
 			var w wire.Writer
 			w.String(name)
@@ -106,7 +106,7 @@ func (n *Node) NoteDevices(clock Clock, last bool) {
 			n.lastSighting(id, noted).Write(&w, at)
 			w.Byte(byte(silence))
 			w.Further(vitals.Field(at))
-			w.Fixed(uint64(disk), 4)
+			run.Write(&w)
 			_ = n.store.SetNote(note, w) // it is short
 		}
 		if name != noted.name {
@@ -126,7 +126,7 @@ func deviceOfNote(note string) item.DeviceID {
 func (n *Node) recallDisks() {
 	if n.config.Links.Dials > 0 || n.config.Links.Listens {
 		for note := range n.store.Notes(heardNotes) {
-			n.presence.RecallDisk(deviceOfNote(note), n.noteOfDevice(note).disk)
+			n.presence.RecallStart(n.now, deviceOfNote(note), n.noteOfDevice(note).run)
 		}
 	}
 }
@@ -139,13 +139,13 @@ type deviceNote struct {
 	seen    presence.Sighting
 	silence presence.Silence
 	vitals  presence.Vitals
-	disk    uint32 // or 0, as in the notes of earlier releases
+	run     presence.Start // zero in the notes of earlier releases
 }
 
 func (n *Node) noteOfDevice(note string) deviceNote {
 	r := wire.NewReader(n.store.Note(note))
 	name, at, guessed := r.String(item.MaxOwnerBytes), time.Duration(r.Int()), store.Guess(r.Int())
-	return deviceNote{name, at, guessed, presence.ReadSighting(&r, at), presence.Silence(r.Byte()), presence.ReadVitals(r.SkipFurther(), at), uint32(r.Fixed(4))}
+	return deviceNote{name, at, guessed, presence.ReadSighting(&r, at), presence.Silence(r.Byte()), presence.ReadVitals(r.SkipFurther(), at), presence.ReadStart(&r)}
 }
 
 func (n *Node) lastVitals(id item.DeviceID, noted deviceNote) presence.Vitals {

@@ -1,6 +1,6 @@
 # 1943. A disk that was lost at another site went unnoticed after a change of shift
 
-**Fixed for versions with two holders.** **Found** by `lab search --wide --sites --shift`, as `late-repair` on 3 of 143 seeds: 19420046, 19420079 and 19420134. They were 7 to 20 s late.
+**Fixed, unless the link's end has lost its disk too.** **Found** by `lab search --wide --sites --shift`, as `late-repair` on 3 of 143 seeds: 19420046, 19420079 and 19420134. They were 7 to 20 s late.
 
 **Cause.** In all three the survivor had no word of its partner in its whole run. Word of a far device goes on by radio only if it is word of a loss, and only a device that knew the old disk can tell one. Where those have all restarted, nobody does.
 So no repair ever began. What ended the wait was the top-up of a version whose only other holder has been unheard for two minutes.
@@ -14,6 +14,8 @@ So no repair ever began. What ended the wait was the top-up of a version whose o
 | Vans air all first word of far devices | Beacons have two places for it, and a region has thousands of devices |
 | The survivor floods a question for its partner | It is exact, but a new flood for each holder that is only off. Not built |
 
-**Left.** A top-up has no deadline. If a version has more holders, and all but one lose their disks in this way, the last gives them up only after 30 minutes.
+**Later.** If a version had more holders, and all but one lost their disks in this way, the last gave them up only after 30 minutes. Now the end of a link notes each device's disk and count of starts with its last word, and so still tells an empty or old one as a loss after its own restart. Only word from after that restart is held against the note, since older word may be of an earlier run. That takes 10 bytes in a note, which earlier releases ignore. A loss that happened while that device was off is told late, which can cost a needless audit.
 
-**Tests.** `TestADiskThatIsLostAtAnotherSiteWhileAllAreOffIsRepaired` failed on six seeds of six. The first two seeds are in `TestSeedsThatOnceFailed`.
+**Left.** That needs an end of a link which knew the old disks and still has its own. Otherwise the top-up remains, which has no deadline and needs a version with two holders.
+
+**Tests.** `TestADiskThatIsLostAtAnotherSiteWhileAllAreOffIsRepaired` failed on six seeds of six, and `TestAllButOneHolderLoseTheirDisksAtAnotherSiteWhileAllAreOff` on three of three. The first two seeds are in `TestSeedsThatOnceFailed`.

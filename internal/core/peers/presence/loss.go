@@ -29,6 +29,10 @@ func readDisk(r *wire.Reader) Disk { return Disk{uint32(r.Fixed(4)), uint16(r.Fi
 // noteDisk takes word of a device's disk. A device cannot tell that its own is old,
 // but whoever knew it can: it has started again, and its count has not risen.
 func (d *device) noteDisk(at time.Duration, session uint32, disk Disk) {
+	if at < d.countedAt { // such word may be of a run before the one that is recalled
+		d.lastDisk, d.starts, d.countedIn = 0, 0, 0
+	}
+	d.countedAt = wire.LongAgo
 	replaced := d.lastDisk != 0 && disk.ID != 0 && d.lastDisk != disk.ID
 	rewound := disk.Starts != 0 && d.starts != 0 && session != d.countedIn && int16(disk.Starts-d.starts) <= 0
 	if replaced || rewound {
@@ -44,12 +48,41 @@ func (d *device) noteDisk(at time.Duration, session uint32, disk Disk) {
 	}
 }
 
-// RecallDisk takes the disk that a device had in an earlier run of this one, so that another counts as a loss.
-func (t *Table) RecallDisk(id item.DeviceID, disk uint32) {
-	if t.earlierDisks == nil {
-		t.earlierDisks = map[item.DeviceID]uint32{}
+// Start is one of a device, by which a later one can show a loss.
+type Start struct {
+	Disk
+	Session uint32
+}
+
+// Write appends what ReadStart takes.
+func (r Start) Write(w *wire.Writer) {
+	r.write(w)
+	w.Fixed(uint64(r.Session), 4)
+}
+
+// ReadStart gives the zero Start if there is none.
+func ReadStart(r *wire.Reader) Start { return Start{readDisk(r), uint32(r.Fixed(4))} }
+
+// LastStart returns the latest of a device whose count is known, or the zero Start.
+func (t *Table) LastStart(id item.DeviceID) Start {
+	if d := t.byID.Get(id); d != nil && d.starts != 0 {
+		return Start{Disk{d.lastDisk, d.starts}, d.countedIn}
 	}
-	t.earlierDisks[id] = disk
+	return Start{}
+}
+
+// RecallStart takes, at this device's start, what it last knew of another, so that an empty or older disk there counts as a loss.
+func (t *Table) RecallStart(now time.Duration, id item.DeviceID, last Start) {
+	if t.recalled == nil {
+		t.recalled, t.recalledAt = map[item.DeviceID]Start{}, now
+	}
+	t.recalled[id] = last
+}
+
+func (d *device) recall(last Start, at time.Duration) {
+	if d.countedAt = wire.LongAgo; last != (Start{}) {
+		d.lastDisk, d.starts, d.countedIn, d.countedAt = last.ID, last.Starts, last.Session, at
+	}
 }
 
 // startsNow returns the count of the device's present session, or 0 if no beacon has told it yet.

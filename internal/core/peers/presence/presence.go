@@ -32,6 +32,7 @@ type device struct {
 	tellers        [maxTellers]teller
 
 	lostAt    time.Duration
+	countedAt time.Duration // if an earlier run of this device has counted its starts, when this one began
 	airedLoss time.Duration // the lostAt that the neighbours have been told
 	heardAt   time.Duration // by anybody
 	airedAt   time.Duration // the heardAt that the neighbours have been told
@@ -57,7 +58,8 @@ type direct struct {
 
 // Table is one device's knowledge of the others.
 type Table struct {
-	earlierDisks map[item.DeviceID]uint32 // see RecallDisk
+	recalled   map[item.DeviceID]Start // see RecallStart
+	recalledAt time.Duration
 
 	Own       Sighting // what this device tells of itself
 	OwnVitals Vitals
@@ -106,7 +108,8 @@ func (t *Table) device(id item.DeviceID) *device {
 		t.byID.Delete(d.id)
 	}
 	const ago = wire.LongAgo
-	*d = device{id: id, heardAt: ago, check: noCheck, airedAt: ago, lostAt: ago, airedLoss: ago, missedAt: ago, lastDisk: t.earlierDisks[id]}
+	*d = device{id: id, heardAt: ago, check: noCheck, airedAt: ago, lostAt: ago, airedLoss: ago, missedAt: ago}
+	d.recall(t.recalled[id], t.recalledAt)
 	t.byID.Put(id, d)
 	return d
 }
