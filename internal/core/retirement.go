@@ -282,6 +282,8 @@ func (n retireHost) Listed(now time.Duration, i store.Index) {
 
 func (n retireHost) Mates(yield func(name string, session uint32) bool) { n.uplinks.Mates(yield) }
 
+func (n retireHost) KeyOfMate(id item.DeviceID) [32]byte { return n.uplinks.KeyOfMate(id) }
+
 func (n retireHost) TellRetired(to item.DeviceID, i store.Index) { n.uplinks.TellRetired(to, i) }
 
 func (n retireHost) WantRetired(i store.Index, from item.DeviceID) { n.uplinks.WantRetired(i, from) }

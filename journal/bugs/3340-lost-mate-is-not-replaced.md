@@ -6,7 +6,7 @@
 
 **Fix.** The base *wakes* such a pin when its mate says that it lacks the version, is revoked, or has been away for 30 minutes. It is then repaired like any pin without a partner, and rests again once a mate shows it.
 
-**Left.** What is retired stays at rest, since handhelds are ordered to drop it, and counts as `only here`. A base that restarts forgets who its mate was, and so waits the 30 minutes in spite of a revocation.
+**Left.** What is retired stays at rest, since handhelds are ordered to drop it, and counts as `only here`. The first version had bugs [3277 and 3278](3277-base-forgets-its-mate.md).
 
 **Cost.** A mate that comes back with an empty disk can cause backups on the vans, until they are crowded and leave them again.
 

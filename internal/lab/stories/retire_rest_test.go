@@ -204,10 +204,10 @@ func TestAnOwnerWithNoWordOfTheBasesHandsOverWhatRests(t *testing.T) {
 	s.Close()
 }
 
-// Bug 3340.
+// Bugs 3340 and 3277.
 func TestWhatIsNotRetiredIsRepairedWhenTheMateIsLost(t *testing.T) {
 	t.Parallel()
-	for name, within := range map[string]time.Duration{"revoked": time.Minute, "silent": 32 * time.Minute} {
+	for name, within := range map[string]time.Duration{"revoked": time.Minute, "silent": 17 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const count = 5
@@ -218,7 +218,11 @@ func TestWhatIsNotRetiredIsRepairedWhenTheMateIsLost(t *testing.T) {
 			if s.RunFor(30 * time.Second); s.atRest(firstBase).Items != count {
 				t.Fatalf("%+v are at rest", s.atRest(firstBase))
 			}
-			if name == "revoked" {
+			if name == "silent" {
+				s.RunFor(15 * time.Minute)
+			}
+			s.Flush(firstBase)
+			if s.Play(firstBase, scenario.Kill, scenario.Start); name == "revoked" {
 				s.withBase().revoke(secondBase, firstBase)
 			}
 			s.RunFor(within)
@@ -228,6 +232,24 @@ func TestWhatIsNotRetiredIsRepairedWhenTheMateIsLost(t *testing.T) {
 			s.Close()
 		})
 	}
+}
+
+// Bug 3278.
+func TestAShortBreakBesideASpareBaseMovesNothing(t *testing.T) {
+	t.Parallel()
+	const count = 5
+	s := beginWithBases(t, crewAndBases(simtest.Together, notes(count, 2000)...)).withBase()
+	s.revoke(secondBase, firstBase)
+	s.replace(secondBase, secondBase)
+	s.RunFor(time.Minute)
+	s.awaitBases()
+	s.draft(core.Retiring{})
+	s.awaitBases()
+	s.Play(secondBase, scenario.Kill)
+	if s.RunFor(time.Minute); s.atRest(firstBase).Items != count {
+		t.Errorf("%+v are still at rest", s.atRest(firstBase))
+	}
+	s.Close()
 }
 
 // Bug 3012.

@@ -21,6 +21,8 @@ import (
 type Host interface {
 	// Mates yields the name of each base that a working link leads to, and the number of its run. The first confirms, and all are repaired.
 	Mates(yield func(name string, session uint32) bool)
+	// KeyOfMate returns the key with which one has proved its name.
+	KeyOfMate(item.DeviceID) [32]byte
 	// TellRetired and WantRetired bring a mate the name and the body of a version that is no news.
 	TellRetired(to item.DeviceID, i store.Index)
 	WantRetired(i store.Index, from item.DeviceID)
@@ -74,9 +76,8 @@ type Bases struct {
 	sweep   sweep
 	leaving leaving
 
-	woken      sparse.Set // pins that were at rest, and have lost their mate
-	lastMate   item.DeviceID
-	mateLostAt time.Duration // unless one is linked by then
+	woken    sparse.Set // pins that were at rest, and have lost their mate
+	lastMate lastMate
 }
 
 // New takes the Holder's messages of this package.
@@ -84,7 +85,7 @@ func New(c Config, now time.Duration) *Bases {
 	b := &Bases{Config: c, isBase: item.IsBase(c.Identity.Device), now: now, calls: map[uint64]call{}, mirrors: map[item.DeviceID]*mirror{}}
 	b.way.saidAt, b.reads = wire.LongAgo, reads{sought: map[item.Key]*sought{}, sendAt: wire.Never, answeredAt: wire.LongAgo}
 	b.leaving.calledAt = wire.LongAgo
-	b.mateLostAt, b.sweep = now+holding.PresumedLost, newSweep(now)
+	b.lastMate, b.sweep = loadLastMate(c.Store, now), newSweep(now)
 	c.Holder.OnBases = b.hear
 	c.Holder.OnRestLost(b.lose)
 	return b

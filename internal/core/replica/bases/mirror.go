@@ -1,10 +1,8 @@
 package bases
 
 import (
-	"slices"
 	"time"
 
-	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/retirement"
 	"example.com/cairn/internal/model/sparse"
@@ -43,52 +41,6 @@ func (b *Bases) mirrorOf(mate item.DeviceID) *mirror {
 // askSoon has the next round ask about an item.
 func (m *mirror) askSoon(now time.Duration, i store.Index) {
 	m.again, m.nextAt = append(m.again, i), min(m.nextAt, now+shortestRest/2)
-}
-
-// stepMates gives up a mate that is revoked or has long been away, as any holder does its partner.
-func (b *Bases) stepMates() {
-	for mate, session := range b.Host.Mates {
-		b.stepMirror(mate, session)
-		b.mateLostAt, b.lastMate = b.now+holding.PresumedLost, item.IDOf(mate)
-	}
-	if b.now >= b.mateLostAt || b.mateLostAt != wire.Never && b.mate() == 0 && b.Holder.Host.RevokedAt(b.lastMate) > wire.LongAgo {
-		b.mateLostAt = wire.Never
-		for _, pin := range slices.Collect(b.resting) {
-			b.wakeNews(pin.Index)
-		}
-	}
-}
-
-// resting yields the pins that are at rest.
-func (b *Bases) resting(yield func(store.Body) bool) {
-	for pin := range b.Store.Bodies() {
-		if b.Holder.Shelf.AtBases(pin) && !yield(pin) {
-			return
-		}
-	}
-}
-
-// rest reports whether an item's current version is now pinned for the bases.
-func (b *Bases) rest(i store.Index) bool {
-	rests := b.Holder.Rest(i)
-	if rests {
-		b.woken.Put(int(i), false)
-	}
-	return rests
-}
-
-// wake has a pin at rest repaired like any other, until a mate shows that it keeps it again.
-func (b *Bases) wake(i store.Index) {
-	if b.Holder.Wake(i) {
-		b.woken.Put(int(i), true)
-	}
-}
-
-// wakeNews leaves what is retired at rest, since the office has ordered the handhelds to drop that.
-func (b *Bases) wakeNews(i store.Index) {
-	if b.Store.IsNews(i) {
-		b.wake(i)
-	}
 }
 
 func (b *Bases) stepMirror(mate string, session uint32) {

@@ -132,3 +132,6 @@ func (u *Uplinks) Mates(yield func(name string, session uint32) bool) {
 		}
 	}
 }
+
+// KeyOfMate returns the key of one that Mates has just yielded.
+func (u *Uplinks) KeyOfMate(id item.DeviceID) [32]byte { return u.to(id).Peer.Key }
