@@ -74,7 +74,7 @@ func (w *writeFlags) fallsWith(s *session, q *client.QueuedWrite) bool {
 // condition returns nil for a write that has its own, or whose user has had nothing to do with the item.
 func (w *writeFlags) condition(id client.ItemID, deletes bool) *client.Seen {
 	version, keys := shownVersions{}.of(id), ownKeys{id}.list()
-	if version == 0 && deletes { // which would otherwise go over anything, so a mere look can only hold it back
+	if version == 0 && len(keys) == 0 && deletes { // which would otherwise go over anything, so a mere look can only hold it back
 		version, _ = userFloors{}.Raise(id, 0)
 	}
 	if w.saysWhatItReplaces() || version == 0 && len(keys) == 0 && !w.startsAfresh {

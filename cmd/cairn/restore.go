@@ -51,6 +51,7 @@ type restored struct {
 	origin      origin // if it is taken over
 	hasFile     bool   // of any version
 	deletion    bool
+	disputed    bool // in the export
 	takenOver   bool // it was another device's, or is of another incident
 	needsBackup bool // it was given back as its owner signed it, now or earlier
 }
@@ -119,7 +120,7 @@ func (o *restoreOptions) run(s *session, args []string) error {
 // reportRestored accounts for all that is in the folder. It fails if an item is left that cannot be read.
 func reportRestored(s *session, folder *unpacked) error {
 	names := map[string][]string{}
-	var vouched, deletedHere, renamed, namesakes []string
+	var vouched, deletedHere, renamed, namesakes, disputed []string
 	for _, it := range folder.items {
 		if names[it.Outcome] = append(names[it.Outcome], it.Name); it.Outcome == restoreSaved && !s.asJSON {
 			fmt.Fprintln(s.out, describeWrite("Saved", it.Written))
@@ -132,6 +133,9 @@ func reportRestored(s *session, folder *unpacked) error {
 		}
 		if it.Outcome == nameTaken || it.Outcome == exists && it.takenOver && it.Was == "" {
 			namesakes = append(namesakes, it.Name)
+		}
+		if it.disputed && it.Outcome == restoreSaved {
+			disputed = append(disputed, it.Name)
 		}
 		if it.Vouched {
 			vouched = append(vouched, it.Name)
@@ -158,6 +162,7 @@ func reportRestored(s *session, folder *unpacked) error {
 	say(slices.DeleteFunc(slices.Clone(names[badFile]), func(name string) bool { return slices.Contains(folder.badEntries, name) }), "NOT restored: %s whose file is cut or changed: %s.")
 	say(folder.badEntries, "NOT restored: %s whose entry in the index is changed: %s.")
 	say(vouched, "Signed by a revoked key in the export, and now by this device, so no longer flagged: %s, %s. Check that the finder wrote none.")
+	say(disputed, "NOT restored: the displaced versions of %s, which no export has: %s. What is back may be the wrong one, and need not be flagged.")
 	if len(folder.others) > 0 {
 		fmt.Fprintf(s.log, "NOT restored: the items of %s. Restore those on their own devices, or here with --owner.\n", firstFew(folder.otherOwners()))
 	}
@@ -179,6 +184,9 @@ func reportRestored(s *session, folder *unpacked) error {
 	}
 	if slices.ContainsFunc(folder.items, func(it *restored) bool { return it.Outcome == exists && it.takenOver }) {
 		return errors.New("not all that is taken over is as the export has it: repeat the command once \"cairn status\" lists no unconfirmed write, or compare the items")
+	}
+	if len(disputed) > 0 {
+		return fmt.Errorf("check %s that had another version: \"cairn displaced\" prints that on a device that holds it", formatCount(len(disputed), "item"))
 	}
 	if len(names[restoreSaved])+len(names[deleted]) > 0 {
 		return s.floors.unkept()

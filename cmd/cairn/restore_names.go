@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -135,7 +136,7 @@ func (r *restorer) listAll() error {
 	if r.all != nil {
 		return nil
 	}
-	r.all, r.ownFollowUps, r.ownRepeats = map[string][]client.Item{}, map[string][]client.Item{}, map[uint64][]string{}
+	r.all, r.ownFollowUps, r.ownRestored = map[string][]client.Item{}, map[string][]client.Item{}, map[string][]client.Item{}
 	for page, err := range r.List(r.ctx, client.Query{WithDeleted: true, BelowFloors: true}) {
 		if err != nil {
 			return err
@@ -148,8 +149,8 @@ func (r *restorer) listAll() error {
 			if _, followed, isFollowUp := item.Followed(listed.Name); isFollowUp {
 				r.ownFollowUps[item.Look(followed)] = append(r.ownFollowUps[item.Look(followed)], listed)
 			}
-			if listed.SameAs != nil {
-				r.ownRepeats[listed.SameAs.Version] = append(r.ownRepeats[listed.SameAs.Version], listed.Name)
+			if plain := withoutNumbers(listed.Name); listed.SameAs != nil && !listed.Deleted {
+				r.ownRestored[plain] = append(r.ownRestored[plain], listed)
 			}
 		}
 	}
@@ -169,13 +170,21 @@ func (r *restorer) own(name string) client.Item {
 // meansAnother reports whether this device has used a name for anything but an entry. A deleted record's follow-ups would pass for this one's.
 func (r *restorer) meansAnother(name string, e archive.Entry) bool {
 	listed := r.own(name)
-	return listed.Version != 0 && (listed.SameAs == nil || listed.SameAs.Version != firstOf(e).Version)
+	return listed.Version != 0 && !repeats(listed, e)
 }
 
 // wasRestoredUnderOldName finds what 68afbae6 has taken over, which kept a name or numbered it. It would count twice.
 func (r *restorer) wasRestoredUnderOldName(name string, e archive.Entry) bool {
-	word := func(name string) string { return schema.WithoutNumber(path.Base(name)) }
-	return r.own(name).Version == 0 && slices.ContainsFunc(r.ownRepeats[firstOf(e).Version], func(old string) bool { return word(old) == word(e.Name) })
+	return r.own(name).Version == 0 && slices.ContainsFunc(r.ownRestored[withoutNumbers(e.Name)], func(old client.Item) bool {
+		return repeats(old, e) || replaces(e, old)
+	})
+}
+
+// oldNumbers are what it added to a name, and the device that it made a follow-up's subject.
+var oldNumbers = regexp.MustCompile(` \(\d{1,4}\)|/@[^/]+`)
+
+func withoutNumbers(name string) string {
+	return oldNumbers.ReplaceAllString(item.Look(name), "")
 }
 
 // wouldBeTakenBack reports whether another's follow-up is about a deleted or earlier record of an ID that this device now owns.

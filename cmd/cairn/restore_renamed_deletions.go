@@ -31,10 +31,12 @@ func (r *restorer) deleteRenamed(depth int) error {
 		case it.Outcome != notTried:
 		case listed.SameAs != nil && listed.SameAs.Version >= e.Version, !isLive && isRevoked(e):
 			continue
-		case r.ahead.has(it.Name), isLive && (!replaces(e, listed) || isRevoked(e) || r.hasOthersWord(it, e)):
+		case r.ahead.has(it.Name), isLive && (!replaces(e, listed) || isRevoked(e) || e.Disputed || r.hasOthersWord(it, e)):
 			it.Outcome = notDeleted
 		default:
-			e.Name = it.Name
+			if e.Name = it.Name; !isLive {
+				listed = client.Item{} // no condition matches a deletion's version
+			}
 			_ = batch.start(0, func() (err error) { // after a failure the rest are still listed
 				if it.Written, err = r.Delete(r.ctx, e.Name, r.optionsFor(e, listed, false)); err != nil {
 					it.Name, it.Outcome = e.Name, restoreFails

@@ -36,7 +36,7 @@ type restorer struct {
 	// These are nil until an item is taken over.
 	all          map[string][]client.Item // all devices' items and deletions, by the looks of their names
 	ownFollowUps map[string][]client.Item // by the look of the name that they follow
-	ownRepeats   map[uint64][]string      // names, by the version that they repeat
+	ownRestored  map[string][]client.Item // by their names without numbers
 }
 
 // restore first gives the device the versions that it lacks as they were signed, which changes nothing about
@@ -193,7 +193,7 @@ func (r *restorer) saveAll(depth int) error {
 		if err := r.settleName(it, e); err != nil || it.Outcome != notTried {
 			return err
 		}
-		e.Name = it.Name
+		e.Name, it.disputed = it.Name, e.Disputed
 		return batch.start(len(body), func() (err error) {
 			if it.Outcome, err = r.save(it, e, body); err != nil {
 				return fmt.Errorf("%s: %w", it.Name, err)
@@ -210,6 +210,9 @@ func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome str
 	same, err := r.isSame(listed, e, body)
 	if errors.Is(err, client.ErrUnreachable) {
 		listed, same, err = r.judgeUnread(listed, e, body)
+	}
+	if it.Was != "" && !repeats(listed, e) { // alike bytes may be another record's, and an earlier export would write over them
+		same = false
 	}
 	if err == nil && same && !listed.Held && listed.Reach != schema.OutOfReach {
 		listed, err = r.fetch(listed)
@@ -307,10 +310,15 @@ func (r *restorer) isSame(listed client.Item, e archive.Entry, body []byte) (boo
 		whereabouts.FromDegrees(listed.Place, listed.Extent) != whereabouts.FromDegrees(e.Place, e.Extent):
 		return false, nil
 	case !listed.Held:
-		return listed.SameAs != nil && listed.SameAs.Version == firstOf(e).Version, nil
+		return repeats(listed, e), nil
 	}
 	old, err := r.Get(r.ctx, client.Me, e.Name, client.ReadOptions{Wait: client.NoWait})
 	return bytes.Equal(old.Body, body), err
+}
+
+// repeats reports whether an item has been restored from an entry.
+func repeats(listed client.Item, e archive.Entry) bool {
+	return listed.SameAs != nil && listed.SameAs.Version == firstOf(e).Version
 }
 
 // firstOf names the version that an entry's follow-ups are about.

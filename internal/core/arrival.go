@@ -131,7 +131,11 @@ func (n *Node) learned(now, since time.Duration, i store.Index) {
 	n.uplinks.Learned(now, since, i, n.urgent(i))
 	n.exchange.Learned(now, i)
 	n.inventory.Superseded(i)
-	n.keeper.Learned(now, i)
+	if n.keeper.Learned(now, i); e.Deleted { // which comes with the news, and which a board never reads
+		if deletion := n.store.Tombstone(i); deletion != nil {
+			n.keeper.HeedCommit(&deletion.Commit)
+		}
+	}
 	wanted := n.takeDuty(i)
 	n.transfers.Learned(now, transfer.Ref{Key: e.Key, Version: e.Version}, e.Deleted)
 	n.exchange.Arrived(now, i)

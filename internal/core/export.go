@@ -23,7 +23,9 @@ func (n *Node) Export(clock Clock, owner, name string) (s *item.Sealed, age time
 	if s = n.store.Tombstone(i); s == nil && (n.holdsWhole(i) || n.hasSavedPending(i)) {
 		s, _ = n.store.GetSoon(i, e.Version) // the store drops and reports a damaged body
 	}
-	n.hold(i, s)
+	if n.hold(i, s); s != nil {
+		n.keeper.HeedCommit(&s.Commit)
+	}
 	return s, max(now-e.SavedAt, 0), s != nil
 }
 
@@ -50,6 +52,11 @@ func (n *Node) TakeWitnesses(witnesses []byte) { n.keeper.Shelf.ImportWitnesses(
 // TakeDisplaced follows the import of an item of which the export's device told its readers so.
 func (n *Node) TakeDisplaced(key item.Key, version item.Version, conflict bool) {
 	n.keeper.ImportNotice(holding.VersionID{Key: key, Version: version}, conflict)
+}
+
+// TakeDiscard follows that of a version which was signed in conflict with one that has been discarded since.
+func (n *Node) TakeDiscard(key item.Key, version item.Version) {
+	n.keeper.ImportDiscard(holding.VersionID{Key: key, Version: version})
 }
 
 // Damage describes what has been found wrong with the folder since the start.

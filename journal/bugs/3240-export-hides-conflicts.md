@@ -8,6 +8,6 @@
 
 **Fix** (`storage/archive`). The record of what an export lacks names each item with a displaced version. `export` and `unpack` say so, and `import` takes each as a neighbour's notice. Earlier releases skip the field.
 
-**Left.** No export has a displaced body, and none carries a discard. A site that only couriers reach shows the flag until somebody discards the version there.
+**Left.** No export has a displaced body. One carries a discard only of the version that its commit names ([3261](3260-what-the-fixes-of-writes-and-restore-broke.md)), so a site that only couriers reach shows any other flag until somebody discards that version there.
 
 **Test.** `displaced_me.txtar`.

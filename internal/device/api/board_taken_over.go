@@ -30,7 +30,7 @@ func (g *gathering) withoutTakenOver(records []schema.Record) []schema.Record {
 			return false
 		}
 		taker, taken := takers[origin{item.Look(r.Name), item.Version(r.Item.Version)}]
-		return taken && taker.Owner != r.Owner && g.device.Entry(r.Owner, r.Name).Displaced == 0 && hasFollowUpsOf(taker, r)
+		return taken && taker.Owner != r.Owner && g.device.Entry(r.Owner, r.Name).Displaced == 0 && hasFollowUpsOf(taker, r) && !endsOnOldWord(taker, r)
 	})
 }
 
@@ -42,4 +42,15 @@ func hasFollowUpsOf(taker, original schema.Record) bool {
 	return !slices.ContainsFunc(original.FollowUps(), func(f schema.FollowUp) bool {
 		return !slices.ContainsFunc(taker.FollowUps(), func(other schema.FollowUp) bool { return nameOf(other) == nameOf(f) })
 	})
+}
+
+// endsOnOldWord reports whether a taker's status differs for a word that says nothing new of the victim: one that cancels
+// the duplicate, or the restored copy of one that the original no longer has.
+func endsOnOldWord(taker, original schema.Record) bool {
+	isLeftOver := func(f schema.FollowUp) bool {
+		return f.Item != nil && f.Item.SameAs != nil && !slices.ContainsFunc(original.FollowUps(), func(source schema.FollowUp) bool {
+			return source.Item != nil && cmp.Or(source.Item.SameAs, &schema.SameAs{Version: source.Item.Version}).Version == f.Item.SameAs.Version
+		})
+	}
+	return taker.Present.Status != original.Present.Status && (taker.Present.Status == "cancelled" || slices.ContainsFunc(taker.FollowUps(), isLeftOver))
 }

@@ -105,10 +105,6 @@ func (s *Server) listPages(query core.Query, wanted func(core.Listed) bool) core
 // fetch asks the radio for those of the wanted items that are not here. Only what it brings stays in memory.
 func (g *gathering) fetch(wanted func(core.Listed) bool) {
 	lacking := slices.DeleteFunc(slices.Clone(g.Items), func(l core.Listed) bool { return l.Held == l.Version || !wanted(l) })
-	// One of the others waits for them all until a device that is starting has got level.
-	if held := slices.IndexFunc(g.Items, func(l core.Listed) bool { return l.Held == l.Version && wanted(l) }); held >= 0 && g.read(g.Items[held], false).Reason == core.CatchingUp {
-		lacking = append(lacking, g.Items[held])
-	}
 	// In a fixed order, those that nobody has would use up the wait of the same others every time.
 	rand.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] })
 	results := make([]core.ReadResult, len(lacking))
@@ -140,7 +136,11 @@ func (g *gathering) find(l core.Listed, waiting bool) core.ReadResult {
 		defer g.waits.free()
 		read.Wait = max(time.Until(g.deadline), 0)
 	}
-	return g.readOrExplain(g.request.Context(), read)
+	result := g.readOrExplain(g.request.Context(), read)
+	if !waiting && result.Reason == core.CatchingUp && time.Now().Before(g.deadline) { // a start holds up some items longer than others
+		return g.find(l, true)
+	}
+	return result
 }
 
 func (g *gathering) isBelowFloor(owner, name string, version uint64) bool {

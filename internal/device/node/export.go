@@ -57,6 +57,11 @@ func (d *Device) TakeDisplaced(key item.Key, version item.Version, conflict bool
 	d.do(func(core.Clock) { d.core.TakeDisplaced(key, version, conflict) })
 }
 
+// TakeDiscard follows that of an item whose displaced version has been discarded.
+func (d *Device) TakeDiscard(key item.Key, version item.Version) {
+	d.do(func(core.Clock) { d.core.TakeDiscard(key, version) })
+}
+
 // IsAccepted reports whether that is a sound device's word on this version.
 func (d *Device) IsAccepted(sealed, acceptance []byte) bool {
 	return look(d, func(core.Clock) bool { return d.core.IsAccepted(sealed, acceptance) })

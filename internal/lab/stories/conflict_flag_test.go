@@ -42,3 +42,24 @@ func TestAVersionInConflictIsNeverReadWithoutItsFlag(t *testing.T) { // bugs 320
 	s.walk(camp, readers...)
 	s.EndTogether()
 }
+
+func TestADeletionInConflictIsNeverListedWithoutItsFlag(t *testing.T) { // bug 3266
+	t.Parallel()
+	s := begin(t, crew(8, 1000))
+	base := s.Save(owner, note)
+	s.Save(owner, note)
+	s.RunFor(10 * time.Second)
+	deletion := s.Delete(owner, owner, note)
+	deletion.WriteRequest.SentOver = item.Version(base.Version)
+	s.Within(10*time.Second, "all list the deletion", func() (all bool) {
+		all = true
+		for _, device := range upTo(1, 8) {
+			listed := s.Node(device).Entry(s.Clock(device), s.NameOf(owner), s.Items[note].Name)
+			if all = all && listed.Deleted; listed.Deleted && !listed.Conflict {
+				t.Fatalf("at %v device %d lists it with no flag", s.Now(), device)
+			}
+		}
+		return all
+	})
+	s.EndTogether()
+}

@@ -27,6 +27,7 @@ type Device interface {
 	IsAccepted(sealed, acceptance []byte) bool
 	Witnesses(*item.Sealed) []byte
 	TakeWitnesses([]byte)
+	TakeDiscard(item.Key, item.Version)
 	TakeDisplaced(key item.Key, version item.Version, conflict bool)
 	Has(item.Key, item.Version) bool
 	Misses(item.Key, item.Version) bool
@@ -63,10 +64,8 @@ func Export(w io.Writer, d Device, order Order) error {
 		return err
 	}
 	for listed := range Catalog(d, query) {
-		if listed.Displaced != 0 {
-			gaps.Disputes = append(gaps.Disputes, Dispute{listed.Owner, listed.Name, listed.Displaced, listed.Conflict})
-		}
-		if sealed, age, ok := d.Export(listed.Owner, listed.Name); !ok {
+		sealed, age, ok := d.Export(listed.Owner, listed.Name)
+		if gaps.noteDispute(d, listed, sealed); !ok {
 			gaps.lack(listed, listed.Held == listed.Version || d.Misses(item.KeyOf(listed.Owner, listed.Name), listed.Version))
 		} else if err := writeVersion(w, versionHead{headOf(Age{age, listed.AgeAtLeast}, d.Wall()), d.Acceptance(sealed), d.Witnesses(sealed), true, ""}, sealed.Plain().Bytes); err != nil {
 			return err

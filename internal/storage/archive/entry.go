@@ -42,7 +42,8 @@ type Entry struct {
 	Commit     []byte         `json:"commit"`             // the owner's signed header, which with the file makes the version again
 	Preview    []byte         `json:"preview,omitempty"`  // which a large version signs too
 	Export     int            `json:"export,omitempty"`   // which of the joined files it was in, from 1: each has its own clock
-	Incident   string         `json:"incident,omitempty"` // its ID. 68afbae6 left it out too
+	Incident   string         `json:"incident,omitempty"` // its ID. 68afbae6 left out this and the next, so Check covers neither
+	Disputed   bool           `json:"disputed,omitempty"` // its item has a displaced version, which no export has
 	Check      uint32         `json:"check,omitempty"`    // of what no signature covers
 
 	Body []byte `json:"-"` // see Repack
@@ -121,7 +122,7 @@ func (e Entry) IsChanged() bool {
 		return true
 	}
 	unpacked := entryOf(c, e.Commit, e.head())
-	unpacked.File, unpacked.Revoked, unpacked.Export, unpacked.Incident = e.File, e.Revoked, e.Export, e.Incident
+	unpacked.File, unpacked.Revoked, unpacked.Export, unpacked.Incident, unpacked.Disputed = e.File, e.Revoked, e.Export, e.Incident, e.Disputed
 	if c.IsLarge() { // its commit has only its list's
 		unpacked.SHA256, unpacked.Preview = e.SHA256, e.Preview
 	}
@@ -132,8 +133,7 @@ func (e Entry) IsChanged() bool {
 }
 
 func (e Entry) checksum() uint32 {
-	covered := fmt.Appendln(nil, e.File, e.Export, e.AgeMs, e.AgeAtLeast, e.ExportedMs, e.Revoked != nil && *e.Revoked)
-	return crc32.ChecksumIEEE(append(covered, e.Incident...))
+	return crc32.ChecksumIEEE(fmt.Appendln(nil, e.File, e.Export, e.AgeMs, e.AgeAtLeast, e.ExportedMs, e.Revoked != nil && *e.Revoked))
 }
 
 // Readings returns what a changed entry may have been: damage to one of its fields leaves the commit right, and the other way round.

@@ -37,6 +37,8 @@ type Gaps struct {
 	Unconfirmed int `json:"unconfirmed,omitempty"`
 	// Disputes has the items with a displaced version, whoever holds that. An import tells its readers of them too.
 	Disputes []Dispute `json:"disputes,omitempty"`
+	// Discards has those whose version still names one that it was in conflict with, of which readers are no longer told.
+	Discards []Dispute `json:"discards,omitempty"`
 }
 
 // Dispute is an item whose owner has written over a version unseen.
@@ -101,6 +103,22 @@ func surveyGaps(d Device, order Order) *survey {
 		s.byOwner[other.Name] = gap
 	}
 	return s
+}
+
+// noteDispute takes an item's version, or nil.
+func (s *survey) noteDispute(d Device, l core.Listed, sealed *item.Sealed) {
+	var beside item.Version
+	if sealed != nil {
+		beside = sealed.Beside().Version
+	}
+	if beside != 0 {
+		l = d.Entry(l.Owner, l.Name) // the device may only just have heeded that
+	}
+	if l.Displaced != 0 {
+		s.Disputes = append(s.Disputes, Dispute{l.Owner, l.Name, l.Displaced, l.Conflict})
+	} else if beside != 0 {
+		s.Discards = append(s.Discards, Dispute{Owner: l.Owner, Name: l.Name, Displaced: beside})
+	}
 }
 
 // lack notes an item whose version is not in the file.

@@ -107,6 +107,9 @@ func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (res
 		for _, dispute := range gaps.Disputes {
 			d.TakeDisplaced(item.KeyOf(dispute.Owner, dispute.Name), dispute.Displaced, dispute.Conflict)
 		}
+		for _, ended := range gaps.Discards {
+			d.TakeDiscard(item.KeyOf(ended.Owner, ended.Name), ended.Displaced)
+		}
 	}
 	var diskErr error
 	excess := d.Unbudgeted()

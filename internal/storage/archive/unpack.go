@@ -101,10 +101,24 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 	if errors.Is(err, ErrUnwritten) || err != nil && len(index) == 0 {
 		return result, err
 	}
+	markDisputed(index, contents.Gaps)
 	if indexErr := writeIndex(folder, index); indexErr != nil {
 		return result, fmt.Errorf("%w: %w", ErrUnwritten, indexErr)
 	}
 	return result, err
+}
+
+func markDisputed(index []Entry, exports []Gaps) {
+	displaced := map[item.Key]item.Version{}
+	for _, gaps := range exports {
+		for _, dispute := range gaps.Disputes {
+			displaced[item.KeyOf(dispute.Owner, dispute.Name)] = dispute.Displaced
+		}
+	}
+	for n, e := range index {
+		below := displaced[item.KeyOf(e.Owner, e.Name)]
+		index[n].Disputed = below != 0 && uint64(below) < e.Version
+	}
 }
 
 func verifyDigest(s *item.Sealed) error {

@@ -23,3 +23,10 @@ func (h *Holder) ImportNotice(id VersionID, conflict bool) {
 		h.Notices.take(id, Settled)
 	}
 }
+
+// ImportDiscard takes an export's word that readers are no longer told of a version. That erases nothing.
+func (h *Holder) ImportDiscard(id VersionID) {
+	if h.Notices.States[id] != 0 {
+		h.Notices.take(id, hidden)
+	}
+}
