@@ -33,3 +33,17 @@ func TestATAKEmergencyHasItsBannerUntilAnotherDeviceCancelsIt(t *testing.T) {
 	say(ada, "b-a-o-tbl")
 	browsers[0].see("Urgent: ")
 }
+
+// Bug 3303. A deletion has no place, so the map's listing does not change.
+func TestAMarkerThatADeletionDisputesLaterIsStriped(t *testing.T) {
+	ada, bo := newPair(t)
+	lat, lon := start.Degrees()
+	marker, deletion := cot.New("gas", "b-m-p-s-m", time.Now()), cot.New("gone", "t-x-d-d", time.Now().Add(-time.Minute))
+	marker.SetPoint(client.Place{Lat: lat, Lon: lon})
+	deletion.Detail("link").CreateAttr("uid", "gas")
+	ada.save("tak/gas", string(marker.Bytes()), client.WriteOptions{Type: schema.EventType})
+	b := ada.open(atStart + "&only=picture")
+	b.await(`performance.getEntriesByType("resource").some(({ name }) => name.includes("/v1/features"))`)
+	bo.save("tak/gas", string(deletion.Bytes()), client.WriteOptions{Type: schema.EventType, NoPlace: true})
+	b.see("Disputed")
+}

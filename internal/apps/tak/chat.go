@@ -142,18 +142,30 @@ func (s *Server) appendChat(ctx context.Context, e event) error {
 func (s *Server) followChat(ctx context.Context) error {
 	_, err := s.device.Keep(ctx, chatPrefix) // as in follow
 	s.report(ctx, err)
+	unlisted := map[itemID]bool{}
+	logs, _ := s.chat.all()
+	for id := range logs {
+		unlisted[id] = true
+	}
 	queued, err := s.device.Outbox(ctx)
 	if err != nil {
 		return err
 	}
 	for _, w := range queued {
 		if strings.HasPrefix(w.Name, chatPrefix) && w.State == schema.StateWaiting && !w.Delete {
+			delete(unlisted, itemID{s.self, w.Name})
 			s.chat.note(itemID{s.self, w.Name}, chatLog{queued: w.ID, bytes: w.Bytes, made: time.Now().Add(-millis(w.AgeMs)), isTimed: !w.AgeAtLeast && !w.AgeGuessed})
 		}
 	}
-	cursor, err := s.list(ctx, chatPrefix, s.chat.hear)
+	cursor, err := s.list(ctx, chatPrefix, func(ctx context.Context, listed client.Item) error {
+		delete(unlisted, itemID{listed.Owner, listed.Name})
+		return s.chat.hear(ctx, listed)
+	})
 	if err != nil {
 		return err
+	}
+	for id := range unlisted { // it has been retired, so no client lacks it
+		s.chat.forget(id)
 	}
 	return s.watch(ctx, chatPrefix, cursor, s.chat.hear)
 }

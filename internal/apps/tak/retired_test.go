@@ -3,6 +3,7 @@ package tak
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cairn/internal/testing/crewtest"
 )
@@ -24,4 +25,22 @@ func TestARetiredPackageIsNotCalledUnknown(t *testing.T) {
 	if got := ask("GET", s[1].url("sync/missionquery?hash="+hash), ""); !strings.HasPrefix(got, "404") {
 		t.Errorf("a phone is not told to upload it: %.100q", got)
 	}
+}
+
+// Bug 3302.
+func TestRetiredChatIsNotCalledMissing(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy")
+	s[2].MoveTo(1)
+	s[0].connect().say(s[:2], chatText(0, ""))
+	log := s[0].chatLogs()[0]
+	s[2].learnOf(log)
+	s[2].connect().hear("Chat from")
+	order := crewtest.OrderFor("ada", log.Name, log.Version)
+	must(s[2].api.Retire(t.Context(), s[2].SignOrder(order)))
+	eventually(t, "a new client is told of nothing", func() bool {
+		late := s[2].connect()
+		defer late.conn.Close()
+		time.Sleep(2 * time.Second)
+		return len(late.about(noticeMark)) == 0
+	})
 }

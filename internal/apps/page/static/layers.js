@@ -37,6 +37,8 @@ const widthOf = ({ item }) => (item.extent ? Math.hypot(...sides(item.extent)) :
 /** Its owner's own map does not show what they have changed or deleted, though that still waits. @param {Layer} layer */
 const shownOf = (layer) => (layer.waiting && !isBasemap(layer) ? undefined : layer.got);
 
+const disputesEveryMs = 20_000;
+
 export class Layers {
   /** The nearest first. @type {Layer[]} */
   #layers = [];
@@ -54,9 +56,11 @@ export class Layers {
     const { items, unplaced } = await list(area, "/v1/layers");
     await noteVanished(this.#layers.map(({ item }) => item).filter((item) => metresTo(middle, item) < Number(area.within)), items);
     const events = Map.groupBy(items.filter(({ type }) => type.startsWith("application/cot+xml")), ({ name }) => name);
+    // What disputes an event need not be listed here, as a deletion has no place. So events are also fetched anew in rounds.
+    const round = Math.floor(performance.now() / disputesEveryMs);
     const [before, known] = [this.#drawn(), new Map(this.#layers.map((layer) => [keyOf(layer.item), layer]))];
     this.#layers = items.filter((item) => item.place).sort((a, b) => metresTo(middle, a) - metresTo(middle, b))
-      .map((item) => Object.assign(known.get(keyOf(item)) ?? { triedAt: -Infinity }, { item, waiting: waiting.get(keyOf(item)), rivals: events.get(item.name)?.map(({ version }) => version).join() }));
+      .map((item) => Object.assign(known.get(keyOf(item)) ?? { triedAt: -Infinity }, { item, waiting: waiting.get(keyOf(item)), rivals: events.get(item.name)?.map(({ version }) => version).concat(round).join() }));
     for (const layer of this.#layers) {
       if (layer.got && layer.got.version < this.#floor(layer)) layer.got = undefined; // another tab has seen a later one
       layer.got?.basemap?.fetch();
