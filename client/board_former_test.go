@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/testing/crewtest"
+	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
@@ -59,6 +61,18 @@ func TestADeletedRecordKeepsItsLastPlace(t *testing.T) {
 				t.Errorf("%s%s gives %s", path, area, got)
 			}
 		}
+	}
+}
+
+func TestADeletedRecordKeepsItsLastPlaceOnceItsIDIsTaken(t *testing.T) {
+	wrong := &client.Place{Lat: 53.5, Lon: 9.9}
+	v := newFoundVictim(t, wrong, wrong)
+	v.put(client.WriteOptions{Place: &client.Place{Lat: 53.625, Lon: 9.9}})
+	must(v.ada.Delete(t.Context(), foundName, client.WriteOptions{Wait: time.Minute}))
+	v.put(client.WriteOptions{Place: &client.Place{Lat: 53.75, Lon: 9.9}})
+	judge, rows := knownbug.Always(t, 3304, "^it is at 53.5$"), must(v.ada.Board(t.Context(), client.Selection{}, time.Minute)).Records
+	if found := rows[slices.IndexFunc(rows, func(r client.Record) bool { return r.Present.Status == "found" })]; found.Place.Lat != 53.625 {
+		judge.Errorf("it is at %v", found.Place.Lat)
 	}
 }
 

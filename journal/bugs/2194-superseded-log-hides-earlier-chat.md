@@ -22,4 +22,4 @@ The session does this, and not the server, since only it knows that a read has f
 
 **Cost.** A new client is told after 10 s, and one that is connected after 10 to 20 s. The notice may be about messages that are for other clients, since only the body says so.
 
-**Tests.** `TestAClientIsToldOnceWhoseChatIsMissingAndGetsItWhenItComes` and `TestAClientIsToldOfAMissingMessageThatIsAnItemOfItsOwn` in `apps/tak` fail without the notice.
+**Tests.** `TestAClientIsToldOnceWhoseChatIsMissingAndGetsItWhenItComes` and `TestAClientIsToldOfAMissingMessageThatIsAnItemOfItsOwn` in `apps/tak` fail without the notice. The first is also marked for the messages that the newcomer lacks. Passing on the older log has not been tried.

@@ -8,6 +8,6 @@
 
 Having the owner write one more follow-up with the place was rejected on paper. It cannot know of a status beyond a split, so every deletion would take two items.
 
-**Cost.** 8 bytes, and the place of a deleted record stays in the catalog. A deletion by 68afbae6 has none. Once a new record takes the ID, the deletion is gone, and the old row has its follow-up's place again.
+**Cost.** 8 bytes, and the place of a deleted record stays in the catalog. A deletion by 68afbae6 has none. Once a new record takes the ID, the deletion is gone, and the old row has its follow-up's place again, which is [bug 3304](3304-old-row-loses-its-place.md).
 
 **Tests.** `TestADeletedRecordKeepsItsLastPlace` in `client`, and `TestADeletedVictimsMarkerStaysWhereItWasLastPut` in Chromium.

@@ -13,6 +13,7 @@ import (
 	"example.com/cairn/internal/apps/cot"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 func chatText(number int, detail string) string {
@@ -260,6 +261,9 @@ func TestAClientIsToldOnceWhoseChatIsMissingAndGetsItWhenItComes(t *testing.T) {
 	some.isToldOnce(missing)
 	if none.isToldOnce(missing) != newcomer.connect().isToldOnce(missing) {
 		t.Error("a client that connects again gets a second notice")
+	}
+	if got := len(none.about("GeoChat.crew.")); got < 5 {
+		knownbug.Expect(t, 2194, "^the newcomer has 0 of the 5 messages that its neighbour has$").Errorf("the newcomer has %d of the 5 messages that its neighbour has", got)
 	}
 
 	merge(0, s...)
