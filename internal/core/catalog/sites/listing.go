@@ -126,6 +126,8 @@ func (f *feed) reach(now time.Duration, sc *Scope) Reach {
 		return Whole
 	case f.silent(now):
 		return Apart
+	case !f.tellsPicture() && f.listed(now, sc.asked()) == Asking:
+		return Asking
 	case !f.tellsPicture(): // so what overrules a selected item may be lacking
 		return Unknown
 	case !f.needsListing(sc), f.listed(now, Selection{}) == Whole:

@@ -192,6 +192,9 @@ func TestABaseOfRelease8AnswersForThePictureAndNeverMakesAListingWhole(t *testin
 	if !van.Filters(farOwner, "tak/route") || van.Reach(0, Scope{InPicture: true}) != Unknown {
 		t.Error("it relies on that base for the picture")
 	}
+	if van.List(0, Scope{InPicture: true}); van.Reach(0, Scope{InPicture: true}) != Asking || van.Reach(asksFor, Scope{InPicture: true}) != Unknown {
+		t.Error("a first look does not wait for what that base sends")
+	}
 }
 
 func FuzzHear(f *testing.F) {
