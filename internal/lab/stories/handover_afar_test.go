@@ -19,6 +19,14 @@ func (s story) handOverWithin(limit time.Duration, leaves, stays int) {
 	})
 }
 
+func (s story) noNeighbourOf(device int) int {
+	other := len(s.Identities) - 1
+	for slices.ContainsFunc(s.Status(device).Neighbours, func(n core.Neighbour) bool { return n.Name == s.Identities[other].Device }) {
+		other--
+	}
+	return other
+}
+
 func TestACrewHandsOverToTheBaseThatItNames(t *testing.T) { // bug 3128
 	t.Parallel()
 	sc, base := campOf(2, 100e6)
@@ -41,10 +49,7 @@ func TestADeviceOnAMeshHandsOverToOneThatIsNoNeighbour(t *testing.T) { // bug 31
 	work := addItems(sc, owner, "work/", 5, 5000)
 	s := begin(t, sc)
 	s.RunFor(time.Minute)
-	stays := devices - 1
-	for slices.ContainsFunc(s.Status(owner).Neighbours, func(n core.Neighbour) bool { return n.Name == s.Identities[stays].Device }) {
-		stays--
-	}
+	stays := s.noNeighbourOf(owner)
 	s.handOverWithin(time.Minute, owner, stays)
 	for device := range devices {
 		if device != stays {
@@ -74,4 +79,24 @@ func TestADeviceWithOnlyALinkSaysThatItIsSwitchedOff(t *testing.T) { // bug 3146
 		s.awaitState(5*time.Second, hub, fleet.Off, post)
 		s.RunFor(200 * time.Millisecond)
 	}
+}
+
+// Each crew has a tie to the one that leaves, and wants its notes pinned outside the crew.
+func TestOtherCrewsDoNotHoldUpAHandoverWithTheirOffers(t *testing.T) { // bug 3422
+	t.Parallel()
+	const devices = 12
+	sc := crew(devices)
+	sc.Radio.UnicastBitsPerS = 100_000_000
+	notes := inTurn(sc, devices, "notes/", devices, 5000)
+	s := begin(t, unwritten(sc))
+	s.RunFor(15 * time.Second)
+	for first := 0; first < devices; first += 3 {
+		s.nameCrew([]int{first, first + 1, first + 2})
+	}
+	s.RunFor(5 * time.Second)
+	for _, n := range notes {
+		s.Write(s.Items[n].Owner, s.Items[n].Owner, n, 5000)
+	}
+	s.RunFor(45 * time.Second)
+	s.handOverWithin(20*time.Second, owner, s.noNeighbourOf(owner))
 }

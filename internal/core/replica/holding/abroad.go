@@ -130,7 +130,7 @@ func (s *spread) findStrangers() {
 	}
 	for _, peer := range s.peers {
 		if !peer.Member && peer.Quality >= abroadLink && s.shelf.isAbroad(peer.ID) && s.neighbours.told[peer.ID].roomAbroad > 0 &&
-			!s.placer.isShort(peer.ID) && s.neighbours.standing(peer.ID) == aim.Sound {
+			!s.placer.isShort(peer.ID) && s.placer.canStandIn(peer.ID) {
 			s.strangers = append(s.strangers, peer.ID)
 		}
 	}
