@@ -9,4 +9,4 @@
 **Rejected**, on paper. Believing the announcement alone would let a recording stop a base's writes.
 
 **Tests.** `TestAllChooseTheSameOfTwins` and, on real processes, `TestTwinBasesFindEachOther`. The test of the roomiest base no longer feeds a base its own announcement, which the station now leaves out.
-The tester's script restarts a handheld until each twin serves some, which no longer happens. A copy without that demand, and with the same verdict, holds.
+The tester's script restarts a handheld until each twin serves some, which no longer happens. A copy without that demand stopped later in its set-up: a twin takes no backups, so a handheld whose radio was alone could not save its edit. In a copy in which that handheld also has a radio neighbour, the same verdict holds. Both twins refused their writes and reported each other, one served all four handhelds, and all four gave the edit after 90 s.

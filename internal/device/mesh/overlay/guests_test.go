@@ -5,6 +5,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/cairn/internal/device/mesh/choice"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 // passesFrames is how long two devices send to each other without a break, at most, within a time.
@@ -81,5 +84,24 @@ func TestASeedWithANewAddressFindsTheOthers(t *testing.T) { // bug 3124
 		van.Address, van.island = moved.Address, 0
 		n.devices[0], n.devices[3] = moved, van
 		n.mustJoin(t, "the van's return")
+	}
+}
+
+func TestMadeUpDevicesKeepNobodyFromARevocation(t *testing.T) {
+	n := newNetwork(1, 2)
+	sound, late := n.devices[0], n.devices[1]
+	sound.Key, late.island = [32]byte{3}, 1
+	passed := false
+	for step := 0; n.now < time.Minute && !passed; step++ {
+		for i := range 20 {
+			c := contact{choice.ID(1 + 20*step + i), addressOf(100 + i)}
+			sound.Hear(n.now, sound.first.Close((&message{kind: announce, from: c, chooser: c}).encode()))
+		}
+		n.merge()
+		n.run(StepEvery)
+		passed = sendsToAddress(sound, late)
+	}
+	if judge := knownbug.Always(t, 1721, "no place"); !passed {
+		judge.Error("in a minute it gets no place")
 	}
 }
