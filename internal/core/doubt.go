@@ -28,22 +28,27 @@ func (n *Node) lacksNews(i store.Index) bool {
 	doubted, asked := n.doubted[i]
 	if !asked {
 		e := n.store.Entry(i)
-		doubted = n.news.DoubtsVersion(e.OwnerID, e.Version) && n.now > n.latestAt(i)+vouchedFor && !n.news.Confirmed(n.now, i)
+		doubted = n.news.DoubtsVersion(e.OwnerID, e.Version) && n.now > n.latestAt(i, n.vouchedByItsRunAt(i))+vouchedFor && !n.news.Confirmed(n.now, i)
 		n.doubted[i] = doubted
 	}
 	return doubted
 }
 
-// latestAt returns when an item's version is last known to have had no successor, whatever news is lacking, or wire.LongAgo.
-func (n *Node) latestAt(i store.Index) time.Duration {
+// vouchedByItsRunAt is the only word that spares a version from doubt, since only the run that wrote it knows all its successors.
+// Any later one may be on an image of the card, and cannot tell.
+func (n *Node) vouchedByItsRunAt(i store.Index) time.Duration {
+	e := n.store.Entry(i)
+	if e.OwnerID == n.self && (n.isOfThisRun(i) || e.Version > n.memory.earlier) {
+		return n.now
+	}
+	return n.presence.VouchedByItsRunAt(e.OwnerID, e.Version)
+}
+
+// latestAt returns when an item's version last had no successor, by its age and its owner's word of some time, or wire.LongAgo.
+func (n *Node) latestAt(i store.Index, vouchedAt time.Duration) time.Duration {
 	e := n.store.Entry(i)
 	if n.store.Guess(i).AtLeast() { // it may be older than all that its owner vouches for
 		return wire.LongAgo
-	}
-	// Only the run that wrote a version knows all its successors. Any later one may be on an image of the card, and cannot tell.
-	vouchedAt := n.presence.VouchedByItsRunAt(e.OwnerID, e.Version)
-	if e.OwnerID == n.self && (n.isOfThisRun(i) || e.Version > n.memory.earlier) {
-		vouchedAt = n.now
 	}
 	if at, signed := n.signedAt[i]; signed && n.doubted != nil && e.OwnerID == n.self {
 		vouchedAt = min(vouchedAt, at) // a neighbour may have had it since, and so saved it

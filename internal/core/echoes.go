@@ -51,10 +51,12 @@ func (n *Node) askOwner(w *waiter) {
 	}
 }
 
-// needsNoEcho reports whether doubt would spare an item. Word from before the start may be the stale neighbour's,
+// needsNoEcho reports whether an item's owner has lately vouched for it. The word of any run will do, since news that an image has forgotten
+// has its minute to come, and then casts doubt. Word from before the start may be the stale neighbour's,
 // and counts only once readers have been given it: the device does not take back a check that it has told.
 func (n *Node) needsNoEcho(i store.Index) bool {
-	at, start := n.latestAt(i), n.news.StartedAt()
+	vouchedAt, _ := n.vouchedAt(i)
+	at, start := n.latestAt(i, vouchedAt), n.news.StartedAt()
 	servedAt, served := n.reads.served[n.store.Entry(i).OwnerID]
 	return n.now <= at+vouchedFor && (at >= start || served && servedAt >= start)
 }

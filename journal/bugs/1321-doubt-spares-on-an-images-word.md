@@ -24,7 +24,7 @@ If the owner has also forgotten 100 new items, the witness is nearly always one 
 
 **Doubt now spares a version only on the word of the run that wrote it.** The witnesses are gone, and so are the links' spans of forgotten numbers. A marked check still shows in `Cairn-Checked-Ms`.
 
-**Cost.** In doubt, and while a start waits for a drowned neighbour, a device refuses items from before their owner's last start, its own too. It serves them with `older=ok`. The lab's first versions are all such.
+**Cost.** In doubt, a device refuses items from before their owner's last start, its own too. It serves them with `older=ok`. The lab's first versions are all such.
 Doubt is rare in these runs, so they show little of that. Where it lasts, as in [bug 2430](2430-long-doubt-among-many-writes.md), more is refused: in the first 300 s of that run, the earlier rule would have spared 1,597 of 6,629 refusals, but for what a witness showed.
 
 | Miss, % | Before | After |
