@@ -10,7 +10,7 @@
 
 **Not tried:** reciting deletions and places. No rate would cover a full disk in a minute.
 
-**Cost.** A device that is alone sends 138 bytes more in every third beacon. While one that hears nobody has news that its recital does not bring, its island refuses the older items of a 32nd of the owners for each that it is about.
+**Cost.** A device that is still alone 10 s after its start sends 138 bytes more in every third beacon. While one that hears nobody has news that its recital does not bring, its island refuses the older items of a 32nd of the owners for each that it is about.
 Such a device of 68afbae6 sends no tallies, so its upgraded neighbours then doubt all owners, until it is switched off. Their status names it.
 
 **Test.** Both cases of `TestAHolderThatHearsNobodyCastsDoubtOnWhatItHasNotRecited` failed before. On real processes the deleted item is now refused, and beside 45,000 notes the old text is last served after 38 s.

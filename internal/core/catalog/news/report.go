@@ -59,7 +59,7 @@ func (g *gap) leads(now time.Duration, mass uint64) bool {
 
 // SendBeacon is SendLevel for a beacon.
 func (n *News) SendBeacon(now time.Duration) {
-	n.tallies.beacons++
+	n.tallies.beacons += b2i(len(n.Links.Neighbours()) > 0 || now > n.start.at+deafAfter) // until then it may only not have heard them yet
 	n.SendLevel(now)
 }
 
