@@ -18,7 +18,8 @@ import (
 // foundVictim is a record of ada's that bo has marked.
 type foundVictim struct {
 	t       *testing.T
-	url     string // of ada's device
+	device  *crewtest.Device // ada's
+	url     string
 	ada, bo *client.Client
 	version uint64
 }
@@ -30,7 +31,8 @@ func newFoundVictim(t *testing.T, recorded, marked *client.Place) foundVictim {
 	t.Parallel()
 	crew := crewtest.New()
 	t.Cleanup(crew.Close)
-	v := foundVictim{t: t, url: crew.Add("ada", 0).URL}
+	v := foundVictim{t: t, device: crew.Add("ada", 0)}
+	v.url = v.device.URL
 	v.ada, v.bo = must(client.New(client.Config{URL: v.url})), must(client.New(client.Config{URL: crew.Add("bo", 0).URL}))
 	v.version = v.put(client.WriteOptions{Place: recorded})
 	must(v.bo.Put(t.Context(), foundName+"/@ada/found", nil, client.WriteOptions{Wait: time.Minute, Place: marked, Type: fmt.Sprint("text/plain; about=", v.version)}))
@@ -61,6 +63,18 @@ func TestADeletedRecordKeepsItsLastPlace(t *testing.T) {
 				t.Errorf("%s%s gives %s", path, area, got)
 			}
 		}
+	}
+}
+
+// Bug 3062.
+func TestARecordKeepsItsLastPlaceWhileItsDeletionWaits(t *testing.T) {
+	wrong := &client.Place{Lat: 53.5, Lon: 9.9}
+	v := newFoundVictim(t, wrong, wrong)
+	v.put(client.WriteOptions{Place: &client.Place{Lat: 53.625, Lon: 9.9}})
+	v.device.MoveTo(1)
+	must(v.ada.Delete(t.Context(), foundName, client.WriteOptions{Wait: client.NoWait, Queue: true}))
+	if rows := must(v.ada.Board(t.Context(), client.Selection{}, client.NoWait)).Records; len(rows) != 1 || rows[0].Place.Lat != 53.625 {
+		t.Errorf("the board is %s", v.get("/v1/board?format=csv&min=0"))
 	}
 }
 

@@ -55,7 +55,7 @@ func (g *gathering) withEnded(t threads, rows []schema.Record) (all, ended []sch
 			continue
 		}
 		if last := t.standing(l.Owner, l.Name); last.Gone {
-			if record, _ := g.deletedRecord(kind, last, l, board.Part{}, true); record.Outdated || l.Displaced != 0 {
+			if record, _ := g.deletedRecord(kind, last, l, board.Part{}, l.Place); record.Outdated || l.Displaced != 0 {
 				rows, g.Level = append(rows, record), g.Level && !record.Outdated
 			} else {
 				ended = append(ended, record)
@@ -94,9 +94,16 @@ func (g *gathering) formerUnder(t threads, owner, name string) (rows []schema.Re
 	thread := slices.DeleteFunc(t.followUps(last), func(f schema.FollowUp) bool {
 		return !last.Gone && (f.Counts || f.Subject == schema.SubjectNewer)
 	})
+	deletion := core.WriteRequest{Type: listed.Type, Place: listed.Place}
+	if waiting := t.waitingFor(owner, name); len(waiting) > 0 {
+		deletion = waiting[len(waiting)-1].Write
+	}
 	for i, part := range board.Parted(thread, last.Bounds, t.boundsOf) {
-		isLast := last.Gone && i == 0 && part.After >= slices.Max(append(item.BoundsOf(listed.Type).Starts(), 0))
-		record, stays := g.deletedRecord(kind, last, listed, part, isLast)
+		var lastPlace item.Place
+		if last.Gone && i == 0 && part.After >= slices.Max(append(item.BoundsOf(deletion.Type).Starts(), 0)) { // it is the one that was deleted last
+			lastPlace = deletion.Place
+		}
+		record, stays := g.deletedRecord(kind, last, listed, part, lastPlace)
 		if i == 0 && !last.Gone && part.After < listed.Displaced { // nobody has deleted it
 			var said schema.Record
 			board.Judge(&said, kind, schema.Claim{}, part.Thread)
@@ -126,7 +133,7 @@ func (t threads) boundsOf(f schema.FollowUp) item.Bounds {
 }
 
 // deletedRecord takes what stands in the record's place, with the outbox and without.
-func (g *gathering) deletedRecord(kind schema.Kind, last followup.Entry, listed core.Listed, part board.Part, isLast bool) (record schema.Record, stays bool) {
+func (g *gathering) deletedRecord(kind schema.Kind, last followup.Entry, listed core.Listed, part board.Part, lastPlace item.Place) (record schema.Record, stays bool) {
 	it, thread := itemJSON(listed), part.Thread
 	it.FollowUps = schema.FollowUpsOf(thread)
 	record = schema.Record{
@@ -136,8 +143,8 @@ func (g *gathering) deletedRecord(kind schema.Kind, last followup.Entry, listed 
 	if placed := placedFollowUp(record); placed != nil {
 		record.Place = placed.Place
 	}
-	if isLast && it.Place != nil { // a follow-up has the place that it had then
-		record.Place = it.Place
+	if lastPlace.Known { // a follow-up has the place that it had then
+		record.Place = placeJSON(lastPlace)
 	}
 	g.judge(&record, schema.Claim{}, thread)
 	deletion := schema.Claim{By: it.Owner, AgeMs: last.Age.Milliseconds(), AgeAtLeast: last.AgeAtLeast || !last.Gone, Waiting: last.Version == 0}
