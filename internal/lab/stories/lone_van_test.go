@@ -1,10 +1,12 @@
 package stories
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -128,4 +130,46 @@ func TestAVanBesideNeighboursWithRoomSavesNothingOverItsLink(t *testing.T) {
 		t.Errorf("the far end keeps %d", s.backupsOn(eastVan))
 	}
 	s.End()
+}
+
+// Bugs 3275 and 3276.
+func TestAVanTakesANeighbourThatWillDoOverItsSlowLink(t *testing.T) {
+	t.Parallel()
+	const photos, bytes, mate, other = 6, 60_000, 0, 1
+	start := func(t *testing.T) story {
+		sc := unwritten(twoSites(simtest.Together, notes(photos, bytes)...))
+		for n := range sc.Items {
+			sc.Items[n].Owner = westVan
+		}
+		sc.Links[0].BitsPerS = 19_200
+		s := onDemand(t, sc)
+		s.walk(simtest.Away, other, other+1)
+		s.RunFor(10 * time.Second)
+		return s
+	}
+	t.Run("writes beside a low battery", func(t *testing.T) {
+		s := start(t)
+		s.warn(10*time.Minute, mate)
+		s.RunFor(10 * time.Second)
+		if saved := s.saveUntilRefused(upTo(0, photos)); saved < photos {
+			t.Errorf("%d photos were saved", saved)
+		}
+		s.End()
+	})
+	t.Run("repairs that began before it came", func(t *testing.T) {
+		s := start(t)
+		s.saveUntilRefused(upTo(0, photos))
+		s.Play(mate, scenario.Kill, scenario.Wipe, scenario.Start)
+		s.Disk(mate).SetFull(true)
+		s.RunFor(10 * time.Second)
+		s.Play(mate, scenario.Kill)
+		s.RunFor(10 * time.Second)
+		loss := rand.New(rand.NewPCG(seed, 1))
+		s.Drop = func(frame medium.Delivery, to int) bool {
+			return (frame.From == other || to == other) && loss.Float64() < 0.3
+		}
+		s.Place(other, siteAt(0))
+		s.Within(time.Minute, "all are repaired", func() bool { return s.singles(westVan) == 0 })
+		s.End()
+	})
 }

@@ -419,6 +419,8 @@ func (c *crew) expectHolders(role store.Role, text string, want ...int) {
 
 func (d *member) Holder(store.Index) item.DeviceID { return 0 }
 
+func (d *member) PulledByRadio(key item.Key) bool { return d.Pulled(key) }
+
 func (d *member) FarEnds() []holding.Peer { return nil }
 
 func (d *member) Lists(item.DeviceID, store.Index) bool { return false }

@@ -74,12 +74,7 @@ func (pl *Placer) isOutpaced(p *Placement, peer Peer, peers []Peer) bool {
 // choose prefers a device that is likely to hold the item. Of the others that rank alike it takes
 // the one that has least pinned, so that no lost disk leaves much to repair. Of those that have been asked, it takes only one that may be again.
 func (pl *Placer) choose(p *Placement, peers []Peer, again ...item.DeviceID) (id item.DeviceID, found bool) {
-	id, rank := pl.best(p, peers, again)
-	return id, rank > 0
-}
-
-func (pl *Placer) best(p *Placement, peers []Peer, again []item.DeviceID) (id item.DeviceID, best int) {
-	lightest := 0
+	best, lightest := 0, 0
 	for _, peer := range peers {
 		s := pl.shunned[peer.ID]
 		shunned := s.until > pl.Now && p.Size >= s.bytes
@@ -109,7 +104,7 @@ func (pl *Placer) best(p *Placement, peers []Peer, again []item.DeviceID) (id it
 			id, best, lightest = peer.ID, rank, share
 		}
 	}
-	return id, best
+	return id, best > 0
 }
 
 // needsDelta reports whether an edit is best sent to its backup even over a shaky link: its whole body would take long, or no link is firm.

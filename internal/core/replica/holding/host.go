@@ -58,6 +58,8 @@ type Host interface {
 	Twin() bool
 	// Pulled reports whether a device that is to keep an item has a request for it here.
 	Pulled(key item.Key) bool
+	// PulledByRadio leaves out the requests of far ends.
+	PulledByRadio(key item.Key) bool
 	// Overheard reports whether most of a version that is not stored has been heard.
 	Overheard(key item.Key, version item.Version) bool
 	// Passing returns such a version if all of it has been heard and verified, or nil.

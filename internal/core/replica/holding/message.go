@@ -49,6 +49,12 @@ const (
 	opAskSettlings               // key and version of some that are said to be settled: who has the signature?
 )
 
+// These follow OpBases.
+const (
+	opAskReceipt = OpBases + 1 + iota // key and version of the sender's own write: have you stored it?
+	opReceipt                         // session, disk, and a signature that it has
+)
+
 // Anyone addresses a message to all who hear it.
 const Anyone item.DeviceID = 0
 
@@ -160,6 +166,10 @@ func (h *Holder) hearFromAnyDistance(m *Heard) {
 		h.Shelf.hearAskListed(m)
 	case opListed:
 		h.Shelf.hearListed(m)
+	case opAskReceipt:
+		h.Shelf.hearAskReceipt(m)
+	case opReceipt:
+		h.Placer.hearReceipt(m)
 	case opAskDiscards:
 		h.Notices.hearAskDiscards(m)
 	case opDiscards:

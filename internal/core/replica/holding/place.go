@@ -116,6 +116,10 @@ type Placement struct {
 	Offered    []item.DeviceID // peers that may have stored it
 
 	askAt, askUntil time.Duration // see AskIfStored; 0 until then
+	askAfarAt       time.Duration // see askForReceipts
+
+	heldBack         bool          // from the neighbours, whose repairs need the room
+	staysOnLinkUntil time.Duration // see leaveSlowLink
 }
 
 // turn is a placement's exchange with one peer.
@@ -196,6 +200,7 @@ func (pl *Placer) Advance(p *Placement) bool {
 		pl.WakeBy(p.sendAt)
 		return true
 	}
+	pl.leaveSlowLink(p)
 	waits := pl.WaitsForAir(p)
 	if waits {
 		p.pulledAt, p.collectBy = pl.Now, max(p.collectBy, pl.Now+SlowestRetry)
@@ -233,9 +238,9 @@ func (pl *Placer) Advance(p *Placement) bool {
 // the offer for a moment, to the peer that was taking it, and reports whether an answer is still awaited.
 func (pl *Placer) AskIfStored(p *Placement) bool {
 	if p.askUntil == 0 {
-		p.askAt, p.askUntil = pl.Now, pl.Now+SlowestRetry
+		p.askAt, p.askUntil, p.askAfarAt = pl.Now, pl.Now+SlowestRetry, pl.Now+SlowestRetry
 	}
-	if !p.engaged || p.Ticket == 0 || pl.Now >= p.askUntil {
+	if pl.askForReceipts(p); !p.engaged || p.Ticket == 0 || pl.Now >= p.askUntil {
 		return false
 	}
 	if pl.Now >= p.askAt {
@@ -248,7 +253,7 @@ func (pl *Placer) AskIfStored(p *Placement) bool {
 
 // WaitsForAir reports whether a version only needs its turn to be sent, which neither a repeat nor another peer would hasten.
 func (pl *Placer) WaitsForAir(p *Placement) bool {
-	if !p.engaged || !p.working || !pl.Host.Pulled(p.stagedKey) {
+	if !p.engaged || !p.working || !pl.isPulled(p) {
 		return false
 	} else if p.Motive == ForWrite {
 		peers := pl.peersOf(p)
@@ -354,7 +359,7 @@ func (pl *Placer) engageNext(p *Placement) bool {
 		peers = []Peer{{ID: p.far, Quality: 1}}
 	}
 	far, heldBack := pl.lastResorts(p), pl.takesRoomOfRepairs(p, peers)
-	if heldBack {
+	if p.heldBack = p.heldBack || heldBack; heldBack {
 		peers = nil
 	}
 	id, found := pl.chooseOrFar(p, peers, far)
@@ -382,7 +387,7 @@ func (pl *Placer) engage(p *Placement, id item.DeviceID, peers []Peer) {
 	} else if p.need.Abroad && p.need.Pace == aim.Fair && findPeer(peers, id).Quality >= GoodLink {
 		p.retries *= 2 // it may be the only stranger with room, and the meeting may not outlast abroadRest
 	}
-	p.retries += int(findPeer(peers, id).RoundTrip / (SlowestRetry / 2))
+	p.retries = p.retries*pl.triesBesideLink(p) + int(findPeer(peers, id).RoundTrip/(SlowestRetry/2))
 	pl.takeTicket(p)
 }
 
@@ -400,6 +405,7 @@ func (pl *Placer) hear(m *Heard) {
 	case m.Op == opAccept && p.Ticket == 0:
 		if ticket, highest, clock := m.Fixed(8), ReadVersion(&m.Reader), m.Uint(item.LatestClockSecond); m.OK() {
 			p.turn = turn{peer: m.From, engaged: true, Ticket: ticket, Highest: highest, Clock: int64(clock), retries: offerRetries}
+			p.retries *= pl.triesBesideLink(p)
 			if pl.startClock(p); p.Motive != forThird {
 				pl.shelf.receipts.meet(m.From)
 			}
@@ -436,13 +442,13 @@ func (pl *Placer) hearWorking(p *Placement) {
 	if p.working, p.retries, p.answeredAt = true, offerRetries, pl.Now; p.Awaited || pl.neighbours.holder(pl.Self).IsEnding() {
 		return
 	}
-	p.retries = patientRetries
+	p.retries = patientRetries * pl.triesBesideLink(p)
 	// A lost receipt holds up a write's answer, or the next holder of a version that is short of two.
 	brisk := (p.Motive == ForWrite || p.need.Short) && pl.Now <= p.Began+retriesPerAge*calmRetry
-	if !brisk && (p.Motive == ForWrite || !pl.Host.Pulled(p.stagedKey)) {
+	if !brisk && (p.Motive == ForWrite || !pl.isPulled(p)) {
 		p.sendAt = pl.patientBeat.After(pl.Now, patientRetry, pl.Rand)
 	}
-	if pl.Host.Pulled(p.stagedKey) {
+	if pl.isPulled(p) {
 		p.pulledAt = pl.Now
 	} else if p.Motive != ForWrite && pl.Now > p.pulledAt+unpulledFor {
 		if _, another := pl.choose(p, pl.peersOf(p), Without(p.tried, p.peer)...); another || !p.isRepair() { // or it would only shun the one card that there is

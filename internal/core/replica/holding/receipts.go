@@ -3,6 +3,7 @@ package holding
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/model/item"
@@ -91,5 +92,63 @@ func (ps *Partners) dropUntagged() {
 	}
 	for id := range untagged.has {
 		untagged.set(id, false)
+	}
+}
+
+// A keeper may leave direct reach before its receipt has crossed. The owner then asks it from any distance, and it signs
+// its answer, since the two may share no secret any more.
+
+// askForReceipts asks the devices that may have stored a write which the news tells of.
+func (pl *Placer) askForReceipts(p *Placement) {
+	if pl.Now < p.askAfarAt {
+		return
+	}
+	p.askAfarAt = pl.After(min(max((pl.Now-p.askUntil)/2, calmRetry), latestSurvey))
+	for _, id := range p.Offered {
+		if pl.partners.HeardOfLately(id) {
+			w := Message(opAskReceipt, id, p.token)
+			VersionID{p.Key, p.body.Version}.Write(&w)
+			pl.Send(id, w, pl.Peer(id).Quality < GoodLink)
+		}
+	}
+}
+
+// noteClaimant has a device asked too that claims an own pending write, since a restart forgets who was offered that.
+func (pl *Placer) noteClaimant(id VersionID, claimant item.DeviceID) {
+	for _, p := range pl.active {
+		if p.Motive == ForWrite && (VersionID{p.Key, p.body.Version}) == id && !slices.Contains(p.Offered, claimant) && len(p.Offered) < Volunteers {
+			p.Offered, p.askAfarAt = append(p.Offered, claimant), pl.Now
+		}
+	}
+}
+
+func signedReceipt(owner item.DeviceID, token uint64, id VersionID) []byte {
+	w := Message(opReceipt, owner, token)
+	id.Write(&w)
+	return w
+}
+
+func (s *Shelf) hearAskReceipt(m *Heard) {
+	id := readVersionID(&m.Reader)
+	b := s.Find(id)
+	onDisk, _ := s.Store.OnDisk(b.Index, b.Version)
+	if !m.OK() || !s.current(b) || onDisk.Role != store.Pinned || s.Store.Entry(b.Index).OwnerID != m.From || s.Store.Hung() || s.ReadWhole(b) == nil {
+		return
+	}
+	s.standFast(b)
+	w := Message(opReceipt, m.From, m.Token)
+	s.Incarnation().Write(&w)
+	s.Identity.Attest(&w, signedReceipt(m.From, m.Token, id))
+	m.reply(w)
+}
+
+func (pl *Placer) hearReceipt(m *Heard) {
+	p, in := pl.active[m.Token], readIncarnation(&m.Reader)
+	if p == nil || p.Motive != ForWrite || !slices.Contains(p.Offered, m.From) {
+		return
+	}
+	if signer, ok := pl.Identity.ReadAttested(&m.Reader, signedReceipt(pl.Self, m.Token, VersionID{p.Key, p.body.Version})); ok && item.IDOf(signer) == m.From {
+		pl.partners.met(m.From, in, false)
+		p.Stored(m.From, in.Disk)
 	}
 }

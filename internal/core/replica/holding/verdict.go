@@ -108,6 +108,7 @@ func (au *auditor) answer(m *Heard, claims, verdicts, fellows []byte) {
 func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verdict {
 	b, v := au.shelf.Find(id), Lacking
 	if b.Role == store.Pending {
+		au.spread.placer.noteClaimant(id, claimant)
 		return StillHeld
 	}
 	verified := au.shelf.Bound(b) && au.auditChunks(b) == chunks.Verified
