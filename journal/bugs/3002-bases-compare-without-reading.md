@@ -10,6 +10,8 @@
 
 Reading each body as its claim is judged was rejected. That is 48 cold reads under the node's lock for each message, and finds nothing between two starts.
 
-**Cost.** After a start, the mate counts a retired version as only its own until the sweep has passed it, which takes up to 17 minutes for a million. A base with an old disk is whole only after that.
+**Cost.** After a start, the mate counts a retired version as only its own until the sweep has passed it, which takes about 20 minutes for a million. A base with an old disk is whole only after that.
+
+On real processes and a busy machine, a first sweep over 40,000 small versions took 49 s and a third of a core. A million was not played.
 
 **Test.** `TestABaseFindsAndMendsDamageInWhatRests`.

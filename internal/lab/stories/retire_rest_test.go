@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
@@ -159,6 +160,44 @@ func TestTheLastBaseSaysSoAndHandsOverWhatRests(t *testing.T) {
 	s.Play(secondBase, scenario.Start)
 	s.Within(3*time.Minute, "all rests again", func() bool { return s.atRest(firstBase).Items == count && s.Status(firstBase).OnlyHere.Items == 0 })
 	s.End()
+}
+
+// Bug 3280.
+func TestABaseHandsOverOnlyOnItsMatesFreshWord(t *testing.T) {
+	t.Parallel()
+	for _, gone := range []bool{false, true} {
+		t.Run(fmt.Sprint("gone ", gone), func(t *testing.T) {
+			t.Parallel()
+			const count = 8
+			s, want := retireAll(t, crewAndBases(simtest.Together, notes(count, 2000)...)), 0
+			s.RunFor(holding.GroupsFormIn)
+			if gone {
+				s.Play(secondBase, scenario.Pause) // so its link only falls silent
+				want = count
+			}
+			s.Within(time.Minute, "it is safe to switch off", func() bool { return s.Node(firstBase).Handover(s.Clock(firstBase), nil).Left == 0 })
+			if got := len(s.filesByItem(crewVan)); got != want {
+				t.Errorf("the van has %d bodies", got)
+			}
+			s.Close()
+		})
+	}
+}
+
+// Bug 3281.
+func TestNobodyDropsAnythingForBasesThatAreLeaving(t *testing.T) {
+	t.Parallel()
+	const count = 8
+	s := retireAll(t, crewAndBases(simtest.Together, notes(count, 2000)...))
+	s.handOverTo(firstBase, secondBase)
+	s.RunFor(20 * time.Second)
+	s.handOverTo(crewVan, firstBase)
+	for range 60 {
+		if s.RunFor(time.Second); len(s.filesByItem(crewVan)) != count {
+			t.Fatalf("at %v the van has %d bodies", s.Now(), len(s.filesByItem(crewVan)))
+		}
+	}
+	s.Close()
 }
 
 // Bug 3248.

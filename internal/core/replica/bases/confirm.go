@@ -158,8 +158,12 @@ func (b *Bases) judge(q question, mate item.DeviceID, matePinned bool, then func
 		if c.stake == aListing || !verdicts[at].holds() {
 			continue
 		}
+		if !b.stays() { // nobody may drop anything for a base that is about to be switched off
+			verdicts[at] = notYet
+			continue
+		}
 		// The mate's word is of the claimed version. A successor that is pinned for a partner stays in that one's care.
-		if held, _ := b.Store.Held(i); !b.Holder.Shelf.AtBases(held) && (verdicts[at] == kept || held.Role == store.Copy) {
+		if held, _ := b.Store.Held(i); !b.Holder.Shelf.AtBases(held) && (verdicts[at] == kept && b.Holder.Lasts(mate) || held.Role == store.Copy) {
 			if b.rest(i) && !(matePinned && verdicts[at] == kept) {
 				b.mirrorOf(mate).askSoon(b.now, i)
 			}
@@ -176,10 +180,12 @@ func (b *Bases) judge(q question, mate item.DeviceID, matePinned bool, then func
 	})
 }
 
+func (b *Bases) stays() bool { return b.Holder.Lasts(b.Identity.DeviceID) }
+
 // vouchesFor reports whether a version that answers a claim is pinned durably, and has been found sound in this run.
 func (b *Bases) vouchesFor(c claim, version item.Version) bool {
 	held := b.Holder.HeldOf(c.key)
-	if held.Version != version || version == c.version && !b.Holder.Shelf.AtBases(held) || !b.Host.Durable(held) {
+	if held.Version != version || version == c.version && !b.Holder.Shelf.AtBases(held) || !b.Host.Durable(held) || !b.stays() {
 		return false
 	}
 	if b.Store.IsNews(held.Index) { // somebody may be waiting. The millions that are retired wait for the sweep

@@ -27,6 +27,8 @@ type mirror struct {
 	round        *round // nil between two
 	again        []store.Index
 	unlisted     int // of those
+	unread       int // likewise: the mate has them, and cannot vouch for them yet
+	beganAt      time.Duration
 	lacked       int // at the end of the last round
 	rest, nextAt time.Duration
 }
@@ -57,13 +59,16 @@ func (b *Bases) stepMirror(mate string, session uint32) {
 			ask:  func(q question, then func([]verdict)) { b.askMate(to, q, then) },
 			take: func(i store.Index, c claim, v verdict) { b.takeMirrored(to, i, c, v) },
 		}
-		m.again, m.unlisted = nil, 0
+		m.again, m.unlisted, m.unread, m.beganAt = nil, 0, 0, b.now
 	}
 	if m.round == nil || !b.advance(m.round) {
 		return
 	}
 	if m.rest = min(max(2*m.rest, shortestRest), longestRest); len(m.again) != m.lacked {
 		m.rest = shortestRest
+	}
+	if 2*m.unread > len(m.again) { // its sweep may take an hour, and the link has other work
+		m.rest = max(m.rest, min(3*(b.now-m.beganAt), sweepEvery))
 	}
 	m.round, m.lacked, m.nextAt = nil, len(m.again), b.now+m.rest
 	if m.unlisted == 0 && m.wasWhole && !m.mateIsWhole {
@@ -113,8 +118,13 @@ func (b *Bases) takeMirrored(mate item.DeviceID, i store.Index, c claim, v verdi
 		return
 	case v.holds(), v == lacking && c.stake == aListing:
 		return
+	case b.isLeaving():
+		b.wake(i)
 	case v != notYet:
 		b.wakeNews(i)
+	}
+	if v == notYet {
+		m.unread++
 	}
 	if m.again = append(m.again, i); v != lacking {
 		m.unlisted++

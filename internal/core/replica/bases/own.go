@@ -3,22 +3,14 @@ package bases
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"example.com/cairn/internal/core/catalog/retire"
 	"example.com/cairn/internal/model/item"
-	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/storage/store"
 )
 
-// What an owner does about its own items.
-
-const (
-	// latestOwn bounds the writes that are taken back, and so the chance that a total of 32 bits matches by accident.
-	latestOwn = 1024
-	// A handover that has not been renewed for handoverLapse has ended.
-	handoverLapse = 10 * time.Second
-)
+// latestOwn bounds the writes that are taken back, and so the chance that a total of 32 bits matches by accident.
+const latestOwn = 1024
 
 // recallLatestOwn spares what this device has written since an order was drafted, and before that came. A slow clock, or a write that may
 // be a repeat, has a number under the limit. If its items add up to the order's total without those writes, the bases have nothing above them.
@@ -51,31 +43,4 @@ func (b *Bases) recallLatestOwn() {
 			return
 		}
 	}
-}
-
-// leaving is an owner's handover. Like any other holder, the bases count only by what they say while it runs.
-type leaving struct {
-	calledAt time.Duration
-	shown    sparse.Set
-}
-
-func (b *Bases) isLeaving() bool { return b.now < b.leaving.calledAt+handoverLapse }
-
-// unshown yields the pins at rest that the bases have yet to answer for in a handover.
-func (b *Bases) unshown(yield func(store.Body) bool) {
-	for pin := range b.resting {
-		if !b.leaving.shown.Has(int(pin.Index)) && !yield(pin) {
-			return
-		}
-	}
-}
-
-// renewLeaving reports whether two bases can be asked.
-func (b *Bases) renewLeaving() bool {
-	if !b.isLeaving() {
-		b.leaving.shown = nil
-		b.LookAgain()
-	}
-	b.leaving.calledAt = b.now
-	return b.inReach() && b.way.flags == whole|paired
 }

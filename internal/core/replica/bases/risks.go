@@ -13,9 +13,6 @@ import (
 	"example.com/cairn/internal/storage/store"
 )
 
-// wakeAtOnce bounds what one call of a handover adds to the pins that are looked after one by one.
-const wakeAtOnce = 5000
-
 // AtRest describes the versions that a base keeps with its mate, in place of the handhelds.
 type AtRest struct {
 	holding.Amount
@@ -42,18 +39,26 @@ func (b *Bases) add(a holding.Amount, pin store.Body) holding.Amount {
 	return a.Plus(holding.Amount{Items: 1, Bytes: int64(pin.Bytes + b.Holder.Chunks.Bytes(pin))})
 }
 
-// unmatched returns the pins at rest that no mate which stays has shown in its present run. Only the named ones count, if there are any.
+// staying returns the mates of which there is no word that they go. Only the named ones count, if there are any.
+func (b *Bases) staying(named []item.DeviceID) (mates []*mirror) {
+	for mate, session := range b.Host.Mates {
+		id := item.IDOf(mate)
+		if m := b.mirrors[id]; m != nil && m.mate == mate && m.session == session && b.Holder.Lasts(id) && (len(named) == 0 || slices.Contains(named, id)) {
+			mates = append(mates, m)
+		}
+	}
+	return mates
+}
+
+// unmatched returns the pins at rest that none of some mates has shown in its present run.
 // An owner goes by the last word of a base in this run, as it does for any holder that may be out of reach.
-func (b *Bases) unmatched(named []item.DeviceID) (pins []store.Body) {
+func (b *Bases) unmatched(mates []*mirror) (pins []store.Body) {
 	if !b.isBase && b.way.flags&whole != 0 {
 		return nil
 	}
 	var unsure []sparse.Set
-	for mate, session := range b.Host.Mates {
-		id := item.IDOf(mate)
-		if m := b.mirrors[id]; m != nil && m.mate == mate && m.session == session && b.Holder.Lasts(id) && (len(named) == 0 || slices.Contains(named, id)) {
-			unsure = append(unsure, m.unsure())
-		}
+	for _, m := range mates {
+		unsure = append(unsure, m.unsure())
 	}
 	for pin := range b.resting {
 		if !slices.ContainsFunc(unsure, func(s sparse.Set) bool { return !s.Has(int(pin.Index)) }) {
@@ -65,31 +70,12 @@ func (b *Bases) unmatched(named []item.DeviceID) (pins []store.Body) {
 
 // OnlyHere returns the versions at rest that may be lost with this device.
 func (b *Bases) OnlyHere() (only holding.Amount) {
-	for _, pin := range b.unmatched(nil) {
+	for _, pin := range b.unmatched(b.staying(nil)) {
 		if !b.Store.Entry(pin.Index).Deleted || b.Store.IsRetired(pin.Index) { // every catalog has the other deletions
 			only = b.add(only, pin)
 		}
 	}
 	return only
-}
-
-// HandOver makes cargo of the pins at rest that no other base is known to have. It returns those that must wait for a later call.
-func (b *Bases) HandOver(now time.Duration, to []item.DeviceID) (left holding.Amount) {
-	b.now = now
-	pins, asks := []store.Body(nil), !b.isBase && b.renewLeaving()
-	if b.isBase {
-		pins = b.unmatched(to)
-	} else {
-		pins = slices.Collect(b.unshown)
-	}
-	for at, pin := range pins {
-		if at < wakeAtOnce && !asks {
-			b.wake(pin.Index)
-		} else {
-			left = b.add(left, pin)
-		}
-	}
-	return left
 }
 
 // Risks returns a sentence for each way in which what the bases have taken over is in danger, or out of reach.

@@ -42,9 +42,9 @@ func (b *Bases) Word(now time.Duration, to item.DeviceID) []byte {
 	said := b.way
 	if b.isBase {
 		said = way{base: b.Identity.DeviceID, saidAt: now}
-		if b.mate() != 0 {
+		if mate := b.mate(); mate != 0 && b.stays() && b.Holder.Lasts(mate) {
 			said.flags |= paired
-		} else if b.Book.Order().Serial == 0 {
+		} else if mate == 0 && b.Book.Order().Serial == 0 {
 			return nil
 		}
 		if b.Book.IsWhole() {
