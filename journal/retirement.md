@@ -114,3 +114,18 @@ An order of the office has the handhelds drop old items and deletions. Give it d
 - **Upgrade every device first.** An earlier release cannot obey an order, and stops the reads around it. A base refuses to draft one while it knows of such a device.
 - A base with an old or empty disk serves nothing retired until the other has filled it. If both lose their disks, only their exports have what was retired, and no further order can be made.
 - Sign one order at a time, from one incident folder.
+
+## After the outside tests of 68afbae6
+
+One rule replaced the rest: *an order covers only what two bases have shown that they keep, and a mate counts as any holder does.* "What is left" above is of that build. The options and costs are in the bugs' files.
+
+| Part of the rule | Bugs |
+| --- | --- |
+| A pin rests only once both have said so, and is read back | [3001](bugs/3001-preview-ends-repair.md), [3002](bugs/3002-bases-compare-without-reading.md), [3343](bugs/3343-base-in-doubt-fills-no-mate.md) |
+| A mate that is dead or leaving means "only here" | [3003](bugs/3003-last-base-is-safe.md), [3340](bugs/3340-lost-mate-is-not-replaced.md), [3248](bugs/3248-owner-of-last-copies-is-safe.md), [3277](bugs/3277-base-forgets-its-mate.md), [3280](bugs/3280-base-handover-trusts-old-word.md), [3281](bugs/3281-both-bases-safe-to-switch-off.md) |
+| Nothing that is signed later, or that no base knows, falls under an order | [3004](bugs/3004-write-after-order-is-archived.md), [3005](bugs/3005-order-hides-what-no-base-has.md), [3243](bugs/3243-later-writes-fall-under-an-order.md), [3341](bugs/3341-rival-orders.md) |
+| An owner never forgets a name of its own | [3006](bugs/3006-refilling-owner-forgets-retired-items.md) |
+
+The first fix of 3003 had four holes, which a new tester found within an hour. Each was a rule of ordinary holders that it had copied only in part.
+
+Of 300 new seeds of `--retire --order --sites` from 740000, one failed before these fixes, for a retired pin that waited too long. Five failed after them, on a build with other fixes too: four by a budget full of displaced versions (bug 1048), and one by a needless conflict before any order.
