@@ -100,3 +100,18 @@ These runs also have the fixes of bugs 1467 to 1469. Devices in `harbor` miss to
 | `waypoint --crews 6 --seconds 300 --measure-from 150` | 30.23, 30.86, 31.30 | 30.67, 30.31, 31.84 |
 
 **Tests.** The mark of `TestEverybodyInACrowdGetsANoteFromTwoHopsAway` allows 3 readers, where it allowed 78. `TestEverybodyInACrowdGetsANoteFromThreeHopsAway` is marked for the rest. `TestLargePlans/harbor` is marked too, but CI does not play it.
+
+## The story of two hops depends on its draw
+
+`TestEverybodyInACrowdGetsANoteFromTwoHopsAway` began to fail on seed 1 with the fix of [bug 3080](3080-deaf-holder-hides-deletion.md), with 9 readers where its mark allows 3. No device was in doubt, and nearly all refusals were `channel-busy`.
+That fix had put a tally into the first beacons of devices that had yet to hear each other, which drew the run anew. Those tallies were of no use, and have gone, so seed 1 passes as before.
+
+**That pass is luck, and the mark is narrower than the bug.** These are the readers that were refused four times, on seeds 1 to 12:
+
+| Commit | Readers | Mean | Seeds over the mark |
+| --- | --- | --- | --- |
+| 6ee898b6, before this round's fixes | 0, 3, 2, 2, 18, 0, 13, 0, 24, 0, 3, 7 | 6.0 | 4 |
+| 2adcb1b4, with those tallies | 9, 11, 1, 3, 10, 13, 4, 5, 6, 20, 28, 10 | 10.0 | 10 |
+| 25002688, without them | 0, 9, 3, 5, 17, 0, 11, 0, 10, 6, 1, 4 | 5.5 | 7 |
+
+So any change that draws the run anew has about an even chance of failing it. The mark was left as it is.
