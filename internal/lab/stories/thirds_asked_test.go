@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 )
@@ -49,5 +51,34 @@ func TestAThirdWhosePartnersHaveJustDiedDoesNotGiveWay(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Bug 3361. The partners are heard, and hear no question. Kept copies can give way instead.
+func TestAWriteDoesNotWaitForOneUnansweredThirdAfterAnother(t *testing.T) {
+	t.Parallel()
+	const writer, notes, bytes, opSurvey = 3, 40, 10_000, 10
+	sc := crew(3)
+	sc.CopyBudgetBytes = 3_000_000
+	addCrew(sc, 2, hill)
+	addItems(sc, owner, "notes/", notes, bytes)
+	addItems(sc, writer, "maps/", 22, 100_000)
+	reports := addItems(sc, writer, "reports/", 12, 2*bytes)
+	for _, n := range reports {
+		sc.Items[n].Exists = false
+	}
+	s := begin(t, sc)
+	t.Cleanup(s.Close)
+	s.Within(5*time.Minute, "the colleague is the third holder", func() bool { return s.Status(colleague).Backups == notes })
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return to < colleague && (frame.From == writer || s.carries(frame.Bytes, opSurvey, opClaim))
+	}
+	s.walk(camp, writer)
+	if _, err := s.Node(colleague).Keep(s.Clock(colleague), core.Selection{Prefix: "maps/"}); err != nil {
+		t.Fatal(err)
+	}
+	s.RunFor(time.Minute)
+	if saved := s.saveUntilRefused(reports); saved < len(reports) {
+		t.Errorf("%d reports were saved, and the third uses %d bytes", saved, s.Status(colleague).UsedBytes)
 	}
 }

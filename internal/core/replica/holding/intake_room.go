@@ -39,8 +39,8 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 	if held := in.HeldOf(v.key); held.Role == store.Pinned && in.shelf.isFirm(held) && v.motive != forDisplaced {
 		total -= int64(held.Bytes) // which the new version replaces
 	}
-	// A crew that is past its share must be able to delete or edit its way back.
-	frees := v.motive == ForWrite && (total <= before || version == 0 && in.shelf.addsNothing(v.key, v.size))
+	// A crew that is past its share must be able to delete or edit its way back. A deletion's name may be retired, and so unknown here.
+	frees := v.motive == ForWrite && (total <= before || version == 0 && (v.size <= item.MaxHeadBytes || in.shelf.addsNothing(v.key, v.size)))
 	fits := frees || in.hasRoom(v, version != 0, total+in.reservedBeside(v))
 	if fits && in.shelf.awaitsThirds(int64(in.roomFor(v))+in.reservedBeside(v)) {
 		return awaitThirds

@@ -38,7 +38,7 @@ type Shelf struct {
 	swap            swap
 	watch           watch
 	thirdsAsked     thirdsAsked
-	gaveWayUntil    time.Duration // see awaitsThirds
+	askedUntil      time.Duration // see awaitsThirds
 	undone          uint64        // the store's count, when the records were made
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.

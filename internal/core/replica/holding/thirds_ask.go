@@ -30,18 +30,24 @@ func (s *Shelf) askedInVain(b store.Body) bool {
 }
 
 // awaitsThirds has them give way to so many bytes, and reports whether a request must wait for that. One that is also kept
-// frees nothing until its copy is evicted. So once some have gone, it waits only for room that no eviction could make.
+// frees nothing until its copy is evicted. So once some have gone, or a question has had no answer, it waits only for room that no eviction could make.
 func (s *Shelf) awaitsThirds(bytes int64) bool {
 	if !s.askThirdsAway(bytes - s.Host.SpareRoom()) {
 		return false
 	}
 	backups, thirds := s.pinnedBytes()
-	return s.Now >= s.gaveWayUntil || backups+thirds+bytes > s.uncrowdedBytes()
+	return s.Now >= s.askedUntil || backups+thirds+bytes > s.uncrowdedBytes()
 }
 
 // askThirdsAway asks for the word on which at least so many bytes of thirds will give way, and reports whether any may.
 func (s *Shelf) askThirdsAway(bytes int64) (some bool) {
-	maps.DeleteFunc(s.thirdsAsked, func(_ uint64, q thirdsQuestion) bool { return s.Now > q.at+partnersAnswerIn })
+	maps.DeleteFunc(s.thirdsAsked, func(_ uint64, q thirdsQuestion) bool {
+		over := s.Now > q.at+partnersAnswerIn
+		if over {
+			s.askedUntil = max(s.askedUntil, q.at+partnersAnswerIn+confirmedFor)
+		}
+		return over
+	})
 	thirds, byPartner := s.spareThirds(bytes), map[item.DeviceID][]store.Body{}
 	for _, b := range thirds[:min(len(thirds), maxSurveys*bodiesPerSurvey)] {
 		r := s.record(b)
@@ -83,7 +89,7 @@ func (s *Shelf) hearOfThirds(m *Heard) bool {
 	for n, was := range q.thirds {
 		if b := s.afresh(was); m.OK() && s.Now <= q.at+partnersAnswerIn && firm>>n&1 != 0 && s.isThird(b) && s.maySpare(b, confirmedFor) {
 			s.giveWay(b)
-			s.gaveWayUntil = s.Now + partnersAnswerIn
+			s.askedUntil = max(s.askedUntil, s.Now+partnersAnswerIn)
 		}
 	}
 	return true
