@@ -18,9 +18,9 @@ const (
 	// returnsWithin is how soon a link works again if only its connection has broken, even over the slowest path.
 	returnsWithin = 15 * time.Second
 	// The radio may keep a device in one island with a far end whose link is cut, through another link. The news then comes that way, or causes
-	// doubt within a minute. News that had been lacking for runsOnAfter is due before that, so its clock runs on: for claimComesIn,
-	// in which a claim on that way is made and crosses the site, and if there is any such claim for the whole minute.
-	runsOnAfter, claimComesIn = time.Minute - doubtAfter, claims.MakeAfter + 15*time.Second
+	// doubt within a minute. News that had been lacking for runsOnAfter is due before that, so its clock runs on for that minute.
+	// It stops early if there is no sign of such a way by signComesIn, when word of this device's own link has lapsed.
+	runsOnAfter, signComesIn = time.Minute - doubtAfter, linkWordLasts + 5*time.Second
 )
 
 // FarEnd is what is known of the catalog at the far end of a working link.
@@ -152,7 +152,7 @@ func (n *News) Part(now, lastHeard time.Duration, f *FarEnd) {
 	n.awaitRedial(now, f)
 	n.farEnds = slices.DeleteFunc(n.farEnds, func(other *FarEnd) bool { return other == f })
 	if len(n.farEnds)+len(n.Links.Neighbours()) > 0 {
-		f.runsOnFor = claimComesIn
+		f.runsOnFor = min(now+signComesIn-lastHeard, time.Minute)
 	}
 	if f.lastHeard, f.partedAt = lastHeard, now; !n.handOn(f) {
 		n.parted = append(n.parted, f)
@@ -176,9 +176,10 @@ func (n *News) farEndsOfLate(now time.Duration) []*FarEnd {
 	return slices.DeleteFunc(n.farEndsThatCount(now), func(f *FarEnd) bool { return now-returnsWithin > f.lastHeard })
 }
 
-// heedOtherWays looks whether news is stuck on some other way than the link that has been cut.
+// heedOtherWays looks for word of another link than the one that has been cut, and for news that is stuck on another way.
 func (n *News) heedOtherWays(now time.Duration, f *FarEnd) {
-	if f.runsOn(now) && slices.ContainsFunc(n.claims.Open(now), func(c claims.Claim) bool { return c.Subject != f.subject() }) {
+	isOnAnother := func(c claims.Claim) bool { return c.Subject != f.subject() }
+	if f.runsOn(now) && (now > f.partedAt+linkWordLasts && n.SiteIsLinked(now) || slices.ContainsFunc(n.claims.Open(now), isOnAnother)) {
 		f.runsOnFor = time.Minute
 	}
 }
