@@ -18,6 +18,6 @@
 
 **Second fix.** The last option was built after all, since a dispute is better than a loss. A stop stores for 10 s. Each session then syncs its remaining events to one file in `tak-unstored/`, and the next start stores them as from one client (`apps/tak/unstored.go`). So do the repeats that waited for their turn. The wait for a stall is gone.
 
-**Cost.** Such an edit of an earlier word comes back as a dispute. The events wait for the next start with `--tak`, and their ages count from then. 68afbae6 passes over the folder.
+**Cost.** Such an edit of another client's word comes back as a dispute. The events wait for the next start with `--tak`, and their ages count from then. 68afbae6 passes over the folder.
 
 **Test.** `TestWhatAStopHasNoTimeForIsStoredAfterTheNextStart`, with a slow device, a feed that goes on, and a second stop. It replaces the test that a stop lasts as long as storing takes.

@@ -4,10 +4,10 @@
 
 **Cause.** The server never read that flag, and a revocation changes no version, so no watch tells of it.
 
-**Fix.** While it has clients, the server looks at the list of revocations every 3 s, and lists the items again when that changes (`apps/tak/lost.go`). Such a marker or message is marked. Clients are told of the device, which covers its packages and the chat that they have, and of each sound word that it has replaced or deleted.
+**Fix.** The server looks at the list of revocations every 3 s, and lists the items again when that changes (`apps/tak/lost.go`). Such a marker or message is marked. Clients are told of the device, which covers its packages and the chat that they have, and of each sound word that it has replaced or deleted.
 
 What stands is as before, so phones and the map agree.
 
-**Cost.** One listing for each revocation. The first client after a time with none can get a word a moment before its flag.
+**Cost.** One listing for each revocation.
 
 **Test.** `TestALostDevicesWordsAreFlaggedAndWhatTheyReplacedIsTold`.

@@ -40,7 +40,8 @@ type chat struct {
 	writing sync.Mutex // guards own
 	own     ownLog
 
-	receipts lately[bool] // that some log has
+	unstored sync.WaitGroup // the messages that the last stop has left, which go first
+	receipts lately[bool]   // that some log has
 
 	mu      sync.Mutex
 	logs    map[itemID]chatLog
@@ -100,20 +101,30 @@ func (c *chat) lastEndOf(owner string) (end logEnd) {
 
 // shareChat returns once a message is on this device's disk.
 func (s *Server) shareChat(ctx context.Context, c *session, e event) error {
+	if c.conn != nil {
+		s.chat.unstored.Wait()
+	}
 	s.chat.writing.Lock()
 	defer s.chat.writing.Unlock()
 	// ATAK confirms a message whenever it is sent that, and so at each connection.
 	if isReceipt(e) && s.chat.receipts.get(receiptCode(e)) {
 		return nil
 	}
-	c.chat.had.put(codeOf(e), true)
-	// Only a word of the picture can replace another, such as the deletion of an earlier message with this uid.
+	// Only a word of the picture can replace another, such as the deletion of an earlier message with this uid. The next word replaces it in turn, so it is logged too.
 	s.learnSubject(ctx, e.Subject())
+	e.DropDetails(endsTag)
+	stands := s.shared.stands(e.Subject())
+	isWord := stands != nil && !stands.Says(e)
+	if isWord && !isReceipt(e) {
+		stands.handEndsTo(e)
+	}
+	c.chat.had.put(codeOf(e), true)
 	var err error
-	if stands := s.shared.stands(e.Subject()); stands != nil && !stands.Says(e) {
-		err = s.share(ctx, c, e)
-	} else {
+	if !isWord || !isReceipt(e) {
 		err = s.appendChat(ctx, e)
+	}
+	if isWord && err == nil {
+		err = s.share(ctx, c, e)
 	}
 	if err == nil && isReceipt(e) {
 		s.chat.receipts.put(receiptCode(e), true)

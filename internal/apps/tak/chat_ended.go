@@ -35,7 +35,7 @@ func (s *Server) nameEnded(ctx context.Context, c *session, deletion event) {
 		body, _, _ := s.readChat(ctx, id, log) // what cannot be read has not been shown
 		for _, e := range messagesOn(deletion.Subject(), body) {
 			isEnded := all.end(mention{code: codeOf(e.event), at: e.word.At})
-			if isEnded || c != nil && c.chat.had.get(codeOf(e.event)) || !e.word.At.After(deletion.Moment("time")) {
+			if isEnded || c != nil && c.conn != nil && c.chat.had.get(codeOf(e.event)) || !e.word.At.After(deletion.Moment("time")) {
 				ended = append(ended, e)
 			}
 		}
@@ -59,11 +59,35 @@ func messagesOn(uid string, body []byte) []*entry {
 	return slices.DeleteFunc(messagesIn(body), func(e *entry) bool { return e.subject != uid })
 }
 
-// ends reports whether it is a deletion that hides a logged message. One that names none, as an earlier release's, hides all.
+// handEndsTo has a message that replaces it go on hiding what it hides.
+func (e *entry) handEndsTo(next event) {
+	if e.namesEnded() && !e.word.IsRemoved() {
+		next.Detail(endsTag).Attr = slices.Clone(e.FindElement("detail/" + endsTag).Attr)
+	} else {
+		next.Detail(endsTag).CreateAttr("until", e.word.At.UTC().Format(cot.TimeLayout))
+	}
+}
+
+func (e *entry) namesEnded() bool { return e.FindElement("detail/"+endsTag) != nil }
+
+// hides reports whether a logged message is not to be sent, for what stands on its uid.
+func (v view) hides(m mention) bool {
+	switch {
+	case v.shown == nil:
+		return false
+	case v.shown.IsDeletion():
+		return v.all.end(m)
+	case v.shown.namesEnded():
+		return v.shown.ends(m)
+	}
+	return v.shown.word.At.After(m.at)
+}
+
+// ends reports whether it hides a logged message. A deletion that names none, as an earlier release's, hides all.
 func (e *entry) ends(m mention) bool {
 	names := e.FindElement("detail/" + endsTag)
 	switch {
-	case !e.IsDeletion():
+	case !e.IsDeletion() && names == nil:
 		return false
 	case e.word.IsRemoved(): // it is the rest of one message, which had replaced the earlier ones
 		return !m.at.After(e.word.At)

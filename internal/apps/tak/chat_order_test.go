@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.com/cairn/internal/apps/cot"
 )
 
 const sirenUID = "GeoChat.siren"
@@ -157,4 +159,48 @@ func TestAReceiptIsStoredOnceWhereverAndWheneverItIsRepeated(t *testing.T) {
 	}
 	s[1].connect().say(s, receipt("b-t-f-r", "53.4"))
 	s[0].connect().see("m1", "b-t-f-r")
+}
+
+// Bug 3289.
+func TestNoTextIsLostUnderAUidThatHasBeenDeleted(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	script := s[0].connectAs("Siren")
+	script.say(s, siren("drill", time.Now()))
+	script.say(s, deletion(sirenUID, time.Now()))
+	texts := []string{"block A", "block B", "block C"}
+	for _, text := range texts {
+		script.say(s, siren(text, time.Now()))
+	}
+	late := s[1].connect()
+	all := func() string { return strings.Join(late.texts("GeoChat."), "/") }
+	for _, text := range texts {
+		eventually(t, "a later client has "+text, func() bool { return strings.Contains(all(), text) })
+	}
+	if late.see(sirenUID, "block C"); strings.Contains(all(), "drill") {
+		t.Errorf("it has %s", all())
+	}
+}
+
+// Bug 3290.
+func TestWhatAStopHasLeftGoesAheadOfNewChatAndIsStillItsClients(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	post := s[0].connectAs("Post")
+	post.say(s, emergency("sos", "TRAPPED", time.Now()))
+	s[0].stop()
+	var left []event
+	for n := range 30 {
+		left = append(left, must(cot.Parse([]byte(marker(fmt.Sprint("house", n), "", time.Now())))))
+	}
+	left = append(left, must(cot.Parse([]byte(siren("all clear", time.Now())))), must(cot.Parse([]byte(cancellation("sos", time.Now())))))
+	must(0, s[0].server.keepUnstored((&session{names: []string{"phone-Post", "Post"}}).withWriter(left)))
+	s[0].serve(nil)
+	s[0].connect().send(siren("evacuate", time.Now()))
+	eventually(t, "no file is left", func() bool { return len(s[0].server.unstoredFiles(t.Context())) == 0 })
+	merge(0, s...)
+	s[1].draws("sos")
+	late := s[1].connect()
+	eventually(t, "a later client has both texts", func() bool { return len(late.about(sirenUID)) == 2 })
+	if got := late.texts(sirenUID); got[1] != "evacuate" {
+		t.Errorf("it has %q", got)
+	}
 }

@@ -202,7 +202,7 @@ func (r *chatReader) read(ctx context.Context, id itemID) (due []message, err er
 		}
 		m := mention{code: codeOf(e.event), at: e.word.At, log: id}
 		if log.isTimed && len(body) <= log.bytes {
-			m.by, m.isExact = log.made, i == len(all)-1 && cut < len(body) && len(body) == log.bytes
+			m.by, m.isExact = log.made, i == len(all)-1 && cut < len(body) && len(body) == log.bytes && e.FindElement("detail/"+unstoredTag) == nil
 		}
 		due = append(due, message{entry: e, mention: m})
 	}
@@ -251,8 +251,7 @@ func (r *chatReader) sendChat(ctx context.Context, due []message) error {
 func (r *chatReader) sendMessage(m message) error {
 	r.chat.mu.Lock()
 	defer r.chat.mu.Unlock()
-	v := r.server.shared.view(keyOf(m.subject), r.names)
-	if v.shown != nil && (v.shown.IsDeletion() && v.all.end(m.mention) || !v.shown.IsDeletion() && v.shown.word.At.After(m.at)) {
+	if r.server.shared.view(keyOf(m.subject), r.names).hides(m.mention) {
 		return nil
 	}
 	if e, needed := r.chat.pass(m.entry, m.mention, func(other itemID) bool { return r.follows(m.log, other) }); needed {

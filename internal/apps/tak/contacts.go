@@ -119,14 +119,14 @@ func (s *Server) followDevices(ctx context.Context) {
 		case <-s.joined:
 		case <-time.After(lookEvery):
 		}
-		if s.sessions.Load() == 0 {
+		status, err := s.device.Status(ctx)
+		if s.report(ctx, err); err != nil {
 			continue
 		}
-		status, err := s.device.Status(ctx)
-		if s.report(ctx, err); err == nil {
+		s.report(ctx, s.followRevocations(ctx, status.Revoked, &revoked)) // ahead of the next client, which is sent each message only once
+		if s.sessions.Load() > 0 {
 			s.tellIfBehind(status)
 			s.showDevices(status)
-			s.report(ctx, s.followRevocations(ctx, status.Revoked, &revoked))
 		}
 	}
 }

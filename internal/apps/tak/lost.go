@@ -26,7 +26,8 @@ func (s *Server) followRevocations(ctx context.Context, revoked []schema.Revoked
 		return nil
 	}
 	hasSpoken := map[string]bool{}
-	for prefix, hear := range map[string]hearer{cot.Prefix: s.hear, chatPrefix: s.chat.hear} {
+	for i, prefix := range []string{chatPrefix, cot.Prefix} {
+		hear := []hearer{s.chat.hear, s.hear}[i]
 		_, err := s.list(ctx, prefix, func(ctx context.Context, listed client.Item) error {
 			if !listed.Revoked {
 				return nil

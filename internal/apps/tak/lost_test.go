@@ -40,3 +40,13 @@ func TestALostDevicesWordsAreFlaggedAndWhatTheyReplacedIsTold(t *testing.T) {
 	chief.say(s[1:], marker("gate", fromLost.beforeRemarks+"AIRED", time.Now()))
 	late.see("gate", "<remarks>AIRED")
 }
+
+// Bug 3292.
+func TestARevocationIsFollowedWhileNoClientIsThere(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[0].connect().say(s, chatText(0, ""))
+	s[0].MoveTo(1)
+	ask("POST", s[1].URL+"/v1/import", string(s[0].ReportLost()))
+	eventually(t, "the notice is ready", func() bool { return len(s[1].server.passing.all()) > 0 })
+	s[1].connect().see("GeoChat.crew.000", fromLost.beforeRemarks)
+}

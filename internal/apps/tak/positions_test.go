@@ -119,3 +119,12 @@ func TestAGatewayDoesNotMoveItsDevice(t *testing.T) {
 	}
 	s[1].connect().see("boat", `lat="53.75"`)
 }
+
+// Bug 3288.
+func TestAGatewayGetsWhatIsForItsFirstReport(t *testing.T) {
+	s := newStations(t, "ada")
+	post := s[0].connect()
+	post.send(report("post", "Post"), report("dog", "Dog"))
+	s[0].connect().send(chatText(0, `<marti><dest callsign="Post"/></marti>`))
+	post.hasChat(0, 1)
+}

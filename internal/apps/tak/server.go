@@ -99,6 +99,7 @@ func (s *Server) Serve(stopping context.Context, listener net.Listener) error {
 		workers.Go(func() { s.servePackages(ctx) })
 	}
 	for _, path := range s.unstoredFiles(ctx) {
+		s.chat.unstored.Add(1)
 		sessions.Go(func() { s.report(ctx, s.storeUnstored(ctx, path)) })
 	}
 	defer func() {

@@ -91,7 +91,7 @@ func (s *Server) attend(ctx, stopping context.Context, conn net.Conn) {
 		}
 	})
 	var left []event
-	defer func() { s.leaveUnstored(left) }()
+	defer func() { s.leaveUnstored(c.withWriter(left)) }()
 	for e, err := range cot.Events(c.opened()) {
 		if err == nil {
 			c.isBusy.Store(true)
@@ -201,11 +201,11 @@ func (s *Server) wordOf(c *session, e event, came time.Time) cot.Word {
 }
 
 // introduce reports whether a contact is the client itself: the first that it names. A gateway passes on others' too,
-// and its first may be anybody's, unless that has no position.
+// and its first may be anybody's, unless that has no position. It is sent what is for that one all the same.
 func (c *session) introduce(contact event) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.names != nil && c.names[0] != contact.Get("uid") || c.isGateway && hasPlace(contact) {
+	if c.names != nil && c.names[0] != contact.Get("uid") {
 		c.isGateway = true
 		return false
 	}
@@ -213,5 +213,5 @@ func (c *session) introduce(contact event) bool {
 	c.names = []string{contact.Get("uid"), contact.Find("detail/contact", "callsign")}
 	nudge(c.wake)
 	nudge(c.renamed)
-	return true
+	return !c.isGateway || !hasPlace(contact)
 }

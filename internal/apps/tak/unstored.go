@@ -9,13 +9,29 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"example.com/cairn/internal/apps/cot"
 )
 
 // A service manager kills a node that stops slowly, and each event takes a write of its own. So what a stop has had no time for
-// goes to one file for each client, and is stored after the next start. Nothing then shows what its client had seen, so an edit becomes a dispute.
+// goes to one file for each client, and is stored after the next start. Nothing then shows what its client had seen, so an edit of another's word becomes a dispute.
+
+// unstoredTag marks a message that is older than its log's age says, and the report that says whose a file's events are.
+const unstoredTag = "__cairn_unstored"
+
+// withWriter puts that report ahead of a session's events, so that they still replace their client's own earlier words.
+func (c *session) withWriter(events []event) []event {
+	if len(events) == 0 || c.writer() == "" {
+		return events
+	}
+	report := cot.New(c.writer(), "a-f-G-U-C", time.Now())
+	cot.SetAttrs(report.Detail("contact"), "callsign", c.knownAs()[1], "endpoint", "*:-1:stcp")
+	report.Detail(unstoredTag)
+	return append([]event{report}, events...)
+}
 
 func (s *Server) unstoredDir() string { return filepath.Join(s.DataDir, "tak-unstored") }
 
@@ -72,15 +88,32 @@ func (s *Server) unstoredFiles(ctx context.Context) (paths []string) {
 
 // storeUnstored takes a file's events as from one client. What the device refuses waits for the next start.
 func (s *Server) storeUnstored(ctx context.Context, path string) error {
+	chatIsStored := sync.OnceFunc(s.chat.unstored.Done)
+	defer chatIsStored()
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
 	c := s.newSession(ctx, nil)
-	var left []event
+	var chat, others, left []event
 	for e, err := range cot.Events(bytes.NewReader(text)) {
-		if err != nil || e.IsForServer() || e.IsEcho() || e.IsContact() || e.IsTrack() && e.Moment("stale").Before(time.Now()) {
-			continue // a report or a lapsed track would pass for a present position
+		switch {
+		case err != nil || e.IsForServer() || e.IsEcho():
+		case e.IsContact() && e.FindElement("detail/"+unstoredTag) != nil:
+			e.SetMoment("time", time.Now())
+			c.introduce(e)
+		case e.IsContact() || e.IsTrack() && e.Moment("stale").Before(time.Now()): // it would pass for a present position
+		case isChat(e):
+			if chat = append(chat, e); !isReceipt(e) {
+				e.Detail(unstoredTag)
+			}
+		default:
+			others = append(others, e)
+		}
+	}
+	for i, e := range slices.Concat(chat, others) {
+		if i == len(chat) {
+			chatIsStored()
 		}
 		if err = ctx.Err(); err == nil {
 			err = s.take(ctx, c, e.Clone())
@@ -89,7 +122,7 @@ func (s *Server) storeUnstored(ctx context.Context, path string) error {
 			left = append(left, e)
 		}
 	}
-	if !s.leaveUnstored(left) {
+	if !s.leaveUnstored(c.withWriter(left)) {
 		return nil
 	}
 	return os.Remove(path)
