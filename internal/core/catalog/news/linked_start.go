@@ -119,6 +119,15 @@ func (n *News) awaitsEchoers(now time.Duration) bool {
 	return now < s.echoAt+gatherFor+othersFor && slices.ContainsFunc(s.echoers, func(id item.DeviceID) bool { return n.gaps.byPeer[id] != nil })
 }
 
+// awaitsLateEchoers is the same for a start that a far end has vouched for, if its first neighbours answer while it waits for another.
+func (n *News) awaitsLateEchoers(now time.Duration) bool {
+	s := &n.start
+	return s.echoAt == wire.LongAgo && slices.ContainsFunc(s.unmatched, func(id item.DeviceID) bool {
+		g := n.gaps.byPeer[id]
+		return g != nil && now < g.since+gatherFor+othersFor
+	})
+}
+
 // stepFarEnds lets a far end vouch for a start that has found no neighbour, and ends the start once nobody is awaited.
 func (n *News) stepFarEnds(now time.Duration) {
 	s := &n.start
@@ -126,7 +135,7 @@ func (n *News) stepFarEnds(now time.Duration) {
 	if !s.level && (n.NoRadio || n.HearsNobody(now) && !n.awaitsEchoers(now)) && slices.ContainsFunc(n.farEnds, vouches) && !n.Items.AwaitsDisplaced() {
 		n.becomeLevel(now)
 	}
-	if s.level && !n.awaitsFarEnds(now, nil) && !n.Items.AwaitsDisplaced() {
+	if s.level && !n.awaitsFarEnds(now, nil) && !n.awaitsLateEchoers(now) && !n.Items.AwaitsDisplaced() {
 		s.levelAfar = true
 	}
 }
