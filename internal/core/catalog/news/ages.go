@@ -139,9 +139,10 @@ func (n *News) beats(i store.Index, v *notice) bool {
 func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
 	mine, savedAt, by := n.Store.Guess(i), n.Store.Entry(i).SavedAt, n.disagreement(now, i, v)
 	agreed := by == 0
-	// A lower bound has no clock to speak for it, and a delay only makes a notice's age shorter.
+	// A delay only makes a notice's age shorter, so a longer one is right if it is exact, or if no clock speaks for this device's.
 	// What was left here would set these ages apart from later ones, with which the next start gives them one guess.
-	if short := savedAt - v.SavedAt; mine.AtLeast() && short > hopError+(now-savedAt)/driftParts {
+	exact := v.guess == store.Measured && v.blur == 0
+	if short := savedAt - v.SavedAt; (exact || mine.AtLeast()) && short > hopError+(now-savedAt)/driftParts {
 		by = -short
 	}
 	same := func(other store.Index) bool {

@@ -119,3 +119,11 @@ func TestASampleThatDisagreesVouchesForNoOtherAge(t *testing.T) { // bug 2401
 		t.Errorf("the ages are short by %v and %v, and the second has the guess %d", stillShort(0), stillShort(1), d.Store.Guess(1))
 	}
 }
+
+func TestAnAgeThatASmallStepOfTheClockHasShortenedIsCorrected(t *testing.T) { // bug 3423
+	const short = 700 * time.Millisecond
+	_, hearMeasured, stillShort := guessing(t, store.GuessFor(time.Minute), [2]time.Duration{short, short})
+	if hearMeasured(0); stillShort(0) != 0 || stillShort(1) != 0 {
+		t.Errorf("the ages are short by %v and %v", stillShort(0), stillShort(1))
+	}
+}
