@@ -9,3 +9,5 @@
 **Cost.** A note of about 45 bytes, written once a minute for the first half hour of an absence.
 
 **Test.** `TestWhatIsNotRetiredIsRepairedWhenTheMateIsLost`, which now restarts the base.
+
+**The tester's script** destroys the crew once 10 notes rest, and then counts all 30. In two runs it lost the 3 and the 6 that did not rest yet, whose holders had all died at once. A base adopts such copies only within 5 minutes. A copy of the script that waits until all 30 rest holds.
