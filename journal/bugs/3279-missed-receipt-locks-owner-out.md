@@ -14,4 +14,4 @@
 
 **Cost.** Two new kinds of message, which 68afbae6 passes over. They are sent only after 1.4 s with news and no receipt.
 
-**Test.** Both cases of `TestAnOwnerGetsItsReceiptFromAKeeperThatHasMovedOn` failed before.
+**Test.** Both cases of `TestAnOwnerGetsItsReceiptFromAKeeperThatHasMovedOn` failed before. `TestAnOwnerWhoseKeeperHasGoneBeforeItsReceiptCanEdit` is marked for what is left.

@@ -11,6 +11,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 // loneVan has the west van own a note that is not yet written, and drive away from its site.
@@ -132,44 +133,68 @@ func TestAVanBesideNeighboursWithRoomSavesNothingOverItsLink(t *testing.T) {
 	s.End()
 }
 
+const slowLinkPhotos, vansMate, laterMate = 6, 0, 1
+
+// vanWithSlowLink has one neighbour, and photos to write.
+func vanWithSlowLink(t *testing.T) story {
+	sc := unwritten(twoSites(simtest.Together, notes(slowLinkPhotos, 60_000)...))
+	for n := range sc.Items {
+		sc.Items[n].Owner = westVan
+	}
+	sc.Links[0].BitsPerS = 19_200
+	s := onDemand(t, sc)
+	s.walk(simtest.Away, laterMate, laterMate+1)
+	s.RunFor(10 * time.Second)
+	return s
+}
+
+// repairsBesideLossyMate reports whether the van's photos have a second holder a minute after a neighbour has come that loses so many frames.
+func (s story) repairsBesideLossyMate(share float64) bool {
+	s.saveUntilRefused(upTo(0, slowLinkPhotos))
+	s.Play(vansMate, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Disk(vansMate).SetFull(true)
+	s.RunFor(10 * time.Second)
+	s.Play(vansMate, scenario.Kill)
+	s.RunFor(10 * time.Second)
+	loss := rand.New(rand.NewPCG(seed, 1))
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return (frame.From == laterMate || to == laterMate) && loss.Float64() < share
+	}
+	s.Place(laterMate, siteAt(0))
+	for range 60 {
+		if s.RunFor(time.Second); s.singles(westVan) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Bugs 3275 and 3276.
 func TestAVanTakesANeighbourThatWillDoOverItsSlowLink(t *testing.T) {
 	t.Parallel()
-	const photos, bytes, mate, other = 6, 60_000, 0, 1
-	start := func(t *testing.T) story {
-		sc := unwritten(twoSites(simtest.Together, notes(photos, bytes)...))
-		for n := range sc.Items {
-			sc.Items[n].Owner = westVan
-		}
-		sc.Links[0].BitsPerS = 19_200
-		s := onDemand(t, sc)
-		s.walk(simtest.Away, other, other+1)
-		s.RunFor(10 * time.Second)
-		return s
-	}
 	t.Run("writes beside a low battery", func(t *testing.T) {
-		s := start(t)
-		s.warn(10*time.Minute, mate)
+		s := vanWithSlowLink(t)
+		s.warn(10*time.Minute, vansMate)
 		s.RunFor(10 * time.Second)
-		if saved := s.saveUntilRefused(upTo(0, photos)); saved < photos {
+		if saved := s.saveUntilRefused(upTo(0, slowLinkPhotos)); saved < slowLinkPhotos {
 			t.Errorf("%d photos were saved", saved)
 		}
 		s.End()
 	})
 	t.Run("repairs that began before it came", func(t *testing.T) {
-		s := start(t)
-		s.saveUntilRefused(upTo(0, photos))
-		s.Play(mate, scenario.Kill, scenario.Wipe, scenario.Start)
-		s.Disk(mate).SetFull(true)
-		s.RunFor(10 * time.Second)
-		s.Play(mate, scenario.Kill)
-		s.RunFor(10 * time.Second)
-		loss := rand.New(rand.NewPCG(seed, 1))
-		s.Drop = func(frame medium.Delivery, to int) bool {
-			return (frame.From == other || to == other) && loss.Float64() < 0.3
+		s := vanWithSlowLink(t)
+		if !s.repairsBesideLossyMate(0.3) {
+			t.Error("some repairs are late")
 		}
-		s.Place(other, siteAt(0))
-		s.Within(time.Minute, "all are repaired", func() bool { return s.singles(westVan) == 0 })
 		s.End()
 	})
+}
+
+func TestRepairsBesideASlowLinkAndAVeryLossyNeighbour(t *testing.T) {
+	t.Parallel()
+	s := vanWithSlowLink(t)
+	if !s.repairsBesideLossyMate(0.55) {
+		knownbug.Expect(t, 3275, "^some repairs are late$").Error("some repairs are late")
+	}
+	s.End()
 }

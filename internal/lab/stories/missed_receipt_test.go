@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/noise"
 )
 
@@ -35,4 +36,22 @@ func TestAnOwnerGetsItsReceiptFromAKeeperThatHasMovedOn(t *testing.T) {
 			s.End()
 		})
 	}
+}
+
+func TestAnOwnerWhoseKeeperHasGoneBeforeItsReceiptCanEdit(t *testing.T) {
+	t.Parallel()
+	sc := unwritten(crew(3, 1000))
+	sc.Specials = []scenario.Special{{Device: colleague, CopyBudgetBytes: 150_000}}
+	s := beginUnder(t, "lru", sc)
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return to == owner && frame.From == backup && s.backupsOn(backup) > 0
+	}
+	if s.put(note, noise.Bytes(200_000)).Outcome == record.Saved {
+		t.Fatal("the story needs the receipt to be lost")
+	}
+	s.walk(hill, backup)
+	if s.put(note, []byte("all clear")).Outcome != record.Saved {
+		knownbug.Expect(t, 3279, "^the edit is refused$").Error("the edit is refused")
+	}
+	s.End()
 }
