@@ -12,4 +12,4 @@
 
 **Cost.** An own name takes about 130 bytes of the log and under 1 KB of memory. A rewrite of the log encodes the notes in one piece.
 
-**Test.** `TestManyNotesOfOneKindCrowdOutNoOthers` failed before.
+**Test.** `TestManyNotesOfOneKindCrowdOutNoOthers` failed before. On real processes a device then saved 461,456 own names, in 2,300 s on a loaded machine. The check of 500,000 ran out of time, and gave no verdict.

@@ -12,5 +12,6 @@
 
 **The checker** had the same mistake. It took the number of a write that is never saved to name all that its device had, and so called the conflict needless on seeds 531 and 916 of the search.
 It now allows a conflict under a deletion of waiting writes if one of those was queued after the kept version, lacked it, and was never saved. `TestADeletionKeepsOnlyWhatAWriteThatItPassesHadMissed` has the edges.
+That allowance is wider than its reason: it does not ask that the write was still waiting when the deletion came.
 
 **Test.** `TestAQueuedDeletionErasesNothingThatTheWriteBeforeItHadToKeep`.

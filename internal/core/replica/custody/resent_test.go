@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 func TestAResentTryStaysBelowAnEditThatWasFirstSentDuringARestart(t *testing.T) {
@@ -208,6 +209,22 @@ func TestAFirstTryThatIsResentAfterManyEditsAndALostDiskStaysBelowThem(t *testin
 				t.Error("readers are told of a displaced version")
 			}
 		})
+	}
+}
+
+func TestAnOwnerOnANewDiskKnowsAResentFirstTryAtOnceBesideItsBackup(t *testing.T) {
+	bug := knownbug.Always(t, 3031, "^the repeat is saved above")
+	c := newCrew(t, 1, 2)
+	owner, old := c.devices[0], firstTry("empty", "old")
+	owner.expect(writing.Saved, old)
+	for n := range 4 * item.MaxPassed {
+		owner.save("note", fmt.Sprint(n))
+	}
+	last := owner.save("note", "2 trapped")
+	c.run(10 * time.Second)
+	owner.wipe()
+	if result := c.await(owner.begin(old)); result.Outcome == writing.Saved && result.Version > last {
+		bug.Errorf("the repeat is saved above the edits: %+v", result)
 	}
 }
 
