@@ -12,7 +12,7 @@ Each find has its file in [bugs/](bugs). **The fixes of the second three's finds
 | Holders, receipts, room and bases | d6f2c3dd, 6ff99b9d | 3275 to 3281 |
 | Home sites, links, TAK and the board | the fixes of those parts | 3288 to 3292 |
 
-Of the 23 later finds, most were made by a fix or were a hole in one. The worst came from the two fixes that added a rule: a copy that hides its original after a takeover, and the choice of a second holder across a link.
+Of the 23 later finds, most were made by a fix or were a hole in one. Five came from two fixes that added a rule: a copy that hides its original after a takeover, and the choice of a second holder across a link.
 
 Nine recorded loads of 16 to 32 devices, with kills, pauses, splits and lost disks, were checked against the promises: about 186,000 reads and 24,000 write requests. None lost a saved version or went below a floor. Nearly all finds came from reading the code, and not from those loads.
 
@@ -31,8 +31,8 @@ A model that had not written the change read each of these.
 | `TestNoTextOfAnUnnamedScriptGivesWay…` | **Reversed.** The 33rd text pushes the oldest into a log, where it used to be refused |
 | `TestAStopLastsForAsLong…` | Replaced. Its gap was bug 3290 |
 | `guard_open_test.go` | Slightly looser: it writes the shown version by hand |
-| `overlay_test.go` | Looser by design: a device has more neighbours on a mesh. The bound was raised again later, and that was not read |
-| `lan_test.go` | It lost the check that a base ignores its own announcement, whose rule has moved to `leadsHere` |
+| `overlay_test.go` | Looser by design: it asks for 16 neighbours where it asked for 2, and does not check the bound while jammed |
+| `lan_test.go` | It had lost the check that a base ignores its own announcement. `announce/own_test.go` has that now |
 | The scripts of restoring, `seen.txtar`, `announce_test.go` | As strict |
 | The overload's known breaches; the marks of 1048, 1507, 3127 and 3130, which are gone; the mixed fleet, which now plays against 68afbae6 | Stricter |
 
