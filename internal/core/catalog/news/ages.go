@@ -27,6 +27,8 @@ type ages struct {
 	guessed            big.Int // a bit for each item
 	count              int
 	sampleAt, surveyAt time.Duration
+	// disproved is set when a guess has turned out wrong. The same start may have bent the others, though neighbours have as many.
+	disproved bool
 }
 
 func (a *ages) note(i store.Index, guessed bool) {
@@ -59,12 +61,12 @@ func (n *News) sampleAge(now time.Duration) {
 	}
 }
 
-// surveyAges announces some guessed ages, for a neighbour that has fewer.
+// surveyAges announces some guessed ages, for a neighbour that may have better ones.
 func (n *News) surveyAges(now time.Duration) {
 	if n.ages.count == 0 || now < n.ages.surveyAt || !n.start.level {
 		return
 	}
-	n.ages.surveyAt = now + surveyEvery
+	n.ages.surveyAt, n.ages.disproved = now+surveyEvery, false
 	for _, i := range n.GuessedAges() {
 		n.volunteer(now, i, now)
 	}
@@ -139,6 +141,7 @@ func (n *News) beats(i store.Index, v *notice) bool {
 func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
 	mine, savedAt, by := n.Store.Guess(i), n.Store.Entry(i).SavedAt, n.disagreement(now, i, v)
 	agreed := by == 0
+	n.ages.disproved = n.ages.disproved || !agreed
 	// A delay only makes a notice's age shorter, so a longer one is right if it is exact, or if no clock speaks for this device's.
 	// What was left here would set these ages apart from later ones, with which the next start gives them one guess.
 	exact := v.guess == store.Measured && v.blur == 0

@@ -127,3 +127,28 @@ func TestAnAgeThatASmallStepOfTheClockHasShortenedIsCorrected(t *testing.T) { //
 		t.Errorf("the ages are short by %v and %v", stillShort(0), stillShort(1))
 	}
 }
+
+// Both devices have as many guesses, so no beacon shows that the second's are better.
+func TestAGuessThatIsDisprovedHasTheOthersChecked(t *testing.T) { // bug 3424
+	const items, bent = 10, time.Minute
+	a := settled(t, 2, catalogOf(items), inChain)
+	restarted, savedAt := a.devices[0], a.now-10*time.Second
+	for i := range items {
+		edit, guess := listing(i, 100), store.GuessFor(time.Duration(i+1)*time.Second)
+		for _, d := range a.devices {
+			if edit.SavedAt = savedAt; d.AnnounceGuessed(a.now, edit, guess) != nil {
+				t.Fatal("the edit was not listed")
+			}
+		}
+	}
+	a.runFor(20 * time.Second)
+	for i := range store.Index(items) {
+		restarted.Store.Redate(func(other store.Index) bool { return other == i }, -bent, restarted.Store.Guess(i)+store.GuessFor(bent))
+	}
+	a.runFor(30 * time.Second)
+	for i := range store.Index(items) {
+		if off := restarted.Store.Entry(i).SavedAt - savedAt; off.Abs() > 2*time.Second {
+			t.Errorf("item %d is too old by %v", i, -off)
+		}
+	}
+}

@@ -236,7 +236,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader, 
 	}
 	// Whatever this catalog has beyond the neighbour's is young, and so measured.
 	guessed := head >> headBits
-	if includes = n.heardState(now, from, &theirs); includes && guessed < n.ages.count && theirs.mass > 0 && n.Links.Quality(from) >= usableLink {
+	if includes = n.heardState(now, from, &theirs); includes && (guessed < n.ages.count || n.ages.disproved) && theirs.mass > 0 && n.Links.Quality(from) >= usableLink {
 		n.surveyAges(now)
 	}
 	if includes {
