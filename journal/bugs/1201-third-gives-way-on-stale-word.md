@@ -19,7 +19,7 @@ A model testing from outside then showed that on real nodes: both partners died,
 | Count such thirds against the backups' share after 10 s too | Built. It refused a write for which copies could give way |
 
 **Left.** A full card still goes by beacons of up to 10 s, since the write or read that has met it cannot wait. Deaths do not fill cards.
-One seed of 1,500 broke `let-go-early` (`--wide --holders --growth --first 7700369`, for as long as the build draws it so). By its records, a third on a failing card let go while the owner, which kept restarting, had yet to pin the version. Its keeper had it pinned, and nothing was lost.
+One seed of 1,500 broke `let-go-early` (`--wide --holders --growth --first 7700369`, for as long as the build draws it so). By its records, a third on a failing card let go while the owner, which kept restarting, had yet to pin the version. Its keeper had it pinned, and nothing was lost. The seed passes since the fix of [bug 3425](3425-third-gives-way-on-one-answer.md).
 
 **Cost.** Two short messages for each partner, and one repeat of the request: about 0.2 s for a write and 0.8 s for a repair, only when thirds must give way. While both partners are away, a third takes room as a backup does, so a repair beside it may find none.
 

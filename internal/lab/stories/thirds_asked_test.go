@@ -82,3 +82,39 @@ func TestAWriteDoesNotWaitForOneUnansweredThirdAfterAnother(t *testing.T) {
 		t.Errorf("%d reports were saved, and the third uses %d bytes", saved, s.Status(colleague).UsedBytes)
 	}
 }
+
+// Bug 3425. An owner that is heard may yet lack the body, as it does after a crash.
+func TestAThirdGivesWayOnlyIfEachPartnerAtHandAnswers(t *testing.T) {
+	t.Parallel()
+	const writer, notes, bytes, opSurvey = 3, 4, 100_000, 10
+	for _, ownerAnswers := range []bool{true, false} {
+		sc := crew(3)
+		sc.CopyBudgetBytes = 1_000_000
+		addCrew(sc, 2, hill)
+		addItems(sc, owner, "notes/", notes, bytes)
+		reports := addItems(sc, writer, "reports/", 7, bytes)
+		for _, n := range reports {
+			sc.Items[n].Exists = false
+		}
+		s := begin(t, sc)
+		t.Cleanup(s.Close)
+		s.Within(3*time.Minute, "the colleague is the third holder", func() bool { return s.Status(colleague).Backups == notes })
+		s.Drop = func(frame medium.Delivery, to int) bool {
+			return to < colleague && frame.From == writer || to == owner && !ownerAnswers && s.carries(frame.Bytes, opSurvey)
+		}
+		s.walk(camp, writer)
+		s.RunFor(10 * time.Second)
+		for _, n := range reports {
+			s.Expect(s.Write(writer, writer, n, bytes), record.Saved, record.NotSaved, record.Unconfirmed)
+		}
+		gone := 0
+		for n := range notes {
+			if len(s.Holds(colleague, n)) == 0 {
+				gone++
+			}
+		}
+		if gone > 0 != ownerAnswers {
+			t.Errorf("%d thirds are gone, and the owner answers: %v", gone, ownerAnswers)
+		}
+	}
+}

@@ -66,7 +66,8 @@ type record struct {
 	named     naming
 	askedAt   time.Duration // when a holder that was short of others last asked for it
 
-	answerBy, askAgainAt time.Duration // see thirds_ask.go
+	answerBy, askAgainAt time.Duration   // see thirds_ask.go
+	awaited              []item.DeviceID // the partners that have yet to answer it
 }
 
 func newShelf(d *Device, notices *notices) *Shelf {

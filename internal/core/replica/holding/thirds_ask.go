@@ -10,7 +10,7 @@ import (
 )
 
 // Whatever wants a third's room may have killed its partners, as a collapse does that starts repairs. So it gives way only
-// when one of them answers that it has the version pinned and sound. The question is a survey, which any release answers.
+// when each that is at hand answers that it has the version pinned and sound. The question is a survey, which any release answers.
 
 // partnersAnswerIn spans a few repeats of a request for room. A third that has no answer by then is firm for confirmedFor.
 const partnersAnswerIn = askLapse
@@ -52,15 +52,18 @@ func (s *Shelf) askThirdsAway(bytes int64) (some bool) {
 	for _, b := range thirds[:min(len(thirds), maxSurveys*bodiesPerSurvey)] {
 		r := s.record(b)
 		if r.answerBy == 0 || s.Now > r.answerBy {
-			r.answerBy = s.Now + partnersAnswerIn
+			r.answerBy, r.awaited = s.Now+partnersAnswerIn, nil
+			for _, f := range s.others(b) {
+				if f.firm && s.relianceOn(f, s.Now-confirmedFor) == stays {
+					r.awaited = append(r.awaited, f.id)
+				}
+			}
 		} else if s.Now < r.askAgainAt { // a burst of requests needs the same room
 			continue
 		}
 		r.askAgainAt = s.Now + UrgentRetry/2
-		for _, f := range s.others(b) {
-			if f.firm && s.relianceOn(f, s.Now-confirmedFor) == stays {
-				byPartner[f.id] = append(byPartner[f.id], b)
-			}
+		for _, partner := range r.awaited {
+			byPartner[partner] = append(byPartner[partner], b)
 		}
 	}
 	for _, partner := range slices.Sorted(maps.Keys(byPartner)) {
@@ -87,7 +90,12 @@ func (s *Shelf) hearOfThirds(m *Heard) bool {
 	delete(s.thirdsAsked, m.Token)
 	_, _, firm := m.Fixed(8), m.Fixed(8), m.Fixed(8)
 	for n, was := range q.thirds {
-		if b := s.afresh(was); m.OK() && s.Now <= q.at+partnersAnswerIn && firm>>n&1 != 0 && s.isThird(b) && s.maySpare(b, confirmedFor) {
+		b := s.afresh(was)
+		if !m.OK() || s.Now > q.at+partnersAnswerIn || firm>>n&1 == 0 || !s.isThird(b) {
+			continue
+		}
+		r := s.record(b)
+		if r.awaited = slices.DeleteFunc(r.awaited, func(id item.DeviceID) bool { return id == m.From }); len(r.awaited) == 0 && s.maySpare(b, confirmedFor) {
 			s.giveWay(b)
 			s.askedUntil = max(s.askedUntil, s.Now+partnersAnswerIn)
 		}
