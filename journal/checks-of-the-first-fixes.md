@@ -1,7 +1,7 @@
 # Outside checks of the first fixes after 68afbae6, and the leads that are left
 
 Six models tested from outside, on unchanged processes. Three tested 6ee898b6 while the listed bugs were being fixed, and three then tried to break the fixes.
-Each find has its file in [bugs/](bugs). **The fixes of the second three's finds, and the last fixes of meshes, have had no outside test.**
+Each find has its file in [bugs/](bugs). **The fixes of the second three's finds, the last fixes of meshes, and those of 3424 and 3425 have had no outside test.**
 
 | Part | Build | Finds |
 | --- | --- | --- |
@@ -42,7 +42,7 @@ The searches of 10,000 and 3,000 seeds were not played. The seeds are draws of t
 
 | Search | Failed | Seeds |
 | --- | --- | --- |
-| `--wide --holders` | 1 of 2,100 | 7700369, by `let-go-early`; see [bug 1201](bugs/1201-third-gives-way-on-stale-word.md) |
+| `--wide --holders` | 1 of 2,100 | 7700369, by `let-go-early`. It passes since the fix of [bug 3425](bugs/3425-third-gives-way-on-one-answer.md) |
 | `--order` | 1 of 500 | Not traced |
 | `--retire --order --sites` | 5 of 300, and 1 of 300 before the fixes | Four are refusals as `no-room` (1048), and one is not traced |
 
