@@ -1,7 +1,7 @@
 # Outside checks of the first fixes after 68afbae6, and the leads that are left
 
 Six models tested from outside, on unchanged processes. Three tested 6ee898b6 while the listed bugs were being fixed, and three then tried to break the fixes.
-Each find has its file in [bugs/](bugs). **The fixes of the second three's finds, the last fixes of meshes, and those of 3424 and 3425 have had no outside test.**
+Each find has its file in [bugs/](bugs). **The fixes of the second three's finds, the last fixes of meshes, and those of 3424 to 3426 have had no outside test.**
 
 | Part | Build | Finds |
 | --- | --- | --- |

@@ -112,6 +112,8 @@ func (h *Holder) review() {
 	if h.Now >= h.recheckAt {
 		h.recheckAt = h.Now + h.Shelf.recheckAfter()
 		h.recheck()
+	} else if at := h.Shelf.trimAgainAt; at != 0 && h.Now >= at {
+		h.Shelf.trimThirds()
 	}
 	h.Shelf.review()
 	h.bookings.forgetOld()

@@ -39,6 +39,7 @@ type Shelf struct {
 	watch           watch
 	thirdsAsked     thirdsAsked
 	askedUntil      time.Duration // see awaitsThirds
+	trimAgainAt     time.Duration // see trimThirds; 0 if none is due
 	undone          uint64        // the store's count, when the records were made
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.

@@ -135,10 +135,13 @@ func (s *Shelf) giveWay(b store.Body) {
 	s.Counters["backups_released"]++
 }
 
-// trimThirds drops those that take the room of reads, of kept items or of the log.
+// trimThirds drops those that take the room of reads, of kept items or of the log. It repeats its question, as a request
+// for room does, since a frame may be lost and a partner may first have to read the body.
 func (s *Shelf) trimThirds() {
-	if backups, thirds := s.pinnedBytes(); thirds > 0 {
-		s.askThirdsAway(max(backups+thirds-s.uncrowdedBytes(), -s.Host.SpareRoom(), s.Store.Shortfall()))
+	s.trimAgainAt = 0
+	if backups, thirds := s.pinnedBytes(); thirds > 0 && s.askThirdsAway(max(backups+thirds-s.uncrowdedBytes(), -s.Host.SpareRoom(), s.Store.Shortfall())) {
+		s.trimAgainAt = s.Now + partnersAnswerIn/4
+		s.reviewBy(s.trimAgainAt)
 	}
 }
 
