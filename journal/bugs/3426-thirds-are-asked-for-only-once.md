@@ -1,6 +1,6 @@
 # 3426. On a full card, thirds were asked for only once, and a large read was then refused
 
-**Fixed in part.** **Found** by CI, as `TestCopiesOnAFullCardGiveWayToALargeRead` on seed 2, after the fix of [3425](3425-third-gives-way-on-one-answer.md).
+**Fixed.** **Found** by CI, as `TestCopiesOnAFullCardGiveWayToALargeRead` on seed 2, after the fix of [3425](3425-third-gives-way-on-one-answer.md).
 
 **Showed** as `no-room` on a card that held 1 MB of thirds, with both their partners in reach.
 
@@ -16,7 +16,9 @@
 
 Letting a full card ignore an unanswered question was rejected on paper: silence may mean that the partners are dead.
 
-**Left.** Seeds 14, 30 and 35 of the first 36 still end in `no-room`, and are not traced. Seed 14 did so before 3425 too.
+**Second cause.** Six of 120 plays still failed, and no frame was lost in them. Both partners had answered and the thirds had given way, but the full card refused that change, so the store took it back. The answered question then passed for one that was asked in vain, and the thirds were firm for 10 s.
+
+**Second fix** (`holding/thirds_ask.go`). A question counts as asked in vain only while an answer is missing. None of 240 plays then failed, on seeds 1 to 120. The guess that a read had to evict more than once was wrong.
 
 **Cost.** Up to four more short questions to a partner that does not answer.
 

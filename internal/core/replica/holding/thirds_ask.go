@@ -24,9 +24,10 @@ type thirdsQuestion struct {
 }
 
 // askedInVain reports whether a third's partners have just failed to answer for it.
+// One that they did answer for may be here too, since a full disk can refuse its release.
 func (s *Shelf) askedInVain(b store.Body) bool {
-	by := s.record(b).answerBy
-	return by != 0 && s.Now > by && s.Now < by+confirmedFor
+	r := s.record(b)
+	return len(r.awaited) > 0 && s.Now > r.answerBy && s.Now < r.answerBy+confirmedFor
 }
 
 // awaitsThirds has them give way to so many bytes, and reports whether a request must wait for that. One that is also kept
