@@ -25,7 +25,7 @@ A model that had not written the change read each of these.
 | The black box's `needless-doubt` | **Looser, and the largest easing.** Since the fix of bug 1321 a restarted owner may doubt all that an earlier run wrote. Five edge cases that had to break are gone |
 | `passesMiss`, in the lab's checker (3203) | **Looser** than its reason. Nothing ties the unsaved write to the number that the deletion names |
 | Two skips in `holders_checks.go` | Narrow: a pin that is listed again in the same instant, and the release of a retired pin |
-| Three tests that lost every receipt | **Looser.** They lose 8, 15, or those of 10 s, since only a tagged receipt counts now. That hid bug 3279, which has a marked test of its own |
+| Three tests that lost every receipt | **Looser** for a while: they lost 8, 15, or those of 10 s, which hid bug 3279. They lose every one again |
 | `TestThirdsGiveWayToWritesAndRepairs` | **Looser.** It fits the fix of 1201, but no longer shows that a repair finds room while the partners are away |
 | `TestAnOldAnswerDoesNotLiveOnItsEchoes` (3041) | Replaced by two unit tests, so no whole nodes play it |
 | `TestNoTextOfAnUnnamedScriptGivesWay…` | **Reversed.** The 33rd text pushes the oldest into a log, where it used to be refused |

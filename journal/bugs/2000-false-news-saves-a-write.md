@@ -13,4 +13,4 @@ That first broke the retry of a write whose own disk had failed after its receip
 **Cost.** A lost receipt delays a write by one repeat. If its keeper leaves in that moment, others may serve the version while its owner still calls it unconfirmed, and does not serve it, until any neighbour has taken it.
 With this and the fixes of bugs 1282 and 1627, `edits --crews 4 --seconds 300` missed 30.3% where it had missed 29.3%, and `storms` 38.5% where it had missed 38.4%. Both saved all writes within 5 s. That is one run each.
 
-**Tests.** `TestFalseNewsOfASignedWritesNumberDoesNotSaveIt` has both hallmarks. Three tests had lost every receipt and demanded "saved": `TestNewsSettlesAWriteWhoseAcknowledgementIsLost`, `TestALargeWriteIsSavedOnTheNewsIfNoReceiptComes` and the test of bug 1502. They now lose the first 8 or 15 receipts, or those of 10 s, and the first two have new names.
+**Tests.** `TestFalseNewsOfASignedWritesNumberDoesNotSaveIt` has both hallmarks. Three tests had lost every receipt and demanded "saved": `TestNewsSettlesAWriteWhoseAcknowledgementIsLost`, `TestALargeWriteIsSavedOnTheNewsIfNoReceiptComes` and the test of bug 1502. For a while they lost only some. They lose all again, and pass by the signed receipt of [bug 3279](3279-missed-receipt-locks-owner-out.md). The first two have new names.

@@ -79,9 +79,9 @@ func TestAnOwnerThatMissesTheReceiptOfALargeWriteStillKnowsItsKeeper(t *testing.
 	s.End()
 }
 
-func TestALargeWriteIsSavedThoughManyReceiptsAreLost(t *testing.T) {
+func TestALargeWriteIsSavedThoughEveryReceiptIsLost(t *testing.T) {
 	s := largeCrew(t, 4)
-	s.saveLargeLosingReceipts(15)
+	s.saveLargeLosingReceipts(1000)
 	s.Within(holding.RepairWithin, "the owner finds its keeper", func() bool { return len(s.Status(owner).Risks) == 0 })
 	s.End()
 }

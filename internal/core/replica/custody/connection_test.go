@@ -168,9 +168,7 @@ func TestADeletionWhoseNewsComesBeforeItsAnswerDropsTheEditAheadOfIt(t *testing.
 		r.Ticket, _ = owner.writer().Accept(r)
 		owner.writer().Queue(uint64(1000+n), r)
 	}
-	c.run(10 * time.Second)
-	c.lose = nil
-	if c.run(50 * time.Second); c.results[1000].Outcome != writing.Dropped || c.results[1001].Outcome != writing.Saved {
+	if c.run(time.Minute); c.results[1000].Outcome != writing.Dropped || c.results[1001].Outcome != writing.Saved {
 		t.Errorf("the edit gets %+v, and the deletion %+v", c.results[1000], c.results[1001])
 	}
 }

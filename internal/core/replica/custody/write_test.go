@@ -96,15 +96,10 @@ func TestUnconfirmedWriteIsHiddenAndThenResumed(t *testing.T) {
 }
 
 func TestAWriteWhoseAcknowledgementsAreLostAsksAgainOnItsNews(t *testing.T) {
-	c, lost := newCrew(t, 1, 3), 0
-	c.lose = func(s sent) bool {
-		loses := losing(holding.OpStored)(s) && lost < 8
-		if loses {
-			lost++
-		}
-		return loses
-	}
+	c := newCrew(t, 1, 3)
+	c.lose = losing(holding.OpStored)
 	c.devices[0].save("note", "one")
+	c.lose = nil
 	c.run(10 * time.Second)
 	c.expectHolders(store.Pinned, "one", 0, 1)
 	if risks := c.devices[0].Status().Risks; len(risks) > 0 {

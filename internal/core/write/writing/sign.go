@@ -105,7 +105,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		c.Unvouched = w.again.Revoked
 	} else {
 		head := wr.head(w.key)
-		if head != nil && t.verdict == order.Over && wr.hasSeen(wr.HeldOf(w.key)) {
+		if head != nil && t.verdict == order.Over && wr.hasSeen(wr.HeldOf(w.key)) && (!t.passesTip() || t.tip.Commit.Follows(head)) {
 			parents = append(parents, head)
 		} else if head != nil && !wr.Host.Flags(head) {
 			beside = head

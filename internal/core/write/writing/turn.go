@@ -34,6 +34,14 @@ type turn struct {
 
 func (t turn) goes() bool { return t.holds && (t.verdict == order.Over || t.verdict == order.Beside) }
 
+// isAnnounced reports whether the news tells of a signed write. Its receipt may still be lacking, and its keeper may have left.
+func (t turn) isAnnounced() bool { return t.sealed != nil && t.verdict == order.IsTip }
+
+// passesTip reports whether the tip is such a write, which this one passes. So its body is here, though it is not held.
+func (t turn) passesTip() bool {
+	return len(t.passed) > 0 && t.passed[0].sealed != nil && t.passed[0].sealed.Version == t.tip.Version
+}
+
 // keepsTip reports whether a write goes beside the tip, and whether that is for not naming it. One that is signed is not judged again, so its commit tells.
 func (t turn) keepsTip() (keeps, misses bool) {
 	if t.sealed == nil || t.tip.Commit == nil {
@@ -81,7 +89,8 @@ func (wr *Writer) turnOf(key item.Key) turn {
 		return wr.judge(w, wr.tip(key))
 	}
 	first := wr.judge(queue[0], wr.tip(key))
-	if !first.goes() || !first.roomless && !slices.ContainsFunc(queue[1:], func(w *write) bool { return w.Delete }) {
+	stranded := first.isAnnounced() && first.roomless
+	if !stranded && (!first.goes() || !first.roomless && !slices.ContainsFunc(queue[1:], func(w *write) bool { return w.Delete })) {
 		return first
 	}
 	last, passed := first, []*write{first.write}
@@ -94,6 +103,11 @@ func (wr *Writer) turnOf(key item.Key) turn {
 			break
 		}
 		if w.Delete || !slices.ContainsFunc(passed, func(p *write) bool { return !wr.makesWayFor(p, w) }) {
+			if stranded { // which is the tip already
+				next.tip, next.passed = first.tip, passed
+				next.tip.Commit = &first.sealed.Commit
+				return next
+			}
 			// A plain overwrite names the version that a write which it passes has missed.
 			keeps, misses := first.keepsTip()
 			overwrites := misses && !w.hasBase && !w.IsConditional() && w.Seen == nil && wr.judge(w, first.tip).verdict == order.Over
@@ -108,9 +122,13 @@ func (wr *Writer) turnOf(key item.Key) turn {
 }
 
 // makesWayFor reports whether a signed write that has found no room lets a smaller one go first. It is never given up,
-// and would hold up its item for good. Only a plain edit does, of which the later one leaves nothing.
+// and would hold up its item for good. Only a plain edit does, of which the later one leaves nothing, or one that the news has on top already.
 func (wr *Writer) makesWayFor(w, later *write) bool {
-	if !w.roomless || w.sealed == nil || w.queued || w.sealed.IsRestored() || later.size() >= w.size() {
+	if !w.roomless || w.sealed == nil || later.size() >= w.size() {
+		return false
+	} else if w.sealed.Version == wr.Highest(w.key) {
+		return true
+	} else if w.queued || w.sealed.IsRestored() {
 		return false
 	}
 	head := wr.head(w.key)
@@ -225,7 +243,7 @@ func (wr *Writer) mayLearn(t turn) bool {
 // awaitsTip holds an unsigned write back for a while, to fetch the version that it will replace.
 // Where only that or the news can settle it, it waits for as long as its client does.
 func (wr *Writer) awaitsTip(t turn) (waits bool) {
-	w, lacks := t.write, wr.LacksHighest(t.key)
+	w, lacks := t.write, wr.LacksHighest(t.key) && !t.passesTip()
 	last := wr.queues[w.key][len(wr.queues[w.key])-1]
 	holdsUpNew := w.heldUpAt != 0 && last.ticket.IsNewIn(wr.run) && !wr.mayBeOwn(last, t.tip)
 	switch {
