@@ -23,8 +23,12 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 )
 
-// liveGCPercent makes collections rare, since each holds up a tick on a busy machine.
-const liveGCPercent = 300
+const (
+	// liveGCPercent makes collections rare, since each holds up a tick on a busy machine.
+	liveGCPercent = 300
+	// A bare hub has cores to spare, and most of its heap is gigabytes of records that have no pointers to follow.
+	hubGCPercent = 75
+)
 
 // liveRun is what run, up and demo share: a scenario played by real processes.
 type liveRun struct {
@@ -143,12 +147,15 @@ func (r *liveRun) preflight() error {
 // play plays the loaded scenario, and prints the report if there is one.
 func (r *liveRun) play(cmd *cobra.Command) (result *report.Report, err error) {
 	if err := r.preflight(); err != nil {
+		emu.GiveUp(cmd.Context(), &r.Config, err)
 		return nil, err
 	}
 	if r.Program, err = os.Executable(); err != nil {
 		return nil, err
 	}
-	debug.SetGCPercent(liveGCPercent)
+	if debug.SetGCPercent(liveGCPercent); r.BareHub && r.Part == 0 {
+		debug.SetGCPercent(hubGCPercent)
+	}
 	r.Progress = cmd.ErrOrStderr()
 	page := filepath.Join(r.Out, "report.html")
 	var live *livemap.Server

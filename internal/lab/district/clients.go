@@ -37,7 +37,7 @@ func (c *Clients) Begin(op scenario.Op) (row record.Op, body []byte) {
 	row = record.Op{Start: at, Sent: at, Client: int32(op.Client), Device: int32(op.Device), Item: int32(op.Item)}
 	switch op.Kind {
 	case scenario.Read:
-		row.Kind, row.Min = record.Read, c.floors[op.Item][row.Client]
+		row.Kind, row.Min = record.Read, c.Floor(row)
 	case scenario.Write:
 		body = c.editor.edit(op.Item, op.Changed)
 		c.past.Edits = append(c.past.Edits, Edit{op.Item, op.Changed})
@@ -47,6 +47,9 @@ func (c *Clients) Begin(op scenario.Op) (row record.Op, body []byte) {
 	}
 	return row, body
 }
+
+// Floor returns the highest version of its item that an operation's client has seen.
+func (c *Clients) Floor(row record.Op) uint64 { return c.floors[row.Item][row.Client] }
 
 // End returns an answered row as the history must have it. A version raises the
 // client's floor. A late answer, below a floor that rose while the read waited,
@@ -58,7 +61,7 @@ func (c *Clients) End(row record.Op) record.Op {
 	if row.Version == 0 || row.Kind == record.Probe {
 		return row
 	}
-	switch floor := c.floors[row.Item][row.Client]; {
+	switch floor := c.Floor(row); {
 	case row.Version > floor:
 		if c.floors[row.Item] == nil {
 			c.floors[row.Item] = map[int32]uint64{}

@@ -83,23 +83,26 @@ func (r *Recorder) FirstWrites(age time.Duration) {
 // Reported records what a node said of its holdings and its group. Items that are not the scenario's are left out.
 func (r *Recorder) Reported(at time.Duration, device int, holdings []core.Holding, regroups int) {
 	for _, h := range holdings {
-		i, ok := r.district.ItemOf(h.Key)
-		if !ok {
-			continue
-		}
-		row := record.Holding{
-			At: record.MsOf(at), Device: int32(device), Item: int32(i), Version: uint64(h.Version),
-			State: record.State(h.State), Pinned: h.Pinned, Fetched: h.Fetched,
-		}
-		r.Holding(row)
-		if len(r.claims) < keptClaims {
-			r.claims = append(r.claims, row)
-		} else {
-			r.claims[r.random.IntN(keptClaims)] = row
+		if i, ok := r.district.ItemOf(h.Key); ok {
+			r.Holds(at, device, i, h)
 		}
 	}
 	for range regroups {
 		r.Regroup(record.Regroup{At: record.MsOf(at), Device: int32(device)})
+	}
+}
+
+// Holds records one change of a device's holdings, by its item's number.
+func (r *Recorder) Holds(at time.Duration, device, item int, h core.Holding) {
+	row := record.Holding{
+		At: record.MsOf(at), Device: int32(device), Item: int32(item), Version: uint64(h.Version),
+		State: record.State(h.State), Pinned: h.Pinned, Fetched: h.Fetched,
+	}
+	r.Holding(row)
+	if len(r.claims) < keptClaims {
+		r.claims = append(r.claims, row)
+	} else {
+		r.claims[r.random.IntN(keptClaims)] = row
 	}
 }
 
@@ -122,18 +125,18 @@ func (r *Recorder) Probe(at time.Duration) (row record.Op, ok bool) {
 
 // Second records the positions, and the airtime of the second that has just
 // ended. Call it at every whole second of the air, from 0.
-func (r *Recorder) Second(air *medium.Medium, positions []mobility.Point) {
+func (r *Recorder) Second(air medium.Totals, positions []mobility.Point) {
 	r.Positions(func(device int) (x, y float64) { return positions[device].X, positions[device].Y })
-	total := air.Airtime()
+	total := air.Airtime
 	for _, purpose := range slices.Sorted(maps.Keys(total)) {
 		if used := total[purpose] - r.airtime[purpose]; used > 0 {
-			r.Air(record.Air{Second: int32(air.Now()/time.Second) - 1, Purpose: purpose, Time: used})
+			r.Air(record.Air{Second: int32(air.Now/time.Second) - 1, Purpose: purpose, Time: used})
 		}
 	}
-	if air.Now() > 0 {
-		r.Idle(record.Idle{Second: int32(air.Now()/time.Second) - 1, Time: air.Idle() - r.idle})
+	if air.Now > 0 {
+		r.Idle(record.Idle{Second: int32(air.Now/time.Second) - 1, Time: air.Idle - r.idle})
 	}
-	r.airtime, r.idle = total, air.Idle()
+	r.airtime, r.idle = total, air.Idle
 	for device := range positions {
 		r.endBurst(device)
 	}

@@ -15,8 +15,12 @@ type air struct {
 	mesh     *medium.Mesh // nil unless the radios are one
 	movement *mobility.Cursor
 	pids     []int // by device; 0 while it is stopped
-	heard    []medium.Delivery
-	numbers  map[*byte]int32 // of the frames in the tick being filled
+}
+
+// sorter is the working memory for one part's ticks.
+type sorter struct {
+	heard   []medium.Delivery
+	numbers map[*byte]int32 // of the frames in the tick being filled
 }
 
 func newAir(s *scenario.Scenario) *air {
@@ -24,7 +28,6 @@ func newAir(s *scenario.Scenario) *air {
 		Medium:   medium.New(s.Radio, s.Devices(), s.Seed),
 		movement: s.Movement.Cursor(),
 		pids:     make([]int, s.Devices()),
-		numbers:  map[*byte]int32{},
 	}
 	if s.Radio.UnicastBitsPerS > 0 {
 		a.mesh = medium.NewMesh(a.Medium)
@@ -68,11 +71,14 @@ func (a *air) apply(f record.Fault, pid int) {
 }
 
 // fill adds the last step's deliveries for a range of devices. A device to which
-// nothing happened gets none, so its process sleeps on.
-func (a *air) fill(t *tick, first, end int) {
-	clear(a.numbers)
+// nothing happened gets none, so its process sleeps on. It only reads the air, so sorters may work at once.
+func (s *sorter) fill(t *tick, a *air, devices share) {
+	if clear(s.numbers); s.numbers == nil {
+		s.numbers = map[*byte]int32{}
+	}
+	t.Deliveries = make([]delivery, 0, devices.end-devices.first)
 	var numbers []int32
-	for device := first; device < end; device++ {
+	for device := devices.first; device < devices.end; device++ {
 		if a.pids[device] == 0 {
 			continue
 		}
@@ -80,13 +86,13 @@ func (a *air) fill(t *tick, first, end int) {
 		if d.HasFix {
 			d.Fix = a.Fix(device)
 		}
-		if a.heard = a.Heard(device, a.heard[:0]); a.mesh != nil {
-			a.heard = a.mesh.Heard(device, a.heard)
+		if s.heard = a.Heard(device, s.heard[:0]); a.mesh != nil {
+			s.heard = a.mesh.Heard(device, s.heard)
 		}
-		for _, frame := range a.heard {
-			numbers = append(numbers, a.number(t, frame.Bytes))
+		for _, frame := range s.heard {
+			numbers = append(numbers, s.number(t, frame.Bytes))
 		}
-		d.Frames = numbers[len(numbers)-len(a.heard):]
+		d.Frames = numbers[len(numbers)-len(s.heard):]
 		if d.HasFix || d.Left > 0 || len(d.Frames) > 0 {
 			t.Deliveries = append(t.Deliveries, d)
 		}
@@ -94,11 +100,11 @@ func (a *air) fill(t *tick, first, end int) {
 }
 
 // number returns a frame's index in the tick, adding it at its first receiver.
-func (a *air) number(t *tick, frame []byte) int32 {
-	n, known := a.numbers[&frame[0]]
+func (s *sorter) number(t *tick, frame []byte) int32 {
+	n, known := s.numbers[&frame[0]]
 	if !known {
 		n = int32(len(t.Frames))
-		a.numbers[&frame[0]], t.Frames = n, append(t.Frames, frame)
+		s.numbers[&frame[0]], t.Frames = n, append(t.Frames, frame)
 	}
 	return n
 }

@@ -53,11 +53,11 @@ func (c *client) send(ctx context.Context, d *device, number int, row record.Op,
 	case record.Probe:
 		wait = 0
 	}
+	if row.Kind.Writes() {
+		row.Min = max(c.tip(ctx, d, row), c.part.load.floor(row), record.OverNothing)
+	}
 	ctx, cancel := context.WithTimeout(ctx, wait+district.Patience)
 	defer cancel()
-	if row.Kind.Writes() {
-		row.Min = max(c.tip(ctx, d, row), record.OverNothing)
-	}
 	request, err := c.request(ctx, d, number, row, body, wait)
 	if err != nil {
 		c.part.stop(err)
@@ -81,9 +81,10 @@ func (c *client) send(ctx context.Context, d *device, number int, row record.Op,
 	return answered
 }
 
-// tip looks up a write's base. It is 0 if the device does not say at once, since the write must meet that device as it is.
+// tip looks up what a write would go over, or returns 0. The wait counts towards the write's time. A device that is
+// silent for all of it is still sent the write, which then has only the client's floor for a base.
 func (c *client) tip(ctx context.Context, d *device, row record.Op) uint64 {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, district.WriteWait)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, d.url()+"/v1/items?owner=me&name="+url.QueryEscape(c.part.district.Items[row.Item].Name), nil)
 	if err != nil {

@@ -79,14 +79,15 @@ func (d *device) listen(p *process) {
 			return
 		}
 		at := max(d.part.clock.at(out.At), 0)
+		holdings := packHoldings(d.part.district, out.Holdings)
 		d.part.outbox.add(func(n *news) {
 			for _, frame := range out.Frames {
 				if len(frame.Bytes) > 0 {
 					n.Events = append(n.Events, event{Device: d.number, Frame: frame.Bytes, Purpose: frame.Purpose})
 				}
 			}
-			if len(out.Holdings) > 0 || out.Regroups > 0 {
-				n.Claims = append(n.Claims, claim{at, d.number, out.Holdings, out.Regroups})
+			if len(holdings) > 0 || out.Regroups > 0 {
+				n.Claims = append(n.Claims, claim{at, d.number, holdings, out.Regroups})
 			}
 		})
 	}

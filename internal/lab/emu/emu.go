@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/district"
@@ -41,7 +41,7 @@ type Config struct {
 	Watcher  Watcher // may be nil
 }
 
-// Watcher follows a run from the hub. Its methods must return at once.
+// Watcher follows a run from the hub. Its methods must return at once, and Op is called beside the others.
 type Watcher interface {
 	// Started is called when every device answers.
 	Started(*district.District, Cluster, Switch)
@@ -89,16 +89,6 @@ func (c *Config) Check() error {
 	return err
 }
 
-// share returns the devices of a part. Neighbours in number tend to be
-// neighbours in space, so ranges keep most of a frame's receivers on one machine.
-func (c *Config) share(part int) (first, end int) {
-	devices, parts := c.Scenario.Devices(), c.Parts
-	if c.BareHub {
-		part, parts = part-1, parts-1
-	}
-	return max(part, 0) * devices / parts, (part + 1) * devices / parts
-}
-
 func (c *Config) dataRoot() string {
 	if c.Data != "" {
 		return c.Data
@@ -128,12 +118,12 @@ func Play(ctx context.Context, c Config) (*report.Report, error) {
 	if err := c.Check(); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(c.Out, 0o755); err != nil {
-		return nil, err
-	}
 	// The folder is locked first: a second run must not touch the first one's records.
 	folder, err := openFolder(&c)
 	if err != nil {
+		if !errors.Is(err, syscall.EWOULDBLOCK) { // or this part is playing already
+			GiveUp(ctx, &c, err)
+		}
 		return nil, err
 	}
 	defer folder.close()

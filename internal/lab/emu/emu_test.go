@@ -69,7 +69,7 @@ func TestFrameCrossesToAPartOnceAndWakesNobodyElse(t *testing.T) {
 	a.Send(0, []byte("hello"), "beacon")
 	a.step()
 	var sent tick
-	a.fill(&sent, 1, 6)
+	new(sorter).fill(&sent, a, share{1, 6})
 	if d := sent.Deliveries; len(sent.Frames) != 1 || len(d) != 2 || d[0].Pid != 101 || d[1].Pid != 102 || len(d[1].Frames) != 1 {
 		t.Errorf("the tick is %+v", sent)
 	}

@@ -36,6 +36,9 @@ type marker struct {
 }
 
 func openFolder(c *Config) (_ *folder, err error) {
+	if err := os.MkdirAll(c.Out, 0o755); err != nil {
+		return nil, err
+	}
 	f := &folder{ownParent: c.Data == ""}
 	if f.path, err = filepath.Abs(c.partFolder()); err != nil {
 		return nil, err

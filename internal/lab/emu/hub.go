@@ -15,6 +15,7 @@ import (
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/timeline"
 )
 
 const (
@@ -22,11 +23,13 @@ const (
 	notice = 200 * time.Millisecond
 	// floorsPerTick lets a part that rejoins catch up at a million floors a second.
 	floorsPerTick = 20_000
-	inboxLength   = 256
-	forever       = time.Duration(math.MaxInt64 / 2)
+	// fillWork is what a device's deliveries weigh in timeline.Spread: a goroutine is worth its start for about 800.
+	fillWork    = 64
+	inboxLength = 256
+	forever     = time.Duration(math.MaxInt64 / 2)
 )
 
-// hub is the one goroutine that plays the air and takes in the parts' news.
+// hub is the goroutine that plays the air and takes in the parts' news. It leaves the records to their clerk.
 type hub struct {
 	*Config
 	district *district.District
@@ -48,8 +51,8 @@ type hub struct {
 
 	cluster     Cluster
 	clusterFile *clusterWriter
-	records     *records // nil in an idle run
-	progress    progress
+	records     *records      // nil in an idle run
+	shownAt     time.Duration // of the last line of progress, on the hub's clock
 	failures    []error
 }
 
@@ -60,9 +63,8 @@ func newHub(c *Config, d *district.District, t terms, flip Switch) (h *hub, err 
 		schedule: schedule{End: forever}, air: newAir(d.Scenario), played: make([]int, d.Devices()),
 		cluster: Cluster{Devices: make([]Device, d.Devices())},
 	}
-	for number := range c.Parts {
-		first, end := c.share(number)
-		h.seats = append(h.seats, &seat{number: number, first: first, end: end})
+	for number, devices := range c.shares() {
+		h.seats = append(h.seats, &seat{number: number, share: devices})
 	}
 	// Scripts wait for this file, and must not find an earlier run's.
 	if err := os.Remove(filepath.Join(c.Out, clusterFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -112,7 +114,9 @@ func (h *hub) play(ctx context.Context, interrupt <-chan struct{}) error {
 		case m := <-h.inbox:
 			h.take(m)
 		case c := <-h.calls:
-			h.admit(ctx, c)
+			if err := h.admit(ctx, c); err != nil {
+				return err
+			}
 		case <-interrupt:
 			if interrupt = nil; !h.begun() {
 				return ErrInterrupted
@@ -141,15 +145,21 @@ func (h *hub) tick() time.Duration {
 	if stepped {
 		probes = h.step()
 	}
-	for _, s := range h.seats {
+	ticks := make([]tick, len(h.seats))
+	if stepped {
+		timeline.Spread(len(h.seats), h.district.Devices()*fillWork, func() func(int) {
+			return func(n int) {
+				ticks[n].Due, ticks[n].Probes = due, probes
+				h.seats[n].sorter.fill(&ticks[n], h.air, h.seats[n].share)
+			}
+		})
+	}
+	for n, s := range h.seats {
 		if s.link == nil {
 			continue
 		}
-		t := &tick{Schedule: h.schedule, Over: h.over, Released: s.done}
-		if stepped {
-			t.Due, t.Probes = due, probes
-			h.air.fill(t, s.first, s.end)
-		}
+		t := &ticks[n]
+		t.Schedule, t.Over, t.Released = h.schedule, h.over, s.done
 		t.Floors = h.floors[s.floorsSent:min(s.floorsSent+floorsPerTick, len(h.floors))]
 		s.floorsSent += len(t.Floors)
 		t.Level, t.Sent = s.floorsSent == len(h.floors), h.clock()
@@ -191,50 +201,32 @@ func (h *hub) prepare() {
 	}
 }
 
-// step plays one tick of the air and of the ledger, and returns any spot checks that are due.
+// step plays one tick of the air, and returns any spot checks that are due.
 func (h *hub) step() (probes []record.Op) {
 	h.air.step()
-	now := h.air.Now()
-	h.over = now >= h.schedule.End
+	h.over = h.air.Now() >= h.schedule.End
 	if h.records == nil {
 		return nil
 	}
-	h.records.ledger.advance(min(now, h.schedule.End-1))
-	h.records.ledger.settle(h.givesUp, h.op)
-	h.records.end, h.records.cpuAtEnd = now, ownCPU()
-	if now%time.Second == 0 {
-		h.records.Second(h.air.Medium, h.air.movement.Positions(now))
-		if probe, ok := h.records.Probe(now); ok && !h.over {
+	var parts []presence
+	for _, s := range h.seats {
+		parts = append(parts, presence{s.end, s.ready, s.from, s.lostAt})
+	}
+	h.records.step(h.air, h.schedule.End, parts)
+	h.over = h.over && h.records.settled.Load()
+	for range len(h.records.probes) {
+		if probe := <-h.records.probes; h.air.Now() < h.schedule.End {
 			probes = append(probes, probe)
 		}
 	}
-	h.over = h.over && len(h.records.ledger.open) == 0
 	return probes
-}
-
-// givesUp reports whether no answer to an operation can come, and if so ends its row.
-func (h *hub) givesUp(op *record.Op) bool {
-	s := h.seatOf(int(op.Device))
-	// A part that rejoins names a time ahead, but its message may be a moment on the way.
-	absent := (!s.ready || op.Start < s.from) && h.air.Now().Seconds() > op.Start.Seconds()+silenceLimit.Seconds()
-	overdue := h.air.Now().Seconds() > op.Start.Seconds()+(h.district.ReadDeadline()+time.Minute).Seconds()
-	op.End = max(op.Start, s.lostAt)
-	return absent || overdue
-}
-
-func (h *hub) op(op record.Op) {
-	h.records.Op(op)
-	h.progress.count(op, h.district.ReadDeadline())
-	if h.Watcher != nil {
-		h.Watcher.Op(op)
-	}
 }
 
 // abandon closes the files of a run that failed with err.
 func (h *hub) abandon(err error) error {
 	err = errors.Join(err, h.clusterFile.close())
 	if h.records != nil {
-		err = errors.Join(err, h.records.ledger.ops.Close(), h.records.Abandon())
+		err = errors.Join(err, h.records.abandon())
 	}
 	return err
 }

@@ -20,13 +20,15 @@ func (h *hub) take(m message) {
 		return
 	}
 	s.heardAt = n.Sent
+	sent := n.Events[:0]
 	for _, e := range n.Events {
 		if len(e.Frame) == 0 {
 			h.fault(e.Fault, e.Pid)
 		} else if h.air.send(e) {
-			h.sent(e)
+			sent = append(sent, e)
 		}
 	}
+	h.sent(sent)
 	for _, device := range n.Played {
 		h.played[device]++
 	}
@@ -48,33 +50,40 @@ func (h *hub) take(m message) {
 	}
 }
 
-func (h *hub) sent(e event) {
+func (h *hub) sent(frames []event) {
 	if h.Watcher != nil {
-		h.Watcher.Sent(e.Device, len(e.Frame))
+		for _, e := range frames {
+			h.Watcher.Sent(e.Device, len(e.Frame))
+		}
 	}
-	if h.records != nil && h.begun() {
-		h.records.Sent(h.now(), e.Device, e.Frame, e.Purpose)
+	if now := h.now(); h.records != nil && h.begun() && len(frames) > 0 {
+		h.records.later(func() {
+			for _, e := range frames {
+				h.records.Sent(now, e.Device, e.Frame, e.Purpose)
+			}
+		})
 	}
 }
 
 func (h *hub) takeRecords(n *news) {
 	if h.Watcher != nil {
 		for _, c := range n.Claims {
-			for _, holding := range c.Holdings {
-				if i, ok := h.district.ItemOf(holding.Key); ok {
-					h.Watcher.Holds(c.Device, i, holding)
-				}
+			for i, holding := range c.holdings(len(h.district.Items)) {
+				h.Watcher.Holds(c.Device, i, holding)
 			}
 		}
 	}
 	if h.records == nil {
 		return
 	}
-	if len(n.Answers) > 0 {
-		// An answer can be quicker than the tick that would have opened its operation.
-		h.records.ledger.advance(min(h.now()+notice, h.schedule.End-1))
+	// A part's clock lags by the way there, so this is the whole round trip.
+	transit := h.clock() - n.Sent
+	for _, late := range n.Late {
+		h.records.ticksLate.add(late + transit)
 	}
-	h.records.take(n, h.clock()-n.Sent)
+	// An answer can be quicker than the tick that would have opened its operation.
+	opened := min(h.now()+notice, h.schedule.End-1)
+	h.records.later(func() { h.records.take(n, opened) })
 	for _, a := range n.Answers {
 		if h.Parts > 1 && a.Op.Version > a.Op.Min {
 			h.floors = append(h.floors, floor{a.Op.Client, a.Op.Item, a.Op.Version})
@@ -92,7 +101,7 @@ func (h *hub) fault(f record.Fault, pid int) {
 		h.clusterFile.write(h.cluster)
 	}
 	if h.records != nil {
-		h.records.Fault(f)
+		h.records.later(func() { h.records.Fault(f) })
 	}
 	if h.Watcher != nil {
 		h.Watcher.Fault(f)

@@ -48,7 +48,10 @@ func (p *part) playRemote(ctx context.Context) error {
 		var w welcome
 		if err == nil {
 			if w, err = p.hello(l); err == nil {
-				return p.play(ctx, l, w)
+				if err = p.play(ctx, l, w); err != nil && ctx.Err() == nil {
+					_ = p.sayGivenUp(ctx, p.terms, err) // the hub's end may be why
+				}
+				return err
 			}
 			l.close()
 		}
@@ -63,6 +66,33 @@ func (p *part) playRemote(ctx context.Context) error {
 			shown = time.Now()
 		}
 	}
+}
+
+// GiveUp tells the hub why a part cannot play, so that it does not wait for it. It calls until the hub answers.
+func GiveUp(ctx context.Context, c *Config, why error) {
+	if c.Part == 0 {
+		return
+	}
+	c.say("telling the hub that this part cannot start: %v", why)
+	agreed, err := c.terms()
+	for began := time.Now(); err == nil && time.Since(began) < joinLimit; {
+		if err := c.sayGivenUp(ctx, agreed, why); err == nil || errors.Is(err, errWrongSecret) || !nap.For(ctx, joinRetry) {
+			return
+		}
+	}
+}
+
+func (c *Config) sayGivenUp(ctx context.Context, agreed terms, why error) error {
+	l, err := dialHub(ctx, c)
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	if err := l.send(hello{Terms: agreed, Part: c.Part, GivesUp: why.Error()}); err != nil {
+		return err
+	}
+	_ = l.receive(new(welcome)) // the hub hangs up once it has read it
+	return nil
 }
 
 // listen takes in the hub's ticks until the link fails. It takes no lock: on a

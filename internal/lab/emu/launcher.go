@@ -75,8 +75,10 @@ func (l *launcher) command(d *device) *exec.Cmd {
 	if c.Scenario.Radio.UnicastBitsPerS > 0 && !c.Scenario.Device(d.number).NoRadio {
 		command.Args = append(command.Args, "--mesh", medium.AddressOf(d.number).String())
 	}
-	// With a worker for every core, a thousand runtimes would run the machine out of threads.
-	command.Env = append(os.Environ(), "GOMAXPROCS=1")
+	// With a worker for every core, a thousand runtimes would run the machine out of threads. A base that has a machine has its cores.
+	if !c.isBase(d.number) || len(l.part.devices) > 1 {
+		command.Env = append(os.Environ(), "GOMAXPROCS=1")
+	}
 	// The kernel kills the node, even a paused one, if the lab dies. Ctrl-C reaches the lab alone.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	return command

@@ -53,6 +53,12 @@ func (l *load) play(ctx context.Context) {
 	}
 }
 
+func (l *load) floor(row record.Op) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.clients.Floor(row)
+}
+
 func (l *load) end(row record.Op) record.Op {
 	l.mu.Lock()
 	defer l.mu.Unlock()

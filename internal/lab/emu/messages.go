@@ -3,7 +3,6 @@ package emu
 import (
 	"time"
 
-	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/model/item"
 )
@@ -21,13 +20,14 @@ type terms struct {
 	Plain, Idle  bool
 }
 
-const protocol = 3
+const protocol = 4
 
 // hello is a part's first message.
 type hello struct {
-	Terms terms
-	Part  int
-	Path  *pathEnd // if set, the connection is for one of the scenario's links
+	Terms   terms
+	Part    int
+	Path    *pathEnd // if set, the connection is for one of the scenario's links
+	GivesUp string   // if set, the part only calls to say why it cannot play
 }
 
 // welcome answers a hello.
@@ -103,14 +103,6 @@ type event struct {
 	Purpose string
 	Fault   record.Fault
 	Pid     int // of a start
-}
-
-// claim is what a device has said of its holdings and its group.
-type claim struct {
-	At       time.Duration
-	Device   int
-	Holdings []core.Holding
-	Regroups int
 }
 
 // group is whom a device names as its group when the run ends.

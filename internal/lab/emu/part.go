@@ -56,12 +56,12 @@ func (s stage) reach(reached bool) {
 }
 
 func newPart(c *Config, d *district.District, f *folder, t terms) *part {
-	first, end := c.share(c.Part)
+	own := c.shares()[c.Part]
 	p := &part{
-		Config: c, district: d, folder: f, terms: t, first: first, named: map[string]*device{},
+		Config: c, district: d, folder: f, terms: t, first: own.first, named: map[string]*device{},
 		timed: make(stage), level: make(stage), planned: make(stage), begun: make(stage), over: make(stage), released: make(stage),
 	}
-	for number := first; number < end; number++ {
+	for number := own.first; number < own.end; number++ {
 		d := &device{part: p, number: number, name: p.district.NameOf(number)}
 		p.devices, p.named[d.name] = append(p.devices, d), d
 	}

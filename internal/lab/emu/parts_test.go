@@ -135,3 +135,16 @@ func TestHubRefusesStrangers(t *testing.T) {
 		t.Error("the right part failed")
 	}
 }
+
+func TestAPartThatCannotStartStopsTheHub(t *testing.T) {
+	t.Parallel()
+	m := newMachines(t, inLine(1, 0, 10), 2)
+	taken := filepath.Join(m.outs[1], "data", "part-1", "somebody's")
+	if err := os.MkdirAll(taken, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	part, hub := m.start(t, 1), m.start(t, 0)
+	if hub.exitCode(t) != 1 || part.exitCode(t) != 1 || !strings.Contains(hub.output(), "part 1 cannot start: "+filepath.Dir(taken)+" holds files") {
+		t.Error("the hub does not say why it has stopped")
+	}
+}

@@ -102,8 +102,8 @@ func (m Machine) Holds(s *scenario.Scenario) int {
 
 // Preflight returns an error that says what is short and what would fit, unless the machine can run its part.
 func (m Machine) Preflight(c *Config) error {
-	first, end := c.share(c.Part)
-	devices, fit := end-first, m.Holds(c.Scenario)
+	own := c.shares()[c.Part]
+	devices, fit := own.end-own.first, m.Holds(c.Scenario)
 	if devices <= fit {
 		return nil
 	}

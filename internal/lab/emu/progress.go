@@ -12,7 +12,6 @@ const progressEvery = 10 * time.Second
 
 // progress counts what has happened since the last line.
 type progress struct {
-	shownAt        time.Duration // on the hub's clock
 	reads, missed  int
 	writes, stored int
 }
@@ -32,7 +31,7 @@ func (p *progress) count(op record.Op, deadline time.Duration) {
 }
 
 func (h *hub) showProgress() {
-	if h.clock() < max(h.progress.shownAt, h.schedule.Zero)+progressEvery {
+	if h.clock() < max(h.shownAt, h.schedule.Zero)+progressEvery {
 		return
 	}
 	if !h.begun() {
@@ -47,7 +46,7 @@ func (h *hub) showProgress() {
 	if h.begun() && h.hopelesslyLate() {
 		h.say("this machine cannot keep up, and the lab is %.0f s behind: stop it, and close other programs or play fewer --crews", h.behind().Seconds())
 	}
-	h.progress = progress{shownAt: h.clock()}
+	h.shownAt = h.clock()
 }
 
 func (h *hub) progressLine() string {
@@ -57,7 +56,10 @@ func (h *hub) progressLine() string {
 			running++
 		}
 	}
-	p := h.progress
+	h.records.mu.Lock()
+	defer h.records.mu.Unlock()
+	p := h.records.progress
+	h.records.progress = progress{}
 	return fmt.Sprintf("%4d of %d s: %d devices up, %d reads, miss %s, %d of %d writes saved, ticks up to %v late; p99 so far: ticks %v, load %v",
 		h.now()/time.Second, h.district.Seconds, running, p.reads, report.Share(p.missed, p.reads),
 		p.stored, p.writes, h.records.ticksLate.takeWorst(), h.records.ticksLate.p99(), h.records.opsLate.p99())

@@ -20,9 +20,10 @@ const (
 
 // seat is the hub's knowledge of one part, across that part's restarts.
 type seat struct {
-	number     int
-	first, end int       // its devices
-	lostAt     record.Ms // when it was last heard before its latest death
+	number int
+	share
+	sorter sorter
+	lostAt record.Ms // when it was last heard before its latest death
 	visit
 }
 
@@ -85,7 +86,16 @@ func (h *hub) greet(ctx context.Context, l *link) {
 	}
 }
 
-func (h *hub) admit(ctx context.Context, c call) {
+// admit returns an error if the run cannot begin.
+func (h *hub) admit(ctx context.Context, c call) error {
+	if c.hello.GivesUp != "" && c.hello.Terms == h.terms {
+		c.link.close()
+		if !h.begun() {
+			return fmt.Errorf("part %d cannot start: %s", c.hello.Part, c.hello.GivesUp)
+		}
+		h.say("part %d has given up: %s", c.hello.Part, c.hello.GivesUp)
+		return nil
+	}
 	w := h.welcome(c.hello)
 	if w.Refusal != "" {
 		if !w.Taken {
@@ -95,15 +105,16 @@ func (h *hub) admit(ctx context.Context, c call) {
 			defer c.link.close()
 			_ = c.link.send(w) // the caller may have gone, which changes nothing
 		}()
-		return
+		return nil
 	}
 	s := h.seats[c.hello.Part]
 	s.visit = visit{link: c.link, ticks: make(chan *tick, tickBacklog), heardAt: h.clock()}
 	go writeTicks(c.link, w, s.ticks)
 	go h.readNews(ctx, s, c.link)
 	if c.link.remote {
-		h.say("part %d has joined with devices %d to %d", s.number, s.first, s.end-1)
+		h.say("part %d has joined with devices %d to %d, which are %s to %s", s.number, s.first, s.end-1, h.district.NameOf(s.first), h.district.NameOf(s.end-1))
 	}
+	return nil
 }
 
 func (h *hub) welcome(hi hello) welcome {
@@ -163,10 +174,6 @@ func (h *hub) vacate(s *seat, why error) {
 			h.fault(record.Fault{At: s.lostAt, Kind: record.Kill, Device: int32(device)}, 0)
 		}
 	}
-}
-
-func (h *hub) seatOf(device int) *seat {
-	return h.seats[slices.IndexFunc(h.seats, func(s *seat) bool { return device < s.end })]
 }
 
 func (h *hub) allSeats(are func(*seat) bool) bool {

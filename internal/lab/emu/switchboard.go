@@ -47,7 +47,7 @@ func (p *part) throughHub(ctx context.Context, end pathEnd) (net.Conn, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, l.close)()
-	if err = l.send(hello{p.terms, p.Part, &end}); err == nil {
+	if err = l.send(hello{Terms: p.terms, Part: p.Part, Path: &end}); err == nil {
 		_, err = io.ReadFull(l.conn, make([]byte, 1))
 	}
 	if err != nil {

@@ -2,7 +2,6 @@ package medium
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 )
@@ -10,7 +9,6 @@ import (
 const (
 	slot    = 20 * time.Microsecond
 	idleGap = 50 * time.Microsecond
-	never   = time.Duration(math.MaxInt64)
 )
 
 // contender is a device that counts down to send its next frame.
@@ -19,6 +17,8 @@ type contender struct {
 	countFrom time.Duration // on the slot grid: when the count runs again
 	sendAt    time.Duration // when it ends, if the air stays idle
 	device    int
+	place     int        // in the list of contenders, during a step
+	next      *contender // in the same slot of the agenda
 }
 
 // yield freezes the count from now, until the air has been idle long enough after t.
@@ -60,7 +60,8 @@ func (m *Medium) backoff() time.Duration {
 func (m *Medium) contend(device int) {
 	s := &m.stations[device]
 	s.contending = true
-	c := contender{at: s.at, device: device, countFrom: firstSlotAfter(m.now)}
+	c := &m.counts[device]
+	*c = contender{at: s.at, device: device, countFrom: firstSlotAfter(m.now)}
 	c.sendAt = c.countFrom + m.backoff()
 	for _, t := range m.onAir {
 		if t.sender == device || m.senses(c.at, t) {
@@ -84,53 +85,74 @@ func (m *Medium) Step() {
 		s := &m.stations[i]
 		s.left, s.discarded = s.discarded, 0
 	}
-	next := never
-	for i := range m.contenders {
-		c := &m.contenders[i]
-		c.at = m.stations[c.device].at
-		next = min(next, c.sendAt)
-	}
 	m.now += Tick
-	for next < m.now {
-		next = m.playSlot(next)
+	m.sensing.clear()
+	for place, c := range m.contenders {
+		c.at, c.place = m.stations[c.device].at, place
+		m.sensing.add(c.at, c)
+		m.expect(c)
+	}
+	for n := range m.agenda {
+		if first := m.agenda[n]; first != nil {
+			m.agenda[n] = nil
+			m.playSlot(m.now-Tick+time.Duration(n)*slot, first)
+		}
 	}
 	m.finish(m.now)
 	slices.SortFunc(m.ended, func(a, b *transmission) int {
 		return cmp.Or(cmp.Compare(a.end, b.end), cmp.Compare(a.serial, b.serial))
 	})
+	m.audible.clear()
+	for _, t := range m.ended {
+		m.audible.add(t.at, t)
+	}
 	m.measureIdle()
 }
 
-// playSlot lets everyone whose count ends now send, and returns the next slot in which a count ends.
-func (m *Medium) playSlot(now time.Duration) (next time.Duration) {
+// expect puts a contender on the agenda if its count may end in this step. A yield only ever puts that off, so it is moved when its slot comes.
+func (m *Medium) expect(c *contender) {
+	if c.sendAt < m.now {
+		first := &m.agenda[c.sendAt%Tick/slot]
+		c.next, *first = *first, c
+	}
+}
+
+// playSlot lets those of a slot's contenders send whose counts end now.
+func (m *Medium) playSlot(now time.Duration, first *contender) {
+	due := m.due[:0]
+	for first != nil {
+		c := first
+		if first = c.next; c.sendAt == now {
+			due = append(due, c)
+		} else {
+			m.expect(c)
+		}
+	}
+	if m.due = due; len(due) == 0 {
+		return
+	}
 	m.finish(now)
 	earlier := len(m.onAir)
-	for i := len(m.contenders) - 1; i >= 0; i-- {
-		c := &m.contenders[i]
-		if c.sendAt != now {
-			continue
-		}
+	slices.SortFunc(due, func(a, b *contender) int { return b.place - a.place }) // the order of the draws
+	for _, c := range due {
 		t := m.transmit(c.device, now)
 		if s := &m.stations[c.device]; len(s.waiting) > 0 {
 			c.countFrom, c.sendAt = t.clearAt, t.clearAt+m.backoff()
+			m.expect(c)
 		} else {
 			s.contending = false
-			last := len(m.contenders) - 1
-			*c, m.contenders = m.contenders[last], m.contenders[:last]
+			last := m.contenders[len(m.contenders)-1]
+			m.contenders[c.place], last.place = last, c.place
+			m.contenders = m.contenders[:len(m.contenders)-1]
 		}
 	}
-	next = never
-	started := m.onAir[earlier:]
-	for i := range m.contenders {
-		c := &m.contenders[i]
-		for _, t := range started {
+	for _, t := range m.onAir[earlier:] {
+		for _, c := range m.sensing.near(t.at) {
 			if m.senses(c.at, t) {
 				c.yield(now, t)
 			}
 		}
-		next = min(next, c.sendAt)
 	}
-	return next
 }
 
 // transmit puts a device's first waiting frame on the air.

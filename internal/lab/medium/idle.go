@@ -16,10 +16,14 @@ func (m *Medium) Idle() time.Duration { return m.idle }
 func (m *Medium) measureIdle() {
 	m.played = append(append(m.played[:0], m.ended...), m.onAir...)
 	slices.SortFunc(m.played, func(a, b *transmission) int { return cmp.Compare(a.start, b.start) })
+	m.sensed.clear()
+	for _, t := range m.played {
+		m.sensed.add(t.at, t)
+	}
 	var idle, devices time.Duration
 	for device := int(m.now/Tick) % min(idleTurns, len(m.stations)); device < len(m.stations); device += idleTurns {
 		busyUntil := m.now - Tick
-		for _, t := range m.played {
+		for _, t := range m.sensed.near(m.stations[device].at) {
 			if m.senses(m.stations[device].at, t) {
 				idle, busyUntil = idle+max(t.start-busyUntil, 0), max(busyUntil, t.end)
 			}

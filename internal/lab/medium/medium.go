@@ -58,9 +58,15 @@ type Medium struct {
 	random     *rand.Rand
 	now        time.Duration
 	stations   []station
-	contenders []contender
+	counts     []contender // by device
+	contenders []*contender
+	sensing    grid[*contender] // those with which the step began
+	agenda     [Tick / slot]*contender
+	due        []*contender // scratch
 	onAir      []*transmission
-	ended      []*transmission // during the last step, in order of their ends
+	ended      []*transmission     // during the last step, in order of their ends
+	audible    grid[*transmission] // the same
+	sensed     grid[*transmission] // scratch
 	spare      []*transmission
 	played     []*transmission // scratch
 	idle       time.Duration
@@ -70,13 +76,17 @@ type Medium struct {
 
 // New returns silent air at time 0, with every device unmuted and at the origin.
 func New(radio scenario.Radio, devices int, seed uint64) *Medium {
-	return &Medium{
+	m := &Medium{
 		radio:    radio,
 		seed:     mix(seed, 0),
 		random:   rand.New(rand.NewPCG(seed, 0)),
 		stations: make([]station, devices),
+		counts:   make([]contender, devices),
+		sensing:  newGrid[*contender](radio.SenseRangeM, devices),
 		airtime:  map[string]time.Duration{},
 	}
+	m.audible, m.sensed = newGrid[*transmission](m.longestLink(), devices), newGrid[*transmission](radio.SenseRangeM, devices)
+	return m
 }
 
 // Now is the time up to which the air has been played.
@@ -135,7 +145,7 @@ func (m *Medium) Reset(device int) {
 func (m *Medium) withdraw(device int) {
 	s := &m.stations[device]
 	s.waiting, s.contending = nil, false
-	m.contenders = slices.DeleteFunc(m.contenders, func(c contender) bool { return c.device == device })
+	m.contenders = slices.DeleteFunc(m.contenders, func(c *contender) bool { return c.device == device })
 }
 
 // Left is how many of a device's frames were finished, refused or discarded during the last step.
@@ -143,6 +153,15 @@ func (m *Medium) Left(device int) int { return m.stations[device].left }
 
 // Airtime is how long frames have held the air so far, summed over senders, by purpose.
 func (m *Medium) Airtime() map[string]time.Duration { return maps.Clone(m.airtime) }
+
+// Totals is what Now, Idle and Airtime returned at one time.
+type Totals struct {
+	Now, Idle time.Duration
+	Airtime   map[string]time.Duration
+}
+
+// Totals returns those of the present.
+func (m *Medium) Totals() Totals { return Totals{m.now, m.idle, m.Airtime()} }
 
 // FixDue is true for each device at one tick of every second. They take turns, so that no tick wakes them all.
 func (m *Medium) FixDue(device int) bool {

@@ -31,7 +31,7 @@ func (m *Medium) Heard(device int, frames []Delivery) []Delivery {
 		return frames
 	}
 	at, reach := s.at, m.longestLink()
-	for _, t := range m.ended {
+	for _, t := range m.audible.near(at) {
 		squared := at.squaredDistance(t.at)
 		if squared >= reach*reach || t.sender == device || m.collided(device, t, squared) {
 			continue

@@ -14,10 +14,18 @@ var siteColumns = []string{"device", "site"}
 
 // NameOf returns the name under which a device is enrolled, which has its site if it has one.
 func (s *Scenario) NameOf(device int) string {
-	if device < len(s.Sites) && s.Sites[device] != "" {
-		return DeviceName(device) + "@" + s.Sites[device]
+	if site := s.SiteOf(device); site != "" {
+		return DeviceName(device) + "@" + site
 	}
 	return DeviceName(device)
+}
+
+// SiteOf returns the site for which a device is enrolled, or "".
+func (s *Scenario) SiteOf(device int) string {
+	if device < len(s.Sites) {
+		return s.Sites[device]
+	}
+	return ""
 }
 
 // SetSite enrols some devices for a site, or a base for item.AllSites.

@@ -115,7 +115,7 @@ func New(sc *scenario.Scenario, options Options) (*Sim, error) {
 	s.ops = sc.Ops()
 	s.closeOps = sync.OnceValue(s.ops.Close)
 	s.workers = startWorkers(goroutines, len(s.devices), func(i int) { s.devices[i].tick() })
-	s.recorder.Second(s.air, positions)
+	s.recorder.Second(s.air.Totals(), positions)
 	s.stepDevices()
 	return s, nil
 }
@@ -220,7 +220,7 @@ func (s *Sim) Step() {
 	s.stepDevices()
 	s.playForecasts()
 	if positions := s.move(); wholeSecond {
-		s.recorder.Second(s.air, positions)
+		s.recorder.Second(s.air.Totals(), positions)
 	}
 }
 
