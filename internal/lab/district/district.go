@@ -27,10 +27,10 @@ type District struct {
 	items    map[item.Key]int
 	existing []int // items, in the catalog's order
 	listings []store.Listing
-	offFor   []time.Duration                   // by device
-	catalogs map[time.Duration]*store.Template // by that
-	nearest  []int                             // by device
-	diskIDs  []uint32                          // by device
+	offFor   []time.Duration // by device
+	catalogs map[knowledge]*store.Template
+	nearest  []int    // by device
+	diskIDs  []uint32 // by device
 }
 
 // New enrols the scenario's devices, with keys drawn from its seed.
@@ -47,10 +47,11 @@ func New(s *scenario.Scenario) (*District, error) {
 	for i, it := range s.Items {
 		d.items[item.KeyOf(d.Owner(i), it.Name)] = i
 	}
+	d.offFor = d.OffFor()
+	d.nearest = d.listNearest()
 	if err := d.listExisting(); err != nil {
 		return nil, err
 	}
-	d.nearest = d.listNearest()
 	d.diskIDs, err = d.listDiskIDs()
 	return d, err
 }

@@ -171,3 +171,28 @@ func TestAProvisionedFolderIsNoCopy(t *testing.T) {
 		t.Error("the first start takes the folder for a copy")
 	}
 }
+
+func TestInARegionOnlyTheBaseBeginsWithTheNamesOfOtherSites(t *testing.T) {
+	crews, seconds, items := 4, 10, 400
+	s, err := scenario.Overrides{Crews: &crews, Seconds: &seconds, Items: &items}.Load("region")
+	if err != nil {
+		t.Fatal(err)
+	}
+	d, err := New(s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	base := d.Devices() - 1
+	for _, device := range []int{0, base - 1, base} {
+		catalog, err := store.Open(provisioned(t, d, device), d.Identities[device], Wall(0), 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, it := range d.Items {
+			_, knows := catalog.Find(item.KeyOf(d.Owner(i), it.Name))
+			if want := it.Exists && (device == base || d.SiteOf(device) == d.SiteOf(it.Owner)); knows != want {
+				t.Fatalf("%s knows %s: %t", d.NameOf(device), it.Name, knows)
+			}
+		}
+	}
+}

@@ -24,7 +24,7 @@ const firstLine = 1
 // Wall returns the true wall clock at a time of the scenario. It is the same in every run.
 func Wall(t time.Duration) time.Time { return time.Unix(1_800_000_000, 0).Add(t) }
 
-// listExisting makes the catalogs of the items that were saved before the run: as at time 0, and as those know them that have been off.
+// listExisting makes the catalogs of the items that were saved before the run: one for each knowledge that a device has of them.
 func (d *District) listExisting() (err error) {
 	for i, it := range d.Items {
 		if it.Exists {
@@ -38,10 +38,10 @@ func (d *District) listExisting() (err error) {
 			})
 		}
 	}
-	d.offFor, d.catalogs = d.OffFor(), map[time.Duration]*store.Template{}
-	for _, ago := range d.offFor {
-		if d.catalogs[ago] == nil && err == nil {
-			d.catalogs[ago], err = store.NewTemplate(d.listingsOf(ago))
+	d.catalogs = map[knowledge]*store.Template{}
+	for device := range d.Devices() {
+		if k := d.knowledgeOf(device); d.catalogs[k] == nil && err == nil {
+			d.catalogs[k], err = store.NewTemplate(d.listingsOf(k))
 		}
 	}
 	return err
@@ -52,12 +52,12 @@ func (d *District) firstVersion(i int, ago time.Duration) item.Version {
 	return item.Version(uint64(Wall(-HeadStart-ago).Unix())<<item.VersionRandomBits | d.Draw("version", i, 0)%(1<<item.VersionRandomBits))
 }
 
-// listingsOf returns the catalog of so long before the run, for a folder that is dated HeadStart before that.
-func (d *District) listingsOf(ago time.Duration) (listings []store.Listing) {
+// listingsOf returns a catalog, for a folder that is dated HeadStart before its device was last on.
+func (d *District) listingsOf(k knowledge) (listings []store.Listing) {
 	for index, i := range d.existing {
-		if saved, exists := d.Items[i].SavedBy(ago); exists {
-			l := d.listings[index]
-			if l.SavedAt = HeadStart + ago - saved; saved != d.Items[i].Edited {
+		l := d.listings[index]
+		if saved, exists := d.Items[i].SavedBy(k.ago); exists && k.includes(l) {
+			if l.SavedAt = HeadStart + k.ago - saved; saved != d.Items[i].Edited {
 				l.Version = d.firstVersion(i, saved)
 			}
 			listings = append(listings, l)
@@ -67,9 +67,9 @@ func (d *District) listingsOf(ago time.Duration) (listings []store.Listing) {
 }
 
 // Template returns the catalog with which a device's data folder begins.
-func (d *District) Template(device int) *store.Template { return d.catalogs[d.offFor[device]] }
+func (d *District) Template(device int) *store.Template { return d.catalogs[d.knowledgeOf(device)] }
 
-// listNearest returns each device's nearest other at time 0, or -1. One that has been off for longer would lack its last writes.
+// listNearest returns each device's nearest other at time 0 that knows all its items, or -1.
 func (d *District) listNearest() []int {
 	at := d.Movement.Cursor().Positions(0)
 	nearest := make([]int, len(at))
@@ -77,7 +77,7 @@ func (d *District) listNearest() []int {
 		nearest[a] = -1
 		least := math.Inf(1)
 		for b := range at {
-			if step := at[a].Sub(at[b]); a != b && d.offFor[b] <= d.offFor[a] && step.X*step.X+step.Y*step.Y < least {
+			if step := at[a].Sub(at[b]); a != b && step.X*step.X+step.Y*step.Y < least && d.knowsItemsOf(b, a) {
 				nearest[a], least = b, step.X*step.X+step.Y*step.Y
 			}
 		}

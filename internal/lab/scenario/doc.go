@@ -30,6 +30,8 @@
 //     way, from 9600, and a round trip of up to 2000. While it works, the checker takes both ends for one island.
 //
 //   - sites.csv, which is optional, has the columns device,site. The home sites with which devices are enrolled; all for a base.
+//     Every device begins with all names, as after couriers have met. With "site_catalogs": true, one that has a home
+//     begins with only what a base tells its site.
 //
 //   - devices.csv, which is optional, has the columns device,copy_budget_bytes, optionally radio. The devices that differ. One
 //     whose radio is false has only its links and the lan.

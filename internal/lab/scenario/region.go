@@ -86,6 +86,7 @@ func (s *Scenario) drawRegion(l load) error {
 	base := s.Devices()
 	s.Movement = append(s.Movement, mobility.Still(xy(0, -siteApartM))...)
 	s.SetSite(item.AllSites, base, 1)
+	s.SiteCatalogs = true
 	s.Specials = []Special{{Device: base, CopyBudgetBytes: baseBudgetBytes, NoRadio: true}}
 	resting := make([]bool, s.Devices())
 	for number, at := range sites {

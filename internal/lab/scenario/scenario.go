@@ -38,6 +38,7 @@ type Settings struct {
 	Seconds         int     `json:"seconds"`
 	Seed            uint64  `json:"seed"`
 	SyncMs          int     `json:"sync_ms,omitzero"`
+	SiteCatalogs    bool    `json:"site_catalogs,omitzero"` // a device with a home site begins with only that site's share of the names
 }
 
 // SyncTime is how long the simulator's disks take over a sync.

@@ -163,6 +163,8 @@ func kindOf(err *json.UnmarshalTypeError) string {
 	switch kind := err.Type.Kind().String(); kind {
 	case "string":
 		return "text in quotes"
+	case "bool":
+		return "true or false, with no quotes"
 	case "struct":
 		return "an object in braces"
 	case "float64":
