@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"math/bits"
 
 	"example.com/cairn/internal/model/item"
@@ -80,5 +81,19 @@ func (c *catalog) insert(latest Index) {
 			at = t.next(at)
 		}
 		t.cells[at] = tagOf(key) | cell(i+1)
+	}
+}
+
+// Around yields every item whose key is from low to high, and a few others. It visits no entry, and the order is roughly that of the keys.
+func (c *catalog) Around(low, high item.Key) iter.Seq[Index] {
+	return func(yield func(Index) bool) {
+		for _, t := range c.tables {
+			at, homes := t.home(low), t.home(high)-t.home(low)+1
+			for seen := 0; seen < len(t.cells) && (seen < homes || t.cells[at] != 0); at, seen = t.next(at), seen+1 {
+				if t.cells[at] != 0 && !yield(t.cells[at].index()) {
+					return
+				}
+			}
+		}
 	}
 }

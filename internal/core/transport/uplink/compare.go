@@ -1,12 +1,8 @@
 package uplink
 
 import (
-	"cmp"
 	"slices"
-	"sort"
 
-	"example.com/cairn/internal/core/catalog/sites"
-	"example.com/cairn/internal/core/peers/presence"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
@@ -16,52 +12,15 @@ import (
 // for each eighth of a range, and the other goes on with those that differ, or lists one that has few items. So the cost
 // grows with the differences, and only with the logarithm of the catalog.
 
-const (
-	partBits = 3
-	parts    = 1 << partBits
-	sumBytes = 6
-	// mostListed items take about as much as a range's sums and the list that would follow.
-	mostListed = 6
-	// deepest leaves a range 16 keys, so it can always be listed.
-	deepest = 64/partBits - 1
-)
+// mostListed items take about as much as a range's sums and the list that would follow.
+const mostListed = 6
 
-// span is the keys that begin with some bits.
-type span struct {
-	depth  int // in steps of partBits
-	prefix uint64
-}
-
-func (s span) part(n int) span { return span{s.depth + 1, s.prefix<<partBits | uint64(n)} }
-
-func (s span) write(w *wire.Writer) {
-	w.Uint(1<<(s.depth*partBits) | s.prefix)
-}
-
-func readSpan(r *wire.Reader) (s span) {
-	marked := r.Uint(1<<(deepest*partBits+1) - 1)
-	for marked>>(s.depth*partBits) > 1 {
-		s.depth++
-	}
-	if s.prefix = marked &^ (1 << (s.depth * partBits)); marked>>(s.depth*partBits) != 1 {
-		r.Fail()
-		return span{}
-	}
-	return s
-}
-
-// row is an item as it stood when the comparison began. What has changed since is in the backlog anyway.
-type row struct {
-	key     item.Key
-	at      uint64 // its place among the keys
-	version item.Version
-	before  uint64 // the sum of the rows before it
-	index   store.Index
-}
+// A van's far names mostly differ from the base's, and rightly. If all parts of a range differ, and have at most mostLeft such items, offers cost less than going on.
+const mostLeft = 256
 
 // comparison is one end's part. It outlasts a connection, which may be shorter than it: each hello says how many messages have come.
 type comparison struct {
-	rows     []row // by key, and one more for the whole sum; nil unless it is under way
+	rows     *ranges // nil unless it is under way
 	unsent   []errand
 	answered bool // this turn has something for the far end to act on
 	asked    bool // and so had the far end's
@@ -72,31 +31,11 @@ type comparison struct {
 
 func (u *Uplinks) beginComparison(l *link) {
 	c := &l.backlog.compare
-	site, hasPicture := sites.Between(u.Identity.Device, l.Peer.Device), presence.ReleaseIn(l.greeting.fields) >= wire.PictureRelease
-	c.rows = make([]row, 0, u.Store.Len()+1)
-	for i := range store.Index(u.Store.Len()) {
-		if e := u.Store.Entry(i); u.Store.IsNews(i) {
-			c.rows = append(c.rows, row{key: e.Key, at: u.placeInComparison(site, hasPicture, i), version: e.Version, index: i})
-		}
-	}
-	slices.SortFunc(c.rows, func(a, b row) int { return cmp.Compare(a.at, b.at) })
-	c.rows = append(c.rows, row{})
-	for at := range len(c.rows) - 1 {
-		r := c.rows[at]
-		c.rows[at+1].before = r.before ^ item.VersionHash(r.key, r.version)
-	}
+	c.rows = u.rangesFor(l)
 	if u.Count("link_comparisons", 1); l.Dialled {
 		c.describe(span{})
 		c.endTurn()
 	}
-}
-
-// in returns the rows of a span, and their sum.
-func (c *comparison) in(s span) (rows []row, sum uint64) {
-	prefixOf := func(at int) uint64 { return c.rows[at].at >> (64 - s.depth*partBits) }
-	from := sort.Search(len(c.rows)-1, func(at int) bool { return prefixOf(at) >= s.prefix })
-	to := sort.Search(len(c.rows)-1, func(at int) bool { return prefixOf(at) > s.prefix })
-	return c.rows[from:to], (c.rows[from].before ^ c.rows[to].before) >> (64 - 8*sumBytes)
 }
 
 func (c *comparison) post(k kind, payload []byte) {
@@ -111,17 +50,17 @@ func (c *comparison) endTurn() {
 func (c *comparison) describe(s span) {
 	var w wire.Writer
 	s.write(&w)
-	if rows, _ := c.in(s); len(rows) <= mostListed && s.depth > 0 || s.depth == deepest {
-		for _, r := range rows {
-			w.Fixed(uint64(r.key), 8)
-			w.Version(uint64(r.version))
+	if c.rows.tally(s).count <= mostListed && s.depth > 0 || s.depth == deepest {
+		for i := range c.rows.in(s) {
+			e := c.rows.store.Entry(i)
+			w.Fixed(uint64(e.Key), 8)
+			w.Version(uint64(e.Version))
 		}
 		c.post(kindList, w)
 		return
 	}
 	for n := range parts {
-		_, sum := c.in(s.part(n))
-		w.Fixed(sum, sumBytes)
+		w.Fixed(c.rows.tally(s.part(n)).sum, sumBytes)
 	}
 	c.post(kindSums, w)
 }
@@ -166,6 +105,10 @@ func (u *Uplinks) hearComparison(l *link, k kind, r *wire.Reader) {
 		u.hearSums(l, readSpan(r), r)
 	case kindList:
 		u.hearList(l, readSpan(r), r)
+	case kindLeft:
+		if s := readSpan(r); r.OK() {
+			u.leave(l, s)
+		}
 	case kindLacked:
 		u.hearLacked(l, r)
 	default:
@@ -180,20 +123,27 @@ func (u *Uplinks) hearSums(l *link, s span, r *wire.Reader) {
 		return
 	}
 	var sums [parts]uint64
+	var mine [parts]tally
+	farDiffer := l.takesOffers()
 	for n := range sums {
-		sums[n] = r.Fixed(sumBytes)
+		sums[n], mine[n] = r.Fixed(sumBytes), c.rows.tally(s.part(n))
+		farDiffer = farDiffer && (sums[n] != mine[n].sum || !c.rows.isFar(s.part(n)))
 	}
 	for turn := range parts {
 		n := (u.firstPart(l) + turn) % parts
-		theirs := sums[n]
-		switch rows, sum := c.in(s.part(n)); {
-		case !r.OK() || sum == theirs:
-		case theirs == 0:
-			for _, mine := range rows {
-				u.owe(l, mine.index, false)
+		switch part := s.part(n); {
+		case !r.OK() || mine[n].sum == sums[n]:
+		case sums[n] == 0:
+			for i := range c.rows.owedIn(part) {
+				u.owe(l, i, false)
 			}
+		case farDiffer && c.rows.isFar(part) && mine[n].count <= mostLeft:
+			var w wire.Writer
+			part.write(&w)
+			c.post(kindLeft, w)
+			u.leave(l, part)
 		default:
-			c.describe(s.part(n))
+			c.describe(part)
 		}
 	}
 }
@@ -228,10 +178,9 @@ func (u *Uplinks) hearList(l *link, s span, r *wire.Reader) {
 	if !r.OK() {
 		return
 	}
-	rows, _ := l.backlog.compare.in(s)
-	for _, mine := range rows {
-		if version := theirs[mine.key]; version < u.Store.Entry(mine.index).Version {
-			u.owe(l, mine.index, version != 0)
+	for i := range l.backlog.compare.rows.owedIn(s) {
+		if mine := u.Store.Entry(i); theirs[mine.Key] < mine.Version {
+			u.owe(l, i, theirs[mine.Key] != 0)
 		}
 	}
 	if len(lacked) > 0 {
@@ -252,6 +201,6 @@ func (u *Uplinks) hearLacked(l *link, r *wire.Reader) {
 // A name that is new there has the deadline too, since a device beyond it may hold an older version.
 func (u *Uplinks) owe(l *link, i store.Index, listed bool) {
 	if u.Sites.Owes(l.Peer.Device, i) {
-		u.addDue(l.backlog, u.now, i, place{dueNews, !listed})
+		u.addDue(l.backlog, u.now, i, place{lane: dueNews, named: !listed})
 	}
 }

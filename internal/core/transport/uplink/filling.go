@@ -22,6 +22,7 @@ type filling struct {
 	underWay bool
 	repeated int // notices that were no news, since the last that was
 	againAt  time.Duration
+	left     bool // the comparison has left ranges to offers. Another would only begin those anew
 }
 
 // firstPart spreads the links evenly over the keys, however many there are.
@@ -32,7 +33,7 @@ func (u *Uplinks) firstPart(l *link) int {
 // reviewFilling follows a far end's word of how long it has owed news.
 func (u *Uplinks) reviewFilling(l *link, owed time.Duration) {
 	b, f, much := l.backlog, &l.backlog.filling, l.standing.toCome > fewToCome
-	if !b.compared {
+	if !b.compared || f.left {
 		return
 	}
 	f.underWay = much && owed == longestOwed || f.underWay && (much || b.size() > fewToCome)

@@ -105,7 +105,7 @@ func (u *Uplinks) sayHello(l *link) {
 	}
 	var w wire.Writer
 	w.Byte(wire.Format)
-	w.Further(presence.OwnFields()) // after the format, which a build of any other must be able to read
+	w.Further(presence.OwnFields().With(tagOffers, "")) // after the format, which a build of any other must be able to read
 	w.Uint(1 + uint64(l.bitsPerSecond))
 	w.Fixed(uint64(u.Session), 4)
 	u.Presence.AppendDisk(&w)

@@ -41,7 +41,7 @@ const (
 const kindAbroad, kindFeeds = kind(wire.Abroad), kind(wire.Feeds)
 
 func (k kind) known() bool {
-	return k < kinds && k != kindSpans || k == kindAbroad || k == kindFeeds || k == kindAtHand || k.isOfRetirement()
+	return k < kinds && k != kindSpans || k == kindAbroad || k == kindFeeds || k == kindAtHand || k >= kindOffer && k <= kindLeft || k.isOfRetirement()
 }
 
 const (
@@ -213,8 +213,12 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader, fi
 		u.hearNotices(l, sentAt, r)
 	case kindName:
 		u.hearNames(l, r)
-	case kindSums, kindList, kindLacked, kindTurnEnd, kindAgain:
+	case kindSums, kindList, kindLacked, kindTurnEnd, kindAgain, kindLeft:
 		u.hearComparison(l, k, r)
+	case kindOffer:
+		u.hearOffer(l, r)
+	case kindReply:
+		u.hearReply(l, r)
 	case kindWords:
 		u.Presence.ReadAfar(sentAt, l.id, l.greeting.session, r, l.told, u.noteRun)
 		u.Presence.HearOwnAfar(sentAt, l.id, fields)

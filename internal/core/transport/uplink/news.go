@@ -7,6 +7,7 @@ import (
 	"example.com/cairn/internal/model/identity"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/retirement"
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -40,8 +41,9 @@ type pending struct {
 
 // place is where an item is in a backlog.
 type place struct {
-	lane  lane
-	named bool // its notice is to have its name
+	lane   lane
+	named  bool // its notice is to have its name
+	lacked bool // the far end has said so, and it is not offered again
 }
 
 // backlog is what one far end has yet to be told. It outlasts a connection, though not a restart of either end.
@@ -55,9 +57,10 @@ type backlog struct {
 	downAt    time.Duration // when its link was last heard, if that is down
 	compare   comparison
 	filling   filling
+	offers    offers
 	order     retirement.ID // the latest that both are known to have
 
-	places []place // by item
+	places sparse.Table[place] // by item
 	queues [lanes]queue
 	added  uint64
 	toldTo time.Duration // the since of the last notice that was sent
@@ -69,26 +72,21 @@ func (b *backlog) replaces(old *backlog) bool {
 	return old.peer == b.peer && (old.dialled == b.dialled || old.session != b.session)
 }
 
-func (b *backlog) placeOf(i store.Index) place {
-	if int(i) < len(b.places) {
-		return b.places[i]
-	}
-	return place{}
-}
+func (b *backlog) placeOf(i store.Index) place { return b.places.Get(int(i)) }
 
 func (b *backlog) move(i store.Index, to place) {
-	if missing := int(i) + 1 - len(b.places); missing > 0 {
-		b.places = append(b.places, make([]place, missing)...)
+	b.counts[b.placeOf(i).lane]--
+	if b.counts[to.lane]++; to.lane == untold {
+		b.places.Delete(int(i))
+	} else {
+		*b.places.At(int(i)) = to
 	}
-	b.counts[b.places[i].lane]--
-	b.counts[to.lane]++
-	b.places[i] = to
 }
 
 // raise reports whether an item has to join a queue to be in at least such a lane.
 func (b *backlog) raise(p pending) bool {
 	was := b.placeOf(p.index)
-	b.move(p.index, place{max(was.lane, p.lane), was.named || p.named})
+	b.move(p.index, place{max(was.lane, p.lane), was.named || p.named, was.lacked || p.lacked})
 	return p.lane > was.lane
 }
 
@@ -101,8 +99,8 @@ func (b *backlog) add(since time.Duration, i store.Index, to place) {
 	}
 }
 
-// putBack takes the notices of a packet that may not have arrived.
-func (b *backlog) putBack(told []pending) {
+// putBack takes notices that may not have arrived.
+func (b *backlog) putBack(told ...pending) {
 	for _, p := range told {
 		b.raise(p)
 		p.place = b.placeOf(p.index)
@@ -128,7 +126,30 @@ func (b *backlog) oldest() (oldest *pending) {
 			oldest = p
 		}
 	}
+	for n := range b.offers.open {
+		if p := &b.offers.open[n].oldest; oldest == nil || p.since < oldest.since {
+			oldest = p
+		}
+	}
 	return oldest
+}
+
+// owed yields all such news, some of it more than once.
+func (b *backlog) owed(yield func(pending) bool) {
+	for _, q := range b.queues[dueNews:] {
+		for _, p := range q {
+			if b.placeOf(p.index).lane >= dueNews && !yield(p) {
+				return
+			}
+		}
+	}
+	for _, o := range b.offers.open {
+		for _, v := range o.items {
+			if !yield(v.pending) {
+				return
+			}
+		}
+	}
 }
 
 // owedFor returns how long the far end has been owed such news.
@@ -151,7 +172,7 @@ func (p *pending) waited(now time.Duration) time.Duration {
 }
 
 func (b *backlog) size() int {
-	return b.counts[ages] + b.counts[dueNews] + b.counts[ownNews] + b.counts[urgentNews]
+	return b.counts[ages] + b.counts[dueNews] + b.counts[ownNews] + b.counts[urgentNews] + b.offers.items
 }
 
 // owesOwn reports whether the far end may have yet to be told of one of its own items.
@@ -172,7 +193,7 @@ func (u *Uplinks) listOwn(b *backlog) {
 	}
 	if b.ownListed = len(own) <= maxListedOwn; b.ownListed {
 		for _, i := range own {
-			b.add(u.now, i, place{ownNews, true})
+			b.add(u.now, i, place{lane: ownNews, named: true})
 		}
 	}
 }
@@ -191,9 +212,9 @@ func (u *Uplinks) Learned(now, since time.Duration, i store.Index, urgent bool) 
 		return
 	}
 	u.now = now
-	to := place{dueNews, u.News.Unfamiliar(i)}
+	to := place{lane: dueNews, named: u.News.Unfamiliar(i)}
 	if urgent {
-		to = place{urgentNews, true}
+		to = place{lane: urgentNews, named: true}
 	}
 	for _, l := range u.open {
 		if l.backlog != nil && u.Sites.Tells(l.Peer.Device, i) {
@@ -216,6 +237,9 @@ func (u *Uplinks) Learned(now, since time.Duration, i store.Index, urgent bool) 
 func (u *Uplinks) tellNews(l *link, d *draft, from lane) {
 	var notices news.Notices
 	for b := l.backlog; len(notices.Writer) < d.room(); {
+		if from == dueNews && u.tellOffer(l, d, d.room()-len(notices.Writer)) {
+			continue
+		}
 		p := b.head(from)
 		if p == nil {
 			break
@@ -260,7 +284,7 @@ func (u *Uplinks) hearNotices(l *link, sentAt time.Duration, r *wire.Reader) {
 func (u *Uplinks) hearNames(l *link, r *wire.Reader) {
 	for r.More() {
 		if i, known := u.Store.Find(item.Key(r.Fixed(8))); known && u.Store.Entry(i).Version != 0 {
-			u.addDue(l.backlog, l.backlog.toldTo, i, place{dueNews, true}) // it keeps its turn
+			u.addDue(l.backlog, l.backlog.toldTo, i, place{lane: dueNews, named: true, lacked: true}) // it keeps its turn
 		}
 	}
 }

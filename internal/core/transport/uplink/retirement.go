@@ -88,7 +88,7 @@ func (u *Uplinks) TellVitalsNow() {
 // TellRetired has a base tell another of a retired version. That outdates no copy, and so has no deadline.
 func (u *Uplinks) TellRetired(to item.DeviceID, i store.Index) {
 	if l := u.to(to); l != nil {
-		l.backlog.add(u.now, i, place{ages, true})
+		l.backlog.add(u.now, i, place{lane: ages, named: true})
 	}
 }
 

@@ -18,7 +18,7 @@ func (l *link) peer() sites.Peer { return sites.Peer{ID: l.id, Name: l.Peer.Devi
 func (u *Uplinks) Owe(site string, i store.Index, named bool) {
 	owe := func(b *backlog) {
 		if b != nil && item.HomeOf(b.peer.Device) == site {
-			u.addDue(b, u.now, i, place{dueNews, named})
+			u.addDue(b, u.now, i, place{lane: dueNews, named: named})
 		}
 	}
 	for _, l := range u.open {
@@ -61,17 +61,4 @@ func (u *Uplinks) answerWant(l *link, want wire.Reader) {
 	if ref := readRef(&want); want.OK() && ref.Version != item.ChunkVersion {
 		u.Sites.Wanted(l.peer(), ref.Key, ref.Version)
 	}
-}
-
-// placeInComparison keeps what a site always hears of in one half of the keys. Among the others, which never match, every range of it would differ.
-// Both ends must place alike, and release 8 keeps only the site's own items there.
-func (u *Uplinks) placeInComparison(site string, hasPicture bool, i store.Index) uint64 {
-	key := uint64(u.Store.Entry(i).Key)
-	switch {
-	case site == "":
-		return key
-	case item.AtHome(u.Store.Owner(i), site), hasPicture && u.Sites.Unfiltered(site, i):
-		return key >> 1
-	}
-	return key>>1 | 1<<63
 }

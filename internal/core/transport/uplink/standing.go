@@ -102,12 +102,10 @@ func (u *Uplinks) tellStanding(l *link, d *draft) {
 const tagOwed field.Tag = 41
 
 func (u *Uplinks) ownersOwed(b *backlog) (owners claims.Owners) {
-	for _, q := range b.queues[dueNews:] {
-		for _, p := range q {
-			if owner := u.Store.Entry(p.index).OwnerID; b.placeOf(p.index).lane >= dueNews && !owners.Has(owner) {
-				if owners = owners.Or(claims.Of(owner)).Within(claims.MaxListed); owners.IsAll() {
-					return owners
-				}
+	for p := range b.owed {
+		if owner := u.Store.Entry(p.index).OwnerID; !owners.Has(owner) {
+			if owners = owners.Or(claims.Of(owner)).Within(claims.MaxListed); owners.IsAll() {
+				return owners
 			}
 		}
 	}

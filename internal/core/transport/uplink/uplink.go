@@ -2,7 +2,8 @@
 //
 // A driver opens a connection that is reliable, ordered and private, and knows who is at its far end. Over it both ends
 // say hello (hello.go), find out how their catalogs differ (compare.go), and from then on tell each other every new
-// version (news.go). Bodies are asked for (ask.go), and sent by class (serve.go). pipe.go keeps to the rate, keeps the
+// version (news.go), or offer it if it may be none there (offer.go). Bodies are asked for (ask.go), and sent by class (serve.go).
+// pipe.go keeps to the rate, keeps the
 // path's queue short, and turns the far end's times into this device's.
 //
 // Nothing can go round a ring of links for ever: news is passed on only by a device to which it was new, a waiting read
@@ -222,9 +223,10 @@ func (u *Uplinks) drop(l *link) {
 	}
 	if b := l.backlog; b != nil && !l.LAN && (b.compared || b.compare.rows != nil) {
 		for _, p := range slices.Backward(l.flying) {
-			b.putBack(p.told)
+			b.putBack(p.told...)
 			b.compare.putBack(p.said)
 		}
+		b.withdrawOffers()
 		b.downAt = l.heardAt
 		u.resting = slices.DeleteFunc(u.resting, b.replaces)
 		u.resting = append(u.resting[max(len(u.resting)+1-MaxLinks, 0):], b)

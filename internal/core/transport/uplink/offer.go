@@ -1,0 +1,183 @@
+package uplink
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
+)
+
+// Much of a long backlog may be no news at the far end: another van has told it, or a courier has brought names of which the base has
+// the same or later versions. So it is offered first, at a fifth of the bytes: each item as the start of its key and its version's second.
+// The far end says which it lacks, and sums up the whole keys and versions that it has taken the others for. If that sum is wrong, all are told.
+// An item is owed until then, so an offer never makes a link look level sooner than it is.
+
+const (
+	// The kinds of an offer, of its reply, and of a range that a comparison leaves to offers.
+	kindOffer, kindReply, kindLeft kind = 80, 81, 82
+	// tagOffers is in the hello of a device that knows them.
+	tagOffers field.Tag = 80
+
+	offeredKeyBytes, offeredBytes = 4, 6
+	// An offer has at most mostOffered items, so that one wrong guess costs little. Its replies are errands, of which a link takes only so many.
+	mostOffered, maxOffers = 128, maxErrands / 8
+	// While the far end lacks what it is offered, notices go at once. An offer of probeItems after each probeEvery shows when that has changed.
+	probeItems, probeEvery = 16, 256
+	// Younger news is always told, since an offer would delay it by a round trip.
+	offeredAfter = 4 * time.Second
+)
+
+// verdict is what a reply says of one item.
+type verdict byte
+
+const (
+	hasSame verdict = iota
+	hasLater
+	hasEarlier
+	hasNone
+	verdictBits, verdictsPerByte = 2, 4
+)
+
+// offered is an item as it was offered.
+type offered struct {
+	pending
+	version item.Version
+}
+
+// offer is one that awaits its reply.
+type offer struct {
+	items  []offered // by version
+	oldest pending
+}
+
+// offers is a backlog's part.
+type offers struct {
+	open   []offer // the earliest first
+	items  int     // in them
+	spares bool    // the last reply has spared enough notices to pay for its offer
+	told   int     // notices that could have been offered, since the last offer
+}
+
+func (l *link) takesOffers() bool { return l.greeting.fields.Has(tagOffers) }
+
+func secondOf(v item.Version) uint64 { return uint64(v >> item.VersionRandomBits) }
+
+// checkOf is an item's part of a reply's sum. Of another version only the key counts, since the offer's sender does not know it.
+func checkOf(v verdict, key item.Key, version item.Version) uint64 {
+	switch v {
+	case hasSame:
+		return item.VersionHash(key, version) >> (64 - 8*sumBytes)
+	case hasLater, hasEarlier:
+		return item.VersionHash(key, item.MaxVersion+1) >> (64 - 8*sumBytes)
+	}
+	return 0
+}
+
+// tellOffer adds one if the next of the news that is due is better offered than told, and reports whether it has.
+func (u *Uplinks) tellOffer(l *link, d *draft, room int) bool {
+	b, o, most := l.backlog, &l.backlog.offers, probeItems
+	if o.spares {
+		most = min(1+room/offeredBytes, mostOffered)
+	}
+	var items []offered
+	for len(items) < most && len(o.open) < maxOffers && l.takesOffers() {
+		p := b.head(dueNews)
+		if p == nil || b.placeOf(p.index).lacked || u.now < min(p.since, u.Store.Entry(p.index).SavedAt)+offeredAfter {
+			break
+		} else if !o.spares && o.told < probeEvery {
+			o.told++
+			break
+		}
+		p.place = b.placeOf(p.index)
+		items = append(items, offered{*p, u.Store.Entry(p.index).Version})
+		b.move(p.index, place{})
+	}
+	if len(items) == 0 {
+		return false
+	}
+	o.open, o.items, o.told = append(o.open, offer{items, items[0].pending}), o.items+len(items), 0
+	slices.SortStableFunc(items, func(a, b offered) int { return cmp.Compare(a.version, b.version) })
+	w, last := make(wire.Writer, 0, len(items)*offeredBytes), uint64(0)
+	for _, v := range items {
+		w.Fixed(uint64(u.Store.Entry(v.index).Key)>>(64-8*offeredKeyBytes), offeredKeyBytes)
+		w.Uint(secondOf(v.version) - last)
+		last = secondOf(v.version)
+	}
+	d.add(kindOffer, w)
+	u.Count("link_offers", len(items))
+	return true
+}
+
+func (u *Uplinks) hearOffer(l *link, r *wire.Reader) {
+	var verdicts wire.Writer
+	var second, sum uint64
+	for n := 0; r.More(); n++ {
+		i, known := u.Store.FindPrefix(uint32(r.Fixed(offeredKeyBytes)), 8*offeredKeyBytes)
+		if second += r.Uint(secondOf(item.MaxVersion)); n == mostOffered || !r.OK() {
+			r.Fail()
+			return
+		}
+		v := hasNone
+		if known && u.Store.IsNews(i) {
+			e := u.Store.Entry(i)
+			v = [...]verdict{hasEarlier, hasSame, hasLater}[1+cmp.Compare(secondOf(e.Version), second)]
+			sum ^= checkOf(v, e.Key, e.Version)
+		}
+		if n%verdictsPerByte == 0 {
+			verdicts.Byte(0)
+		}
+		verdicts[n/verdictsPerByte] |= byte(v) << (n % verdictsPerByte * verdictBits)
+	}
+	verdicts.Fixed(sum, sumBytes)
+	l.post(kindReply, verdicts)
+}
+
+func (u *Uplinks) hearReply(l *link, r *wire.Reader) {
+	b, o := l.backlog, &l.backlog.offers
+	if len(o.open) == 0 {
+		r.Fail()
+		return
+	}
+	items := o.open[0].items
+	verdicts, sum := r.Raw((len(items)+verdictsPerByte-1)/verdictsPerByte), r.Fixed(sumBytes)
+	if !r.OK() {
+		return
+	}
+	verdictOf := func(n int) verdict {
+		return verdict(verdicts[n/verdictsPerByte]>>(n%verdictsPerByte*verdictBits)) & (1<<verdictBits - 1)
+	}
+	for n, v := range items {
+		sum ^= checkOf(verdictOf(n), u.Store.Entry(v.index).Key, v.version)
+	}
+	lacked := 0
+	for n, v := range items {
+		if verdict := verdictOf(n); verdict >= hasEarlier || sum != 0 {
+			v.lacked, v.named = true, verdict == hasNone || v.named && sum != 0
+			b.putBack(v.pending)
+			lacked++
+		}
+	}
+	o.open, o.items, o.spares = slices.Delete(o.open, 0, 1), o.items-len(items), 4*lacked < 3*len(items)
+}
+
+// withdrawOffers follows the end of a connection, on which no reply will come.
+func (b *backlog) withdrawOffers() {
+	for _, o := range b.offers.open {
+		for _, v := range o.items {
+			b.putBack(v.pending)
+		}
+	}
+	b.offers = offers{spares: b.offers.spares && len(b.offers.open) > 0}
+}
+
+// leave ends the comparison of a range. Each end offers what it has there.
+func (u *Uplinks) leave(l *link, s span) {
+	l.backlog.filling.left = true
+	for i := range l.backlog.compare.rows.owedIn(s) {
+		u.owe(l, i, false)
+		l.backlog.offers.spares = true
+	}
+}
