@@ -82,6 +82,7 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 func (n transferHost) DeltaArrived(now time.Duration, ref transfer.Ref) {
 	if i, known := n.store.Find(ref.Key); known && n.store.Entry(i).Version == ref.Version {
 		n.exchange.Arrived(now, i)
+		n.uplinks.Changed(ref.Key)
 	}
 }
 

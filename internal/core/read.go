@@ -104,6 +104,7 @@ func (n *Node) stepReads() time.Duration {
 
 // stir has the reads of an item looked at in the next step.
 func (n *Node) stir(key item.Key) {
+	n.uplinks.Changed(key)
 	for _, w := range n.reads.waiting[key] {
 		w.due, n.reads.due = n.now, n.now
 	}
@@ -164,7 +165,7 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 		if e := n.store.Entry(i); w.awaited != e.Version && e.Version >= w.Min && !e.Deleted {
 			w.awaited, w.askedAt = e.Version, now
 			n.exchange.Await(now, i, w.deadline)
-			n.uplinks.Stir()
+			n.uplinks.Press(i)
 		}
 	}
 	if known && w.OlderOK && n.serve(w, i, nil, true) {

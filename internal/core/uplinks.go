@@ -61,10 +61,18 @@ func (n *Node) Shaking(more int) { n.uplinks.Shaking(more) }
 // Connect takes a new connection to another device. The driver sends its Output.Packets, and hands over what comes in order.
 func (n *Node) Connect(clock Clock, c Connection) { n.uplinks.Open(n.at(clock), c) }
 
-// Receive takes a packet from a connection. It neither keeps nor changes it.
+// Receive takes a packet that has just come from a connection. It neither keeps nor changes it.
 func (n *Node) Receive(clock Clock, from UplinkID, packet []byte) {
-	n.uplinks.Hear(n.at(clock), from, packet)
+	n.ReceiveLate(clock, from, packet, 0)
 }
+
+// ReceiveLate is Receive for one that reached the machine at least so long ago.
+func (n *Node) ReceiveLate(clock Clock, from UplinkID, packet []byte, waited time.Duration) {
+	n.uplinks.Hear(n.at(clock), from, packet, waited)
+}
+
+// Overworked takes how long the driver has just taken over the packets and a step, with its wait for the node.
+func (n *Node) Overworked(clock Clock, busy time.Duration) { n.uplinks.Overworked(n.at(clock), busy) }
 
 // Disconnect takes the word that a connection has ended.
 func (n *Node) Disconnect(clock Clock, id UplinkID) { n.uplinks.Close(n.at(clock), id) }
@@ -178,17 +186,26 @@ type uplinkHost struct{ *Node }
 
 func (n uplinkHost) Wants(pressing bool, yield func(uplink.Want) bool) {
 	n.noteNewItems()
-	n.exchange.Lacks(n.now, pressing, n.uplinks.Expects, func(lack exchange.Lack) bool {
-		w := uplink.Want{Index: lack.Index, Class: uplink.Wanted, Reads: lack.Reads, Deadline: lack.Deadline}
-		if n.cache.Duty(lack.Index) == cache.Urgent {
-			w.Class = uplink.Urgent
-		} else if n.now < lack.Deadline {
-			w.Class = uplink.Awaited
-		} else if n.fetching.filling[lack.Index] && lack.Reads <= n.fetching.worth[lack.Index] { // or another device wants it too
-			w.Class = uplink.Filling
-		}
-		return yield(w)
-	})
+	n.exchange.Lacks(n.now, pressing, n.uplinks.Expects, func(lack exchange.Lack) bool { return yield(n.wantOf(lack)) })
+}
+
+func (n uplinkHost) Want(i store.Index) (w uplink.Want, lacks bool) {
+	if lack, lacks := n.exchange.Lack(n.now, i, n.uplinks.Expects); lacks {
+		return n.wantOf(lack), true
+	}
+	return w, false
+}
+
+func (n uplinkHost) wantOf(lack exchange.Lack) uplink.Want {
+	w := uplink.Want{Index: lack.Index, Class: uplink.Wanted, Reads: lack.Reads, Deadline: lack.Deadline}
+	if n.cache.Duty(lack.Index) == cache.Urgent {
+		w.Class = uplink.Urgent
+	} else if n.now < lack.Deadline {
+		w.Class = uplink.Awaited
+	} else if n.fetching.filling[lack.Index] && lack.Reads <= n.fetching.worth[lack.Index] { // or another device wants it too
+		w.Class = uplink.Filling
+	}
+	return w
 }
 
 func (n uplinkHost) Fetch(i store.Index, deadline time.Duration) {

@@ -11,10 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/device/nap"
+	"example.com/cairn/internal/device/radio"
 	"example.com/cairn/internal/device/tunnel"
 	"example.com/cairn/internal/model/identity"
 )
@@ -26,6 +27,8 @@ const (
 	maxQueuedPackets = 4096
 	// maxArrivals bounds the packets that wait for the core, and so how long one turn holds the lock.
 	maxArrivals = 512
+	// A step goes over every link. So beyond fewLinks, packets gather for so long for each, up to a tick.
+	fewLinks, restPerLink = 4, time.Millisecond / 2
 	// maxCallers also counts those that have yet to prove who they are.
 	maxCallers = 2 * core.MaxUplinks
 )
@@ -61,6 +64,7 @@ type arrival struct {
 	on     *connection
 	id     core.UplinkID
 	packet []byte
+	cameAt time.Duration // at the latest
 }
 
 type connection struct {
@@ -106,7 +110,7 @@ func (d *Device) Link(ctx context.Context, config Links) error {
 
 // answerCalls returns when ctx ends or the listener is closed.
 func (d *Device) answerCalls(ctx context.Context, config Links, endpoint *tunnel.Endpoint, listener net.Listener, camp *camp, workers *sync.WaitGroup) {
-	listener = netutil.LimitListener(listener, maxCallers)
+	places := semaphore.NewWeighted(maxCallers) // a listener that limits them would hide the socket from Conn.Waited
 	context.AfterFunc(ctx, func() { listener.Close() })
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
@@ -119,7 +123,12 @@ func (d *Device) answerCalls(ctx context.Context, config Links, endpoint *tunnel
 			raw.Close()
 			continue
 		}
+		if places.Acquire(ctx, 1) != nil {
+			raw.Close()
+			return
+		}
 		workers.Go(func() {
+			defer places.Release(1)
 			if conn, err := d.shake(ctx, raw, endpoint.Accept); err == nil {
 				d.converse(ctx, config, &connection{Conn: conn})
 			} else {
@@ -208,7 +217,8 @@ func (d *Device) converse(ctx context.Context, config Links, c *connection) (err
 			c.onPacket()
 		}
 		heard = true
-		d.links.receive(ctx, arrival{c, id, packet})
+		waited := c.Waited() // before the clock is read, since the process may be stopped between the two
+		d.links.receive(ctx, arrival{c, id, packet, radio.Uptime() - waited})
 	}
 	if c.Close(); errors.Is(err, io.EOF) && heard {
 		err = errors.New("the far end has hung up")
@@ -246,7 +256,7 @@ func (d *Device) takeArrivals(clock core.Clock) {
 	for range len(d.links.arrivals) {
 		a := <-d.links.arrivals
 		a.on.greeted = true
-		d.core.Receive(clock, a.id, a.packet)
+		d.core.ReceiveLate(clock, a.id, a.packet, max(clock.Running-a.cameAt, 0))
 	}
 }
 
@@ -254,7 +264,17 @@ func (d *Device) followArrivals(ctx context.Context) {
 	for {
 		select {
 		case <-d.links.arrived:
-			d.do(d.takeArrivals)
+			began, links := time.Now(), 0
+			d.do(func(clock core.Clock) {
+				d.takeArrivals(clock)
+				links = len(d.links.open)
+			})
+			busy := time.Since(began)
+			if busy > tick {
+				d.do(func(clock core.Clock) { d.core.Overworked(clock, busy) })
+			} else if links > fewLinks {
+				nap.For(ctx, min(time.Duration(links)*restPerLink, tick)-busy)
+			}
 		case <-ctx.Done():
 			return
 		}

@@ -22,6 +22,8 @@ const (
 	maxSegmentBytes = 1280 - 40 - 20
 	// forwardWithin is what a port forwarder is given, beyond the round trip, to find that nothing is behind it.
 	forwardWithin = 200 * time.Millisecond
+	// kernelTick is the coarsest of the clocks by which Linux times a connection.
+	kernelTick = 10 * time.Millisecond
 	// noKeepAlive leaves it to the core, which knows what keeping a link alive costs.
 	noKeepAlive = -1
 )
@@ -57,6 +59,18 @@ func ListenBeside(first net.Listener, iface string) (net.Listener, error) {
 		return errors.Join(closed, err, share(raw), limitSegments(network, address, raw))
 	}}
 	return config.Listen(context.Background(), "tcp", first.Addr().String())
+}
+
+// Waited returns how long all that has been read has at least been on this machine. The kernel takes it in even while the process stands still.
+func (c *Conn) Waited() (waited time.Duration) {
+	if c.socket != nil {
+		_ = c.socket.Control(func(fd uintptr) { // it fails only once the connection is closed
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				waited = max(time.Duration(info.Last_data_recv)*time.Millisecond-kernelTick, 0)
+			}
+		})
+	}
+	return waited
 }
 
 // FarEnd is a HOST:PORT that one goroutine dials again and again.

@@ -55,10 +55,11 @@ func New(id *identity.Identity) (*Endpoint, error) {
 
 // Conn is a connection to another device. One goroutine may read while another writes.
 type Conn struct {
-	Peer identity.Peer
-	LAN  bool // it was made by CallBase
-	tls  *tls.Conn
-	out  []byte // reused by Write
+	Peer   identity.Peer
+	LAN    bool // it was made by CallBase
+	tls    *tls.Conn
+	socket syscall.RawConn // nil if it is no TCP connection
+	out    []byte          // reused by Write
 }
 
 // Call checks a connection that has been dialled. If another incident's device or program has answered, the error wraps identity.ErrStranger.
@@ -86,6 +87,9 @@ func (e *Endpoint) shake(ctx context.Context, conn *tls.Conn) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeWithin)
 	defer cancel()
 	c := &Conn{tls: conn}
+	if tcp, is := conn.NetConn().(*net.TCPConn); is {
+		c.socket, _ = tcp.SyscallConn() // the handshake fails too if that does
+	}
 	err := conn.HandshakeContext(ctx)
 	if err == nil {
 		c.LAN = conn.ConnectionState().NegotiatedProtocol == lanProtocol

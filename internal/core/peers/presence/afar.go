@@ -42,12 +42,26 @@ func (t *Table) AppendDisk(w *wire.Writer) { t.disk.write(w) }
 // ReadDisk takes what AppendDisk wrote.
 func ReadDisk(r *wire.Reader) Disk { return readDisk(r) }
 
+// Round is how far a far end has been told. The zero value is for a new one.
+type Round struct {
+	since, began uint32 // the surveys with which the last whole round began, and this one
+	next         int
+}
+
 // AppendAfar writes about so many bytes of the word that a far end lacks, and reports whether that was all.
-func (t *Table) AppendAfar(now time.Duration, w *wire.Writer, told Told, bytes int) bool {
+func (t *Table) AppendAfar(now time.Duration, w *wire.Writer, told Told, round *Round, bytes int) bool {
 	if len(told) > 2*MaxDevices {
 		clear(told)
+		*round = Round{}
 	}
-	for _, d := range t.list {
+	if t.surveyAfar(now); round.next == 0 {
+		round.began = t.survey.number
+	}
+	for ; round.next < len(t.survey.gists); round.next++ {
+		if t.survey.gists[round.next].changedIn <= round.since {
+			continue
+		}
+		d := t.list[round.next]
 		was, fresher := told[d.id], retoldAfar
 		if d.lostLately(now) || now < t.farWord(d.id).soughtUntil {
 			fresher = worthAiring
@@ -72,6 +86,7 @@ func (t *Table) AppendAfar(now time.Duration, w *wire.Writer, told Told, bytes i
 		}
 		d.sighting.Write(w, d.heardAt)
 	}
+	*round = Round{since: round.began}
 	return true
 }
 
@@ -88,6 +103,7 @@ func (t *Table) ReadAfar(sentAt time.Duration, from item.DeviceID, fromSession u
 			continue
 		}
 		d, lostAt := t.device(id), heardAt
+		t.survey.noteRetold(d)
 		d.sighting.Merge(sighting, heardAt > d.heardAt)
 		vitals := ReadVitals(fields, heardAt)
 		theirs := word{session, disk.ID, heardAt, wire.LongAgo, told[id].sent, true, false, readSilence(fields), vitals.Alarms(), vitals.OnlyHere > 0}

@@ -72,6 +72,7 @@ type Table struct {
 	list        []*device
 	ledgers     map[item.DeviceID]*ledger // of each owner in the catalog
 	afar        map[item.DeviceID]farWord
+	survey      survey
 	beacons     int
 	noTextUntil time.Duration // a device that cannot unpack the text form may be listening
 	told        item.Place    // its own, in the latest beacon that had one

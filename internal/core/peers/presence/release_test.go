@@ -20,7 +20,7 @@ func TestWordIsReadPastFurtherFieldsUnlessTheyMustBeUnderstood(t *testing.T) {
 	tell(newTable("ada", 1), teller, now, true)
 	teller.HearFields(ada, 1, releaseField(release))
 	var afar wire.Writer
-	teller.AppendAfar(now, &afar, Told{}, 1000)
+	teller.AppendAfar(now, &afar, Told{}, new(Round), 1000)
 	for way, c := range map[string]struct {
 		message []byte
 		read    func(*Table, *wire.Reader)

@@ -17,36 +17,48 @@ type Lack struct {
 // Lacks yields them, for a device that can look elsewhere. With pressing, it yields only hazards and what reads wait for.
 // far reports whether an item is another site's.
 func (x *Exchange) Lacks(now time.Duration, pressing bool, far func(store.Index) bool, yield func(Lack) bool) {
-	for _, e := range x.table.entries {
-		lack := Lack{Index: e.index, Deadline: e.deadline}
-		for at := range e.wants {
-			// A reader that has found a way may have found it through this device, or count on it.
-			if w := &e.wants[at]; w.stands(now) && w.waits(now) && (!w.is(sourced) || far(e.index)) {
-				lack.Deadline = max(lack.Deadline, w.deadline)
-			}
-			if w := &e.wants[at]; w.stands(now) && !w.is(sourced) {
-				lack.Reads = max(lack.Reads, w.once.Amount())
-			}
-		}
-		if pressing && now >= lack.Deadline && !x.Host.Urgent(e.index) {
-			continue
-		}
-		wanted := e.pursued || x.Host.Wished(e.index)
-		if !wanted && lack.Reads == 0 && now >= lack.Deadline || x.upToDate(e.index) || e.onAir > 0 {
-			continue
-		}
-		// A read does not wait on hearsay: members that want an item can keep telling each other that the group has it.
-		if !x.stocked(e.index) && (x.InReach(e.index) || now >= lack.Deadline && x.source(now, e.index).usable()) {
-			continue
-		}
-		if wanted {
-			worth := x.Host.Worth(e.index)
-			lack.Reads = max(lack.Reads, worth.Own+worth.Group)
-		}
-		if !yield(lack) {
+	for e := range x.table.all {
+		if lack, lacks := x.lack(now, e, pressing, far); lacks && !yield(lack) {
 			return
 		}
 	}
+}
+
+// Lack is Lacks for one item.
+func (x *Exchange) Lack(now time.Duration, i store.Index, far func(store.Index) bool) (Lack, bool) {
+	if e := x.table.find(i); e != nil {
+		return x.lack(now, e, false, far)
+	}
+	return Lack{}, false
+}
+
+func (x *Exchange) lack(now time.Duration, e *entry, pressing bool, far func(store.Index) bool) (lack Lack, lacks bool) {
+	lack = Lack{Index: e.index, Deadline: e.deadline}
+	for at := range e.wants {
+		// A reader that has found a way may have found it through this device, or count on it.
+		if w := &e.wants[at]; w.stands(now) && w.waits(now) && (!w.is(sourced) || far(e.index)) {
+			lack.Deadline = max(lack.Deadline, w.deadline)
+		}
+		if w := &e.wants[at]; w.stands(now) && !w.is(sourced) {
+			lack.Reads = max(lack.Reads, w.once.Amount())
+		}
+	}
+	if pressing && now >= lack.Deadline && !x.Host.Urgent(e.index) {
+		return lack, false
+	}
+	wanted := e.pursued || x.Host.Wished(e.index)
+	if !wanted && lack.Reads == 0 && now >= lack.Deadline || x.upToDate(e.index) || e.onAir > 0 {
+		return lack, false
+	}
+	// A read does not wait on hearsay: members that want an item can keep telling each other that the group has it.
+	if !x.stocked(e.index) && (x.InReach(e.index) || now >= lack.Deadline && x.source(now, e.index).usable()) {
+		return lack, false
+	}
+	if wanted {
+		worth := x.Host.Worth(e.index)
+		lack.Reads = max(lack.Reads, worth.Own+worth.Group)
+	}
+	return lack, true
 }
 
 // Seek fetches an item for a far end, whose read waits until the deadline if that has not passed. The reads of whole sites

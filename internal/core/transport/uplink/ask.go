@@ -48,10 +48,13 @@ const (
 	missedReads = 1
 	// Wants are looked over every lookEvery, and within lookWithin of a change.
 	lookEvery, lookWithin = time.Second, 50 * time.Millisecond
-	// Those that nobody waits for are passed over for so long for each that there is, up to lookEvery. A base has thousands.
+	// The next look waits so long for each that is pressing, and the others are passed over for so long for each that there is,
+	// up to lookEvery. A base has thousands. A read that has just come does not wait for that.
 	restPerWant = time.Millisecond / 2
-	// A look also goes over all claims, and the next waits so long for each if that is longer. A camp's base has tens of thousands.
-	restPerClaim = 20 * time.Microsecond
+	// A review goes over all claims, and the next waits so long for each, up to lookEvery. A base has tens of thousands.
+	restPerClaim = 100 * time.Microsecond
+	// sweepEvery is how often the asks that are over are forgotten, while there is room for more.
+	sweepEvery = askLife / 3
 )
 
 // Want is an item whose current version is lacking.
@@ -69,6 +72,7 @@ type claim struct {
 	class           Class
 	reads           float32
 	until, deadline time.Duration
+	longShot        bool // see sources.go. It does not travel
 }
 
 func (c *claim) stands(now time.Duration) bool { return now < c.until }
@@ -103,20 +107,26 @@ type ask struct {
 
 // asks are those on one link.
 type asks struct {
-	of       map[item.Key]*ask
-	unsent   []*ask
-	open     []*ask // those that stood at the last look, and those made since
-	sweptAt  time.Duration
-	fedAt    time.Duration    // when a piece last came
-	standing [Written + 1]int // of those, by rank
+	of      map[item.Key]*ask
+	unsent  []*ask
+	open    []*ask // those that stood at the last look, and those made since
+	sweptAt time.Duration
+	fedAt   time.Duration // when a piece last came
+	// Of those that are open, by rank.
+	standing, longShots [Written + 1]int
 }
 
 // asking is the choice of what to ask for, and where.
 type asking struct {
 	lookedAt time.Duration
 	stirred  bool
-	claims   int           // at that look
+	pressing int           // wants, at that look
 	allAt    time.Duration // when a look takes in all wants again
+	reviewAt time.Duration // and when it reviews the claims again
+	restAt   time.Duration // until when the device has no time for bodies that nobody waits for
+	requests []*request    // that have come since the last step
+	awaited  []store.Index // the same for reads and hazards
+	leaders  map[item.DeviceID][]*link
 	wants    []weighed
 	queued   []Want          // of the last look at all, those that had no place, in order
 	via      []item.DeviceID // by item: the far end that brought the news of its version as that spread, or 0
@@ -146,33 +156,83 @@ func (a *asking) cameBy(i store.Index, farEnd item.DeviceID) {
 // Stir says that what is wanted may have changed.
 func (u *Uplinks) Stir() { u.asking.stirred = true }
 
+// Press is Stir for one item that a read has begun to wait for. It is asked for in the next step.
+func (u *Uplinks) Press(i store.Index) {
+	if u.Stir(); u.Working() {
+		u.asking.awaited = append(u.asking.awaited, i)
+	}
+}
+
+// Overworked takes the word that the device has just been busy for so long without a break.
+// If that has held up the news, it asks for no bodies that can wait for as long again, so that the work shrinks to what it has time for.
+func (u *Uplinks) Overworked(now, busy time.Duration) {
+	if busy > queueTarget {
+		u.asking.restAt = now + busy
+		u.Count("link_overloads", 1)
+	}
+}
+
+// swamped reports whether the disk or the processor is behind.
+func (u *Uplinks) swamped() bool { return u.now < u.asking.restAt || u.Store.Backlogged() }
+
 func (a *asking) dueAt() time.Duration {
 	if a.stirred {
-		return a.lookedAt + min(max(time.Duration(a.claims)*restPerClaim, lookWithin), lookEvery)
+		return a.lookedAt + min(max(time.Duration(a.pressing)*restPerWant, lookWithin), lookEvery)
 	}
 	return a.lookedAt + lookEvery
 }
 
 func (u *Uplinks) stepAsking() time.Duration {
 	a := &u.asking
-	if u.now < a.dueAt() {
-		return a.dueAt()
+	for _, q := range a.requests {
+		if q.over {
+			continue
+		} else if i, seeks := u.reviewRequest(q); seeks && q.class >= Awaited {
+			a.awaited = append(a.awaited, i)
+		}
 	}
-	a.lookedAt, a.stirred, a.claims = u.now, false, 0
+	if u.now >= a.dueAt() {
+		u.look()
+	} else {
+		for _, i := range a.awaited {
+			if w, lacks := u.Host.Want(i); lacks && w.Class >= Awaited {
+				u.place(w)
+			}
+		}
+	}
+	clear(a.requests)
+	a.requests, a.awaited = a.requests[:0], a.awaited[:0]
+	return a.dueAt()
+}
+
+func (u *Uplinks) review() {
+	claims := 0
 	for l := range u.working {
 		if l.LAN && l.Dialled {
 			u.lastToBase = l
 		}
 		u.reviewAsks(l)
 		u.reviewRequests(l)
-		a.claims += len(l.asks.open) + len(l.requests.list)
+		claims += len(l.asks.open) + len(l.requests.of)
+	}
+	u.Count("link_claims_reviewed", claims)
+	u.asking.reviewAt = u.now + min(time.Duration(claims)*restPerClaim, lookEvery)
+}
+
+func (u *Uplinks) look() {
+	a := &u.asking
+	if a.lookedAt, a.stirred = u.now, u.now < a.reviewAt; !a.stirred {
+		u.review()
 	}
 	all := u.now >= a.allAt
-	a.wants = a.wants[:0]
+	a.wants, a.pressing = a.wants[:0], 0
 	var rest time.Duration
 	u.Host.Wants(!all, func(w Want) bool {
 		if rest += restPerWant; w.Reads >= leastReads || u.now < w.Deadline {
 			a.wants = append(a.wants, weighed{w, u.perByte(w.Index, w.Reads)})
+		}
+		if w.Class >= Awaited {
+			a.pressing++
 		}
 		return true
 	})
@@ -195,7 +255,6 @@ func (u *Uplinks) stepAsking() time.Duration {
 	}
 	u.fillBase()
 	u.stock()
-	return a.dueAt()
 }
 
 func (u *Uplinks) perByte(i store.Index, reads float32) float32 { return reads / float32(u.bytesOf(i)) }
@@ -212,6 +271,7 @@ func (u *Uplinks) refOf(i store.Index) transfer.Ref {
 func (u *Uplinks) reviewAsks(l *link) {
 	as := &l.asks
 	clear(as.standing[:])
+	clear(as.longShots[:])
 	as.open = slices.DeleteFunc(as.open, func(a *ask) bool {
 		a.passedOver = a.passedOver || l == u.lastToBase && a.until > wire.LongAgo && u.passesOver(l, a)
 		if a.open = a.stands(u.now) && as.of[a.Key] == a; a.open && a.class != Written && (a.met || u.needless(a.Ref)) {
@@ -219,13 +279,19 @@ func (u *Uplinks) reviewAsks(l *link) {
 			u.cancel(l, a.Ref)
 			delete(as.of, a.Key)
 		} else if a.open {
-			as.standing[a.rank(u.now)]++ // so reads that have missed keep no others out
+			as.count(&a.claim, a.rank(u.now)) // so reads that have missed keep no others out
 		}
 		return !a.open
 	})
-	if u.now >= as.sweptAt+lookEvery {
+	if u.now >= as.sweptAt+sweepEvery || len(as.of) >= maxRemembered && u.now >= as.sweptAt+lookEvery {
 		as.sweptAt = u.now
 		maps.DeleteFunc(as.of, func(_ item.Key, a *ask) bool { return u.now > max(a.until+echoFor, a.restUntil+askLife) })
+	}
+}
+
+func (as *asks) count(c *claim, rank Class) {
+	if as.standing[rank]++; c.longShot {
+		as.longShots[rank]++
 	}
 }
 
@@ -243,7 +309,7 @@ func (u *Uplinks) cancel(l *link, ref transfer.Ref) {
 	l.post(kindCancel, w)
 }
 
-// place asks for an item where it is likely to be. It reports false if a link that should be asked has no place for it, or the disk is behind.
+// place asks for an item where it is likely to be. It reports false if a link that should be asked has no place for it, or the device is swamped.
 func (u *Uplinks) place(w Want) (placed bool) {
 	c := claim{Ref: u.refOf(w.Index), class: w.Class, reads: w.Reads, until: w.Deadline, deadline: w.Deadline}
 	if w.Class == Awaited {
@@ -255,57 +321,25 @@ func (u *Uplinks) place(w Want) (placed bool) {
 	if !c.stands(u.now) || u.Transfers.Has(c.Ref) || !u.fits(u.bytesOf(w.Index)) {
 		return true
 	}
-	if w.Class <= Wanted && u.Store.Backlogged() {
+	if w.Class <= Wanted && u.swamped() {
 		u.Stir()
 		return false
 	}
-	likely := u.sources(w, &c)
+	likely, home := u.sources(w, &c), ""
+	var leaders []*link
 	if placed = true; len(likely) == 0 {
-		likely = u.open
+		likely, home, leaders = u.open, u.linkedHome(w), u.leadersTo(w.Index)
 	}
 	for _, l := range u.withMate(w.Index, likely) {
+		if c.longShot = isLongShot(l, home, leaders); !l.works() || c.longShot && l.asks.longShots[c.class] >= maxLongShots {
+			continue
+		}
 		// A far end that wants it as much is seeking it already, and this may be only the echo of its want.
-		theirs := u.requestOf(l.id, c.Key)
-		if l.works() && (theirs == nil || !theirs.covers(u.now, &c) || theirs.reads < w.Reads) {
+		if theirs := u.requestOf(l.id, c.Key); theirs == nil || !theirs.covers(u.now, &c) || theirs.reads < w.Reads {
 			placed = u.askOn(l, c) && placed
 		}
 	}
 	return placed
-}
-
-// sources returns the links on which to ask, or none for all. Each far end that is asked searches its site by radio,
-// so the others are left alone until one that leads to the owner has failed, or keeps a read waiting.
-func (u *Uplinks) sources(w Want, c *claim) (likely []*link) {
-	if p := u.partialOf(c.Ref); p != nil && u.find(p.from) != nil {
-		return []*link{u.find(p.from)}
-	}
-	failed := func(l *link) bool {
-		return l.asks.inVain(u.now, c.Ref) || c.class >= Awaited && l.idlesOn(u.now, c.Ref)
-	}
-	untried := func(l *link) bool { return l != nil && u.requestOf(l.id, c.Key) == nil && !failed(l) }
-	if u.Stocks(w.Index) {
-		return []*link{u.toBase()}
-	}
-	if via := u.asking.via; int(w.Index) < len(via) && untried(u.to(via[w.Index])) {
-		return []*link{u.to(via[w.Index])}
-	}
-	owner := u.Store.Entry(w.Index).OwnerID
-	if l := u.to(owner); untried(l) && l.LAN { // all at a camp have heard of each other, so each would seem to lead there
-		return []*link{l}
-	}
-	for l := range u.working {
-		switch {
-		case l.id != owner && !l.told.LeadsTo(owner):
-		case failed(l):
-			return nil
-		default:
-			likely = append(likely, l)
-		}
-	}
-	if !slices.ContainsFunc(likely, untried) {
-		return nil
-	}
-	return likely
 }
 
 // inVain reports whether a version has been asked for as long as it was wanted, and has not come.
@@ -335,11 +369,11 @@ func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
 	if a != nil && a.Ref != c.Ref {
 		a = nil
 	}
-	switch p := u.partialOf(c.Ref); {
+	switch {
 	case a == nil:
 	case a.covers(u.now, &c) && c.reads <= 4*max(a.reads, leastReads):
 		return true
-	case c.class <= Wanted && (as.rests(u.now, a, &c) || p != nil && p.from == l.ID):
+	case c.class <= Wanted && (as.rests(u.now, a, &c) || u.arrivesOn(l, c.Ref)):
 		return true
 	case c.class <= Wanted && as.inVain(u.now, c.Ref) && u.now > as.fedAt+askLife && c.reads < a.reads*echoShare && u.now < a.until+echoFor:
 		return true // an idle link has not brought it for more, and this may be that want come round a ring
@@ -366,7 +400,7 @@ func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
 	if !a.open {
 		a.open, as.open = true, append(as.open, a)
 	}
-	if as.standing[c.class]++; !a.unsent {
+	if as.count(&c, c.class); !a.unsent {
 		a.unsent, as.unsent = true, append(as.unsent, a)
 	}
 	return true
@@ -409,9 +443,8 @@ func (u *Uplinks) Expects(i store.Index) bool {
 // Promises is Expects for the neighbours, who then stop seeking the item by radio. So it holds only until a link has let them down.
 func (u *Uplinks) Promises(i store.Index) bool {
 	ref := u.refOf(i)
-	return u.Expects(i) && (u.Arriving(i) || !slices.ContainsFunc(u.open, func(l *link) bool {
-		return l.requests.of[ref.Key] != nil || l.asks.inVain(u.now, ref)
-	}))
+	return u.Expects(i) && (u.Arriving(i) ||
+		len(u.requested[ref.Key]) == 0 && !slices.ContainsFunc(u.open, func(l *link) bool { return l.asks.inVain(u.now, ref) }))
 }
 
 // tellWants sends the wants of at least some class.

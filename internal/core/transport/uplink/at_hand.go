@@ -37,10 +37,12 @@ func (l *link) leadsToBase() bool { return item.SiteOf(l.Peer.Device) == item.Al
 
 // noteAtHand follows a version that has arrived.
 func (u *Uplinks) noteAtHand(key item.Key) {
+	home := item.HomeOf(u.Identity.Device)
+	if home == "" {
+		return
+	}
 	for l := range u.working {
-		i, known := u.Store.Find(key)
-		home := item.HomeOf(u.Identity.Device)
-		if known && home != "" && l.leadsToBase() && item.AtHome(u.Store.Owner(i), home) && !u.lacks(i) && u.bytesOf(i) <= atHandBytes {
+		if i, known := u.Store.Find(key); known && l.leadsToBase() && item.AtHome(u.Store.Owner(i), home) && !u.lacks(i) && u.bytesOf(i) <= atHandBytes {
 			l.atHand.add(i)
 		}
 	}
@@ -74,7 +76,7 @@ func (u *Uplinks) hearAtHand(l *link, r *wire.Reader) {
 
 // askAtHand takes the places of chunks, since the blind wants keep all of theirs.
 func (u *Uplinks) askAtHand(l *link) {
-	for h := &l.atHand; len(h.items) > 0 && !l.leadsToBase() && !u.Store.Backlogged(); h.items = h.items[1:] {
+	for h := &l.atHand; len(h.items) > 0 && !l.leadsToBase() && !u.swamped(); h.items = h.items[1:] {
 		i := h.items[0]
 		if u.lacks(i) && u.hasRoomFor(i) && !u.askOn(l, claim{Ref: u.refOf(i), class: Filling, reads: oldReads, until: u.now + askLife}) {
 			return

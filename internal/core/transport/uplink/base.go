@@ -24,12 +24,31 @@ const (
 
 type base struct {
 	is       bool
-	lacking  []store.Index // still to ask for in this pass, the next last
+	lacking  []store.Index // still to be put in their passes, the next last
+	passes   []*pass
 	passedAt time.Duration
-	sortedAt time.Duration
 	pause    time.Duration
 	lacked   int   // when it began
 	spare    int64 // at least so much of the budget is left by the catalog
+}
+
+// pass is what is still to be asked for of one site's items, the next last. Each site has its own, so that links with no place hold up no others.
+type pass struct {
+	site     string
+	lacking  []store.Index
+	sortedAt time.Duration
+}
+
+func (p *pass) isOver() bool { return len(p.lacking) == 0 }
+
+func (u *Uplinks) passOf(i store.Index) *pass {
+	b, site := &u.asking.base, item.HomeOf(u.Store.Owner(i))
+	p := first(b.passes, func(p *pass) bool { return p.site == site })
+	if p == nil {
+		p = &pass{site: site}
+		b.passes = append(b.passes, p)
+	}
+	return p
 }
 
 func (b *base) learned(i store.Index, bytes int64) {
@@ -52,7 +71,7 @@ func (u *Uplinks) decideBase(each func(store.Index)) {
 	b := &u.asking.base
 	b.spare = u.survey(each)
 	if b.is = b.spare >= 0; !b.is {
-		b.lacking = nil
+		b.lacking, b.passes = nil, nil
 	}
 }
 
@@ -68,16 +87,40 @@ func (u *Uplinks) hasRoomFor(i store.Index) bool {
 
 func (u *Uplinks) fillBase() {
 	b := &u.asking.base
-	if len(b.lacking) == 0 && u.now >= b.passedAt+b.pause && u.Provident {
-		u.beginPass()
+	if u.Provident && u.now >= b.passedAt+b.pause && b.mayBegin() {
+		u.beginPasses()
 	}
-	for ; len(b.lacking) > 0; b.lacking = b.lacking[:len(b.lacking)-1] {
-		w := Want{Index: b.lacking[len(b.lacking)-1], Class: AtRisk, Reads: oldReads}
+	for _, i := range b.lacking {
+		if p := u.passOf(i); len(p.lacking) < maxLacking {
+			p.lacking = append(p.lacking, i)
+		}
+	}
+	b.lacking = nil
+	for _, linked := range []bool{true, false} { // the items of a site with no link are asked for everywhere
+		for _, p := range b.passes {
+			if !p.isOver() && u.isLinked(p.site) == linked {
+				u.goOn(p)
+			}
+		}
+	}
+}
+
+// mayBegin reports whether a pass is over. A device that is no base would drop the others, in which it fetches retired versions.
+func (b *base) mayBegin() bool {
+	if b.is && slices.ContainsFunc(b.passes, (*pass).isOver) {
+		return true
+	}
+	return len(b.lacking) == 0 && !slices.ContainsFunc(b.passes, func(p *pass) bool { return !p.isOver() })
+}
+
+func (u *Uplinks) goOn(p *pass) {
+	for ; !p.isOver(); p.lacking = p.lacking[:len(p.lacking)-1] {
+		w := Want{Index: p.lacking[len(p.lacking)-1], Class: AtRisk, Reads: oldReads}
 		if u.now < u.Store.Entry(w.Index).SavedAt+youngFor {
 			w.Reads = youngReads
 		}
 		if u.lacks(w.Index) && u.hasRoomFor(w.Index) && !u.place(w) {
-			u.putOwnersFirst()
+			u.putOwnersFirst(p)
 			return
 		}
 	}
@@ -85,35 +128,41 @@ func (u *Uplinks) fillBase() {
 
 // putOwnersFirst reorders a pass that is held up, so that it goes on with the items of the devices at the far ends.
 // An item whose holders are all away keeps a place on every link for askLife, and there may be thousands.
-func (u *Uplinks) putOwnersFirst() {
-	b := &u.asking.base
-	if u.now < b.sortedAt+passEvery {
+func (u *Uplinks) putOwnersFirst(p *pass) {
+	if u.now < p.sortedAt+passEvery {
 		return
 	}
 	var owned []store.Index
-	away := b.lacking[:0]
-	for _, i := range b.lacking {
+	away := p.lacking[:0]
+	for _, i := range p.lacking {
 		if u.Reaches(u.Store.Entry(i).OwnerID) {
 			owned = append(owned, i)
 		} else {
 			away = append(away, i)
 		}
 	}
-	b.lacking, b.sortedAt = append(away, owned...), u.now
+	p.lacking, p.sortedAt = append(away, owned...), u.now
 }
 
-func (u *Uplinks) beginPass() {
-	b := &u.asking.base
+// beginPasses begins those that are over.
+func (u *Uplinks) beginPasses() {
+	b, lacked := &u.asking.base, 0
+	var found []store.Index
 	u.decideBase(func(i store.Index) {
-		if u.lacks(i) {
-			b.lacking = append(b.lacking, i)
+		if !u.lacks(i) {
+			return
+		} else if lacked++; u.passOf(i).isOver() {
+			found = append(found, i)
 		}
 	})
-	slices.SortStableFunc(b.lacking, func(p, q store.Index) int { return cmp.Compare(u.Store.Entry(p).SavedAt, u.Store.Entry(q).SavedAt) })
-	if b.pause = min(max(2*b.pause, passEvery), longestRest); len(b.lacking) != b.lacked || len(u.partials) > 0 || !b.is {
+	if b.is {
+		slices.SortStableFunc(found, func(p, q store.Index) int { return cmp.Compare(u.Store.Entry(p).SavedAt, u.Store.Entry(q).SavedAt) })
+		b.lacking = append(found, b.lacking...)
+	}
+	if b.pause = min(max(2*b.pause, passEvery), longestRest); lacked != b.lacked || len(u.partials) > 0 || !b.is {
 		b.pause = passEvery
 	}
-	b.passedAt, b.lacked = u.now, len(b.lacking)
+	b.passedAt, b.lacked = u.now, lacked
 }
 
 // survey returns what the whole catalog leaves of the budget. It yields each item, until that is negative.

@@ -28,7 +28,7 @@ func (u *Uplinks) CollectChunk(now time.Duration, key item.Key, from item.Device
 // Lacking returns how much of a large version the far end that is to keep it has last said that it lacks.
 func (u *Uplinks) Lacking(key item.Key) (bytes int, pulled bool) {
 	for _, l := range u.open {
-		for _, q := range l.requests.list {
+		for q := range l.requests.all {
 			if q.of.key == key && (!pulled || q.of.lacking < bytes) {
 				bytes, pulled = q.of.lacking, true
 			}

@@ -3,6 +3,7 @@ package uplink
 import (
 	"time"
 
+	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/model/wire/field"
 )
@@ -72,7 +73,7 @@ func (u *Uplinks) send(l *link) time.Duration {
 	for u.now >= l.sendAt() {
 		d := draft{Writer: u.draft[:0], limit: l.packetBytes()}
 		if u.fill(l, &d); len(d.Writer) == 0 && u.now < l.ackAt {
-			return min(l.ackAt, l.standing.dueAt(l))
+			return min(l.ackAt, l.standing.dueAt(l), l.roomAt(u.now))
 		}
 		packet := l.seal(u.now, d.Writer, d.cargo)
 		u.draft = d.Writer
@@ -102,7 +103,7 @@ func (u *Uplinks) fill(l *link, d *draft) {
 		return
 	}
 	u.servePushed(l, d)
-	if u.tellWants(l, d, Written); l.full() { // a few bytes, for a body that comes the other way
+	if u.tellWants(l, d, Written); l.holdsBack(u.now) { // a few bytes, for a body that comes the other way
 		return
 	}
 	before := len(d.Writer)
@@ -132,7 +133,7 @@ func (u *Uplinks) tellWords(l *link, d *draft) {
 		return
 	}
 	var w wire.Writer
-	if done := u.Presence.AppendAfar(u.now, &w, l.told, d.room()); done {
+	if done := u.Presence.AppendAfar(u.now, &w, l.told, &l.round, d.room()); done {
 		l.wordsAt = u.now + wordsEvery
 	}
 	if own := u.Presence.OwnAfar(u.now, l.told); len(w) > 0 || own != "" {
@@ -140,15 +141,15 @@ func (u *Uplinks) tellWords(l *link, d *draft) {
 	}
 }
 
-// Hear takes a packet. It neither keeps nor changes it.
-func (u *Uplinks) Hear(now time.Duration, from ID, packet []byte) {
+// Hear takes a packet that has waited at least so long on this machine. It neither keeps nor changes it.
+func (u *Uplinks) Hear(now time.Duration, from ID, packet []byte, waited time.Duration) {
 	l := u.find(from)
 	if u.now = now; l == nil || !u.admits(l) {
 		return
 	}
 	u.Count("link_received_bytes", costOf(len(packet)))
 	r := wire.NewReader(packet)
-	sentAt := l.open(now, &r)
+	sentAt := l.open(now, waited, &r)
 	for r.More() && u.find(from) == l {
 		m := r.Message(MaxPacketBytes)
 		k, payload := kind(m.Kind), wire.NewReader(m.Payload)
@@ -220,7 +221,10 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader, fi
 	case kindReply:
 		u.hearReply(l, r)
 	case kindWords:
-		u.Presence.ReadAfar(sentAt, l.id, l.greeting.session, r, l.told, u.noteRun)
+		u.Presence.ReadAfar(sentAt, l.id, l.greeting.session, r, l.told, func(id item.DeviceID, session uint32, at time.Duration) {
+			u.noteLeader(l, id)
+			u.noteRun(id, session, at)
+		})
 		u.Presence.HearOwnAfar(sentAt, l.id, fields)
 	case kindOverlaps:
 		u.hearOverlaps(sentAt, r)
@@ -236,7 +240,7 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader, fi
 	case kindAtHand:
 		u.hearAtHand(l, r)
 	case kindCancel:
-		l.requests.remove(readRef(r))
+		u.removeRequest(l, readRef(r))
 	case kindPiece:
 		u.hearPiece(l, r)
 	default:

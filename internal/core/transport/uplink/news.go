@@ -231,7 +231,9 @@ func (u *Uplinks) Learned(now, since time.Duration, i store.Index, urgent bool) 
 	}
 	u.asking.learned(i)
 	u.asking.base.learned(i, u.roomFor(i))
-	u.Stir()
+	if u.Stir(); urgent {
+		u.Press(i)
+	}
 }
 
 func (u *Uplinks) tellNews(l *link, d *draft, from lane) {

@@ -53,10 +53,12 @@ type pipe struct {
 	flying           []flight // oldest first
 	inFlight, window int      // bytes
 	queued           bool     // a queue has been seen on the path
+	spread           spread
 
 	onLAN                 bool
 	unacked, unackedBytes int
 	heardAt, ackAt        time.Duration
+	cameAt                time.Duration // that packet, to the machine. Its wait for this device is no queue on the path
 
 	roundTrip time.Duration // the latest
 	// quickest is the way out without a queue of this device's, plus the difference of the two clocks. The way back has the far end's queue.
@@ -81,6 +83,16 @@ type cargo struct {
 	pushed []transfer.Ref // writes that end in it, which their keeper would ask for
 }
 
+// spread paces a pipe of which either end has been held up, and which so has had a whole window acknowledged at once.
+// Sent at once, the next would queue on the path, and the window would shrink to what the path carries in queueTarget.
+type spread struct {
+	over          time.Duration // how long that window took
+	until, nextAt time.Duration
+}
+
+// spreadGain lets a window that is spread still grow.
+const spreadGain = 1.5
+
 // farClock is the best measure of the far end's clock: the one with the quickest round trip, allowing for drift since.
 type farClock struct {
 	offset, roundTrip, at time.Duration
@@ -92,7 +104,7 @@ func (c farClock) doubt(now time.Duration) time.Duration {
 
 func newPipe(now time.Duration, bitsPerSecond int, onLAN bool) pipe {
 	p := pipe{
-		began: now, onLAN: onLAN, sentBytes: handshakeBytes, receivedBytes: handshakeBytes, paidUntil: now, window: firstWindow, heardAt: now, ackAt: wire.Never,
+		began: now, onLAN: onLAN, sentBytes: handshakeBytes, receivedBytes: handshakeBytes, paidUntil: now, window: firstWindow, heardAt: now, cameAt: now, ackAt: wire.Never,
 		quickest: wire.Never, clock: farClock{roundTrip: stallAfter, at: now},
 	}
 	p.limit(bitsPerSecond)
@@ -140,6 +152,16 @@ func (p *pipe) stalled(now time.Duration) bool {
 
 func (p *pipe) full() bool { return p.inFlight >= p.window }
 
+func (p *pipe) holdsBack(now time.Duration) bool { return p.full() || now < p.spread.nextAt-burst }
+
+// roomAt returns when a pipe that holds back will no longer, though nothing has been acknowledged.
+func (p *pipe) roomAt(now time.Duration) time.Duration {
+	if at := p.spread.nextAt - burst; now < at && !p.full() {
+		return at
+	}
+	return wire.Never
+}
+
 func (p *pipe) sendAt() time.Duration { return p.paidUntil - burst }
 
 // packetBytes is small enough that what comes next waits only a fraction of a second.
@@ -156,7 +178,7 @@ func (p *pipe) seal(now time.Duration, messages []byte, c cargo) []byte {
 	w := make(wire.Writer, 0, len(messages)+12)
 	w.Age(now-p.began, time.Millisecond)
 	if w.Uint(uint64(p.unacked)); p.unacked > 0 {
-		w.Age(now-p.heardAt, time.Millisecond)
+		w.Age(now-p.cameAt, time.Millisecond)
 	}
 	w.Raw(messages)
 	cost := costOf(len(w))
@@ -166,15 +188,19 @@ func (p *pipe) seal(now time.Duration, messages []byte, c cargo) []byte {
 	if len(messages) == 0 {
 		cost = 0 // it is acknowledged only in passing, and must not fill the window meanwhile
 	}
+	if s := &p.spread; now < s.until {
+		s.nextAt = max(s.nextAt, now) + time.Duration(float64(s.over)*float64(cost)/float64(p.window)/spreadGain)
+	}
 	p.flying, p.inFlight = append(p.flying, flight{now, cost, p.inFlight+cost <= minWindow, c}), p.inFlight+cost
 	return w
 }
 
 // open takes a packet's header, and returns when it was sent, by this device's clock. That holds once the pipe is timed.
-func (p *pipe) open(now time.Duration, r *wire.Reader) (sentAt time.Duration) {
+func (p *pipe) open(now, waited time.Duration, r *wire.Reader) (sentAt time.Duration) {
 	p.receivedBytes += uint64(costOf(r.Len()))
 	p.spend(now, headersOf(r.Len()))
 	stamp, acked := r.Age(time.Millisecond), int(r.Uint(uint64(len(p.flying))))
+	p.cameAt = max(now-waited, p.cameAt)
 	if acked > 0 {
 		if held := r.Age(time.Millisecond); r.OK() {
 			p.acknowledge(now, acked, held, stamp)
@@ -198,14 +224,20 @@ func (p *pipe) ackDelay() time.Duration {
 }
 
 func (p *pipe) acknowledge(now time.Duration, packets int, held, stamp time.Duration) {
-	last, flew, wasFull := p.flying[packets-1], p.inFlight, p.full()
+	last, flew, wasFull, firstAt := p.flying[packets-1], p.inFlight, p.holdsBack(now), now
 	for _, f := range p.flying[:packets] {
+		if f.bytes > 0 {
+			firstAt = min(firstAt, f.sentAt)
+		}
 		p.inFlight -= f.bytes
 	}
 	clear(p.flying[:packets])
-	p.flying, p.roundTrip = p.flying[packets:], max(now-last.sentAt-held, 0)
+	p.flying, p.roundTrip = p.flying[packets:], max(p.cameAt-last.sentAt-held, 0)
 	if p.roundTrip <= p.clock.doubt(now) {
-		p.clock = farClock{now - p.roundTrip/2 - stamp, p.roundTrip, now}
+		p.clock = farClock{p.cameAt - p.roundTrip/2 - stamp, p.roundTrip, p.cameAt}
+	}
+	if took := now - firstAt; took > p.roundTrip+ackWithin+queueTarget {
+		p.spread.over, p.spread.until = took, now+2*took
 	}
 	out := stamp - held - last.sentAt
 	// So little makes no queue: the path itself has become slower. If that was taken for a queue, none has been seen.

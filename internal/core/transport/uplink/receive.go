@@ -36,6 +36,11 @@ func (u *Uplinks) Arriving(i store.Index) bool {
 	return p != nil && u.find(p.from) != nil
 }
 
+func (u *Uplinks) arrivesOn(l *link, ref transfer.Ref) bool {
+	p := u.partialOf(ref)
+	return p != nil && p.from == l.ID
+}
+
 // PartialBytes is what unfinished bodies take of the budget.
 func (u *Uplinks) PartialBytes() (bytes int) {
 	for _, p := range u.partials {

@@ -26,60 +26,6 @@ const (
 	maxSentReads = 100_000
 )
 
-// request is a far end's claim.
-type request struct {
-	claim
-	base    transfer.Base
-	perByte float32
-	seeking bool
-	again   bool // it has been sought a second time
-	arrived bool // since it was last sought
-	absent  bool // it could not be sent, and nobody waits, so it is passed over until the next look
-	isChunk bool
-	pushed  bool // it was made before the far end asked
-	ofMate  bool // one base asks another
-	whole   int  // bytes, by the catalog
-	bytes   int  // of a version that is Written
-
-	// A request that has begun goes on to its end, since the read that waited for it is likely to be tried again.
-	data   []byte // nil until then
-	sum    uint32 // of the encoding of which the far end has the beginning
-	offset int
-}
-
-// requests are those on one link.
-type requests struct {
-	of      map[item.Key]*request
-	list    []*request // oldest first
-	written []*request // those of them that came in that class, which each packet looks for
-	sent    []sending  // of what was Written
-	turns   turns
-	// It has more to send that is no mere fill; and so has some link on the same LAN. See shareLAN.
-	pressing, yields bool
-}
-
-type sending struct {
-	key item.Key
-	at  time.Duration
-}
-
-func (rs *requests) remove(ref transfer.Ref) {
-	if q := rs.of[ref.Key]; q != nil && q.Ref == ref {
-		delete(rs.of, ref.Key)
-		rs.list, rs.written = without(rs.list, q), without(rs.written, q)
-	}
-}
-
-// requestOf returns a far end's request, on whichever connection it came, or nil.
-func (u *Uplinks) requestOf(farEnd item.DeviceID, key item.Key) (latest *request) {
-	for _, l := range u.byFarEnd[farEnd] {
-		if q := l.requests.of[key]; l.works() && q != nil && (latest == nil || q.until > latest.until) {
-			latest = q
-		}
-	}
-	return latest
-}
-
 func (u *Uplinks) hearWant(l *link, sentAt time.Duration, r *wire.Reader) {
 	q := &request{claim: claim{Ref: readRef(r), class: Class(r.Uint(uint64(Written))), reads: math.Float32frombits(uint32(r.Fixed(2)) << 16)}}
 	q.until, q.deadline = sentAt+min(r.Age(timeUnit), longestWait), sentAt+min(r.Age(timeUnit), longestWait)
@@ -122,7 +68,7 @@ func (u *Uplinks) admit(l *link, q *request) {
 		old.claim = q.claim
 		return
 	} else if old != nil {
-		rs.remove(old.Ref)
+		u.removeRequest(l, old.Ref)
 	}
 	if i, known := u.Store.Find(q.Key); known {
 		q.perByte, q.whole = u.perByte(i, q.reads), int(u.bytesOf(i))
@@ -130,48 +76,58 @@ func (u *Uplinks) admit(l *link, q *request) {
 	if q.ofMate = item.IsBase(l.Peer.Device) && item.IsBase(u.Identity.Device); q.class == Written {
 		q.bytes = u.bytesHere(q.Ref)
 	}
-	if q.yield(); rs.of == nil {
-		rs.of = map[item.Key]*request{}
-	}
-	if len(rs.list) < maxRequests {
-		if rs.of[q.Key], rs.list = q, append(rs.list, q); q.class == Written {
-			rs.written = append(rs.written, q)
-		}
+	if q.yield(); len(rs.of) < maxRequests {
+		u.addRequest(l, q)
+		u.asking.requests = append(u.asking.requests, q)
 		u.Stir()
 	}
 }
 
-// reviewRequests forgets those that are over, and has the radio seek what is not here.
+// reviewRequests forgets those that are over, and takes up those whose version is here, since a doubt of it may have ended.
 func (u *Uplinks) reviewRequests(l *link) {
 	rs := &l.requests
 	rs.sent = slices.DeleteFunc(rs.sent, func(s sending) bool { return u.now > s.at+pulledFor })
-	for _, q := range rs.list {
-		i, known := u.Store.Find(q.Key)
-		switch q.absent = false; {
-		case q.data == nil && !q.stands(u.now), known && u.Store.Entry(i).Version > q.Version:
-			rs.remove(q.Ref)
-		case q.data != nil || !known || u.refOf(i) != q.Ref || !u.lacks(i) || u.Transfers.Has(q.Ref):
-		case !q.seeking, q.arrived && u.now < q.deadline && u.hasTurn(l, q):
-			q.seeking, q.arrived, q.again = true, false, q.seeking
-			u.Host.Fetch(i, q.deadline)
+	for q := range rs.all {
+		u.reviewRequest(q)
+	}
+	rs.tidy()
+}
+
+// reviewRequest also has the radio seek what is not here. It returns the item if it does so now.
+func (u *Uplinks) reviewRequest(q *request) (i store.Index, seeks bool) {
+	i, known := u.Store.Find(q.Key)
+	switch {
+	case q.data == nil && !q.stands(u.now), known && u.Store.Entry(i).Version > q.Version:
+		u.removeRequest(q.on, q.Ref)
+	case q.data != nil || !known || u.refOf(i) != q.Ref || !u.lacks(i) || u.Transfers.Has(q.Ref):
+		q.takeUp()
+	case !q.seeking, q.arrived && u.now < q.deadline && u.hasTurn(q.on, q):
+		q.seeking, q.arrived, q.again, seeks = true, false, q.seeking, true
+		u.Host.Fetch(i, q.deadline)
+		fallthrough
+	default:
+		if u.Transfers.HasDeltas(q.Ref) {
+			q.takeUp()
 		}
 	}
+	return i, seeks
 }
 
 // hasTurn reports whether a version that was evicted would now be sent at once. Any sooner, it would only evict the next.
 func (u *Uplinks) hasTurn(l *link, q *request) bool {
 	return !slices.ContainsFunc(l.requests.list, func(other *request) bool {
-		return other != q && u.now < other.deadline && (other.again && !other.arrived || u.canSend(other))
+		return other != q && !other.over && u.now < other.deadline && (other.again && !other.arrived || u.canSend(other))
 	})
 }
 
 // Arrived follows a version by any way. It may be evicted before its turn on a link, and must then be sought again.
 func (u *Uplinks) Arrived(key item.Key) {
 	u.noteAtHand(key)
+	for _, q := range u.requested[key] {
+		q.arrived = true
+		q.takeUp()
+	}
 	for _, l := range u.open {
-		if q := l.requests.of[key]; q != nil {
-			q.arrived = true
-		}
 		// A read's want that was left standing would make the far end take its own reads for echoes of it.
 		if a := l.asks.of[key]; a != nil && a.rank(u.now) == Awaited && u.needless(a.Ref) {
 			a.met = true
@@ -181,8 +137,11 @@ func (u *Uplinks) Arrived(key item.Key) {
 
 // Worth returns the reads that far ends would save if this device had an item.
 func (u *Uplinks) Worth(i store.Index) (reads float32) {
-	for _, l := range u.open {
-		if q := l.requests.of[u.Store.Entry(i).Key]; q != nil && q.stands(u.now) {
+	if len(u.requested) == 0 {
+		return 0
+	}
+	for _, q := range u.requested[u.Store.Entry(i).Key] {
+		if q.stands(u.now) {
 			reads = max(reads, min(q.reads, maxSentReads)/2)
 		}
 	}
@@ -191,10 +150,7 @@ func (u *Uplinks) Worth(i store.Index) (reads float32) {
 
 // Awaits reports whether a read beyond a link waits for an item.
 func (u *Uplinks) Awaits(i store.Index) bool {
-	return slices.ContainsFunc(u.open, func(l *link) bool {
-		q := l.requests.of[u.Store.Entry(i).Key]
-		return q != nil && u.now < q.deadline
-	})
+	return slices.ContainsFunc(u.requested[u.Store.Entry(i).Key], func(q *request) bool { return u.now < q.deadline })
 }
 
 // Pulled reports whether a far end that is to keep an item has asked for it.
@@ -214,15 +170,16 @@ func (u *Uplinks) serve(l *link, d *draft, least Class) {
 	}
 	for d.room() >= leastPiece {
 		var best *request
-		for _, q := range l.requests.list {
+		l.requests.ready = slices.DeleteFunc(l.requests.ready, func(q *request) bool {
 			switch {
-			case q.absent || t.order(u.now, q) < least || best != nil && !t.before(u.now, q, best):
+			case q.over || t.order(u.now, q) < least || best != nil && !t.before(u.now, q, best):
 			case u.canSend(q):
 				best = q
 			default:
-				q.absent = q.rank(u.now) < Awaited
+				q.aside = q.class != Written // which its owner may be about to stage
 			}
-		}
+			return q.over || q.aside
+		})
 		if best == nil {
 			*t, l.requests.pressing = turns{freeAt: u.now}, l.requests.pressing && least > Wanted
 			return
@@ -248,8 +205,10 @@ func (t *turns) before(now time.Duration, q, other *request) bool {
 		return q.left() < other.left()
 	case (q.data == nil) != (other.data == nil):
 		return q.data != nil
+	case (q.class > AtRisk || other.class > AtRisk) && q.perByte != other.perByte:
+		return q.perByte > other.perByte
 	}
-	return q.class > AtRisk && q.perByte > other.perByte
+	return q.number < other.number
 }
 
 func (q *request) left() int { return cmp.Or(len(q.data), q.whole) - q.offset }
@@ -262,7 +221,7 @@ func (q *request) isNote() bool {
 func (u *Uplinks) Pace(id item.DeviceID) (perSecond, waiting int) {
 	l := u.to(id)
 	lacking := map[item.Key]int{} // of large versions, whose chunks are asked for a few at a time
-	for _, q := range l.requests.list {
+	for q := range l.requests.all {
 		if q.of.key != 0 {
 			lacking[q.of.key] = q.of.lacking
 		} else {
@@ -290,8 +249,10 @@ func (u *Uplinks) sendPiece(l *link, d *draft, q *request) {
 	rs := &l.requests
 	if q.data == nil {
 		if q.data = u.Transfers.Encode(u.now, q.Ref, q.base); q.data == nil { // it has turned out to be damaged
-			if q.absent, q.seeking = true, false; q.class == Written { // any other is sought, as if it had never been here
-				rs.remove(q.Ref)
+			if q.seeking = false; q.class == Written { // any other is sought, as if it had never been here
+				u.removeRequest(l, q.Ref)
+			} else {
+				q.aside, rs.ready = true, without(rs.ready, q)
 			}
 			return
 		}
@@ -311,7 +272,7 @@ func (u *Uplinks) sendPiece(l *link, d *draft, q *request) {
 	rs.turns.sent(u.now, q, len(piece))
 	rs.pressing = q.class >= Wanted
 	if q.offset += len(piece); q.offset == len(q.data) {
-		if rs.remove(q.Ref); q.class == Written {
+		if u.removeRequest(l, q.Ref); q.class == Written {
 			rs.sent = append(rs.sent, sending{cmp.Or(q.of.key, q.Key), u.now})
 		}
 		if q.pushed {

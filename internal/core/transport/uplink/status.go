@@ -28,7 +28,7 @@ func (u *Uplinks) Statuses(now time.Duration) (links []Status) {
 	for _, l := range u.open {
 		s := Status{
 			ID: l.ID, Device: l.Peer.Device, LAN: l.LAN, Working: l.far != nil, For: now - l.openedAt, BitsPerSecond: l.bitsPerSecond, RoundTrip: l.roundTrip,
-			NewsToCome: l.standing.toCome, WantedThere: len(l.requests.list), SentBytes: l.sentBytes, ReceivedBytes: l.receivedBytes,
+			NewsToCome: l.standing.toCome, WantedThere: len(l.requests.of), SentBytes: l.sentBytes, ReceivedBytes: l.receivedBytes,
 		}
 		for _, a := range l.asks.of {
 			if a.stands(now) {

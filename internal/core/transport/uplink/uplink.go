@@ -68,6 +68,8 @@ type Host interface {
 	Linked(item.DeviceID)
 	// Wants yields what this device and its neighbours lack, and have no holder of in reach: all, or only what is Awaited or Urgent.
 	Wants(pressing bool, yield func(Want) bool)
+	// Want is Wants for one item.
+	Want(i store.Index) (w Want, lacks bool)
 	// Stock yields what else a base on the LAN is to fill this device with, the best first, until the link has no more place.
 	Stock(yield func(store.Index) bool)
 	// HearCamp takes a whole message of TellCamp's, from a base or from a device that this one stocks.
@@ -114,6 +116,7 @@ type Uplinks struct {
 	byFarEnd     map[item.DeviceID][]*link // the earliest first
 	lastToBase   *link                     // see stock.go
 	resting      []*backlog                // of links that are down, the oldest first
+	requested    map[item.Key][]*request   // on all links
 	asking       asking
 	partials     []*partial
 	farLists     []*farList // the latest heard of last
@@ -130,6 +133,7 @@ type link struct {
 	Connection
 	pipe
 	id       item.DeviceID // of the far end
+	home     string        // its site, unless it is a base
 	openedAt time.Duration
 	greeting greeting
 
@@ -137,6 +141,7 @@ type link struct {
 	backlog  *backlog     // nil until the far end has said hello
 	standing standing
 	told     presence.Told
+	round    presence.Round
 	wordsAt  time.Duration
 
 	campParts []byte // of a message that is not yet whole
@@ -157,6 +162,7 @@ type errand struct {
 // New returns a device's links, of which none is open.
 func New(c Config) *Uplinks {
 	u := &Uplinks{Config: c, byID: map[ID]*link{}, byFarEnd: map[item.DeviceID][]*link{}}
+	u.requested, u.asking.leaders = map[item.Key][]*request{}, map[item.DeviceID][]*link{}
 	u.recallCallers()
 	return u
 }
@@ -165,7 +171,8 @@ func New(c Config) *Uplinks {
 func (u *Uplinks) Open(now time.Duration, c Connection) {
 	u.now = now
 	l := &link{Connection: c, pipe: newPipe(now, c.BitsPerSecond, c.LAN), id: item.IDOf(c.Peer.Device), openedAt: now, told: presence.Told{}}
-	l.mail.pauses = map[string]time.Duration{}
+	l.home, l.mail.pauses = item.HomeOf(c.Peer.Device), map[string]time.Duration{}
+	clear(u.asking.leaders)
 	u.byID[l.ID], u.byFarEnd[l.id] = l, append(u.byFarEnd[l.id], l)
 	if u.open = append(u.open, l); len(u.open) > MaxLinks {
 		u.refuse(l, "this device has too many links")
@@ -215,6 +222,10 @@ func (u *Uplinks) refuse(l *link, reason string) {
 // On a LAN devices come and go all day, and comparing anew takes a moment.
 func (u *Uplinks) drop(l *link) {
 	delete(u.byID, l.ID)
+	clear(u.asking.leaders)
+	for q := range l.requests.all {
+		u.removeRequest(l, q.Ref)
+	}
 	if u.byFarEnd[l.id] = without(u.byFarEnd[l.id], l); len(u.byFarEnd[l.id]) == 0 {
 		delete(u.byFarEnd, l.id)
 	}
