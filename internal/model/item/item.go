@@ -19,8 +19,9 @@ const (
 type Key uint64
 
 // KeyOf returns the key of owner/name.
-func KeyOf(owner, name string) Key {
-	sum := sha256.Sum256([]byte(owner + "/" + name))
+func KeyOf[Text string | []byte](owner, name Text) Key {
+	text := make([]byte, 0, 128) // on the stack, since a start finds the key of every name
+	sum := sha256.Sum256(append(append(append(text, owner...), '/'), name...))
 	return Key(binary.BigEndian.Uint64(sum[:]))
 }
 

@@ -54,11 +54,11 @@ func (g Guess) Beats(other Guess) bool {
 func (g Guess) AtLeast() bool { return g >= stoodGuess }
 
 // Guess returns how far the age of an item's version rests on wall clocks.
-func (c *catalog) Guess(i Index) Guess { return c.guessed - c.Entry(i).measuredAt }
+func (c *catalog) Guess(i Index) Guess { return c.guessed - c.measuredAt(i) }
 
 // SetGuess corrects the Guess of a version, which Learn and Raise take to be Measured.
 func (s *Store) SetGuess(i Index, g Guess) {
-	s.edit(i).measuredAt = s.guessed - g
+	s.setMeasuredAt(i, s.guessed-g)
 	s.markUnlogged(i)
 	if g.OnWallClock() {
 		s.guessedUntil = max(s.guessedUntil, s.Entry(i).SavedAt)
@@ -137,7 +137,7 @@ func (s *Store) Redate(chosen func(Index) bool, by time.Duration, g Guess) {
 		runs, bounds := s.runs(), s.outdatedBounds()
 		s.shiftTimes(func(i Index, v item.Version, _ time.Duration) bool {
 			e := s.Entry(i)
-			return is[i] && (v == e.Version || v < e.Version && slices.Contains(runs, e.measuredAt))
+			return is[i] && (v == e.Version || v < e.Version && slices.Contains(runs, s.measuredAt(i)))
 		}, by)
 		for _, body := range bounds {
 			s.keepBound(body)
@@ -159,7 +159,7 @@ func (s *Store) runs() (guessed []Guess) {
 }
 
 // OnOwnClock reports whether an item's age was right in an earlier run, and has since rested on this device's wall clock alone.
-func (s *Store) OnOwnClock(i Index) bool { return slices.Contains(s.runs(), s.Entry(i).measuredAt) }
+func (s *Store) OnOwnClock(i Index) bool { return slices.Contains(s.runs(), s.measuredAt(i)) }
 
 func (s *Store) noteRun(guessed Guess) {
 	var w wire.Writer
@@ -188,7 +188,7 @@ func (s *Store) shiftTimes(chosen func(Index, item.Version, time.Duration) bool,
 func (s *Store) resumeAges(start timeOff) {
 	s.guessed = Guess(s.numberNote(guessedNote, 0))
 	for i := range Index(s.count) {
-		s.guessed = max(s.guessed, s.Entry(i).measuredAt) // in case damage took the note
+		s.guessed = max(s.guessed, s.measuredAt(i)) // in case damage took the note
 	}
 	if back := start.wayBack; back > 0 {
 		s.shiftTimes(s.AgeAtLeast, back)
@@ -210,13 +210,13 @@ func (s *Store) resumeAges(start timeOff) {
 }
 
 // age follows an entry's record. Without it, the age counts as guessed at every start so far.
-func (f *frameWriter) age(e *Entry) {
-	if e.measuredAt != 0 {
+func (f *frameWriter) age(e *Entry, measuredAt Guess) {
+	if measuredAt != 0 {
 		w := f.record(recordAge)
 		w.Fixed(uint64(e.Key), 8)
 		w.Uint(uint64(e.Version))
 		w.Int(int64(e.SavedAt))
-		w.Int(int64(e.measuredAt))
+		w.Int(int64(measuredAt))
 	}
 }
 
@@ -230,7 +230,7 @@ func (c *catalog) replayAge(r *wire.Reader) {
 // resumeAge gives a version the age in the log's latest record of it.
 func (c *catalog) resumeAge(i Index, version item.Version, savedAt time.Duration, measuredAt Guess) {
 	if c.Entry(i).Version == version {
-		e := c.edit(i)
-		e.SavedAt, e.measuredAt = savedAt, measuredAt
+		c.edit(i).SavedAt = savedAt
+		c.setMeasuredAt(i, measuredAt)
 	}
 }

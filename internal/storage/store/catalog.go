@@ -32,6 +32,7 @@ type catalog struct {
 	types     typeTable
 	rareTypes map[Index]string
 	proofs    proofs
+	measures  measures
 	extents   map[Index]item.Extent // apart from the entries, so that a point pays nothing for them
 	chunks    []Index               // see chunks.go
 	chunkOf   map[Index]item.Key
@@ -52,7 +53,7 @@ func newCatalog() catalog {
 	c := catalog{
 		limits: limitsAfter(0), tables: []table{newTable(0)}, sums: map[item.DeviceID]uint64{},
 		types: newTypeTable(), proofs: proofs{of: map[Index]string{}}, rareTypes: map[Index]string{}, extents: map[Index]item.Extent{},
-		chunkOf: map[Index]item.Key{}, chunked: map[item.Key]bool{},
+		chunkOf: map[Index]item.Key{}, chunked: map[item.Key]bool{}, measures: measures{common: []Guess{0}},
 	}
 	return c
 }
@@ -80,6 +81,9 @@ func (c *catalog) Owners(yield func(item.DeviceID, string) bool) {
 		}
 	}
 }
+
+// OwnerCount returns how many it yields.
+func (c *catalog) OwnerCount() int { return len(c.ownerIDs) }
 
 // OwnerNamed returns the name of the owner with this ID, or "" if it owns nothing.
 func (c *catalog) OwnerNamed(id item.DeviceID) string {
@@ -286,7 +290,8 @@ func (c *catalog) raise(i Index, version item.Version, hallmark item.Hallmark, s
 		c.sums[e.OwnerID] ^= PageChange(e.Key, e.Version, version)
 	}
 	e.Version, e.Size, e.SavedAt, e.Deleted = version, int32(size), savedAt, false
-	e.Hallmark, e.measuredAt, e.Packed = hallmark, c.guessed, 0
+	e.Hallmark, e.Packed = hallmark, 0
+	c.setMeasuredAt(i, c.guessed)
 	c.largest = max(c.largest, size)
 	return true
 }
@@ -304,7 +309,7 @@ func (c *catalog) add(r *row, most limits) (Index, error) {
 	}
 	i := Index(c.count)
 	c.count++
-	c.append(Entry{Key: r.key, OwnerID: c.ownerIDs[owner], owner: ownerNumberOf(owner), nameAt: c.names.add(r.name), nameBytes: uint8(len(r.name))})
+	c.append(Entry{Key: r.key, OwnerID: c.ownerIDs[owner], owner: ownerNumberOf(owner), nameAt: c.names.add(r.name)})
 	c.insert(i)
 	c.noteChunk(i)
 	return i, nil

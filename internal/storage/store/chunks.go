@@ -2,6 +2,7 @@ package store
 
 import (
 	"iter"
+	"strings"
 
 	"example.com/cairn/internal/model/item"
 )
@@ -12,7 +13,11 @@ import (
 // IsChunk reports whether an entry is a chunk's.
 func (c *catalog) IsChunk(i Index) bool {
 	e := c.Entry(i)
-	return e.Version <= item.ChunkVersion && e.nameBytes > 0 && c.names.of(e)[0] == item.ChunkMark[0]
+	return e.Version <= item.ChunkVersion && c.isChunksName(e)
+}
+
+func (c *catalog) isChunksName(e *Entry) bool {
+	return strings.HasPrefix(c.names.of(e), item.ChunkMark)
 }
 
 // Chunks returns the entries that are chunks'. The caller must not change the slice.

@@ -24,7 +24,7 @@ func (f *frameWriter) change(c *catalog, i Index) {
 	w.Uint(uint64(e.Size))
 	w.Uint(uint64(e.Packed))
 	w.Int(int64(e.SavedAt))
-	w.Int(int64(e.measuredAt))
+	w.Int(int64(c.measuredAt(i)))
 }
 
 // replayEdit takes no version whose type or place was in a record that has been lost. The news brings both again.
@@ -36,8 +36,7 @@ func (c *catalog) replayEdit(r *wire.Reader) {
 	if i, known := c.Find(key); known && r.OK() && version >= c.Entry(i).Version && labels == c.LabelCheck(i) {
 		c.raise(i, version, hallmark, size, savedAt)
 		c.NotePacked(i, packed)
-		e := c.edit(i)
-		e.SavedAt, e.measuredAt = savedAt, measuredAt
+		c.resumeAge(i, version, savedAt, measuredAt)
 	}
 }
 

@@ -12,14 +12,17 @@ const pageEntries = 256
 // An entry leaves those when it first changes, and otherwise never moves.
 type entries struct {
 	pages        []*[pageEntries]Entry
-	places       []uint32 // in the pages, by Index
+	places       []uint32 // in the pages, by Index; nil if no page is shared, and so each is in the place of its number
 	shared, used uint32   // places
 	inherited    Index    // items that the template has, each in the place of its number
 }
 
 // Entry returns an item's entry, which the caller must not change. After a call that may have changed it, ask again.
 func (t *entries) Entry(i Index) *Entry {
-	at := t.places[i]
+	at := uint32(i)
+	if t.places != nil {
+		at = t.places[i]
+	}
 	return &t.pages[at/pageEntries][at%pageEntries]
 }
 
@@ -33,13 +36,17 @@ func (t *entries) key(i Index) item.Key {
 
 // edit returns an entry that may be changed.
 func (t *entries) edit(i Index) *Entry {
-	if t.places[i] < t.shared {
+	if i < t.inherited && t.places[i] < t.shared {
 		t.places[i] = t.place(*t.Entry(i))
 	}
 	return t.Entry(i)
 }
 
-func (t *entries) append(e Entry) { t.places = append(t.places, t.place(e)) }
+func (t *entries) append(e Entry) {
+	if at := t.place(e); t.places != nil {
+		t.places = append(t.places, at)
+	}
+}
 
 func (t *entries) place(e Entry) (at uint32) {
 	if at = t.used; at%pageEntries == 0 {
@@ -50,8 +57,11 @@ func (t *entries) place(e Entry) (at uint32) {
 	return at
 }
 
-// fork returns entries that share all pages with these, which must not change again.
+// fork returns entries that share all pages with these, which share none and must not change again.
 func (t *entries) fork() entries {
-	end := uint32(len(t.pages) * pageEntries)
-	return entries{pages: slices.Clone(t.pages), places: slices.Clone(t.places), shared: end, used: end, inherited: Index(len(t.places))}
+	end, places := uint32(len(t.pages)*pageEntries), make([]uint32, t.used)
+	for i := range places {
+		places[i] = uint32(i)
+	}
+	return entries{pages: slices.Clone(t.pages), places: places, shared: end, used: end, inherited: Index(t.used)}
 }

@@ -7,7 +7,7 @@ import (
 	"example.com/cairn/internal/model/item"
 )
 
-// Entry is what the catalog knows of an item.
+// Entry is what the catalog knows of an item. It fills one line of the processor's cache.
 type Entry struct {
 	Key      item.Key
 	Version  item.Version  // the highest known; 0 while only the name is
@@ -18,15 +18,14 @@ type Entry struct {
 	lat, lon int32
 	Deleted  bool
 
-	state     entryState
-	nameBytes uint8
-	owner     ownerNumber
-	kind      uint16
-	nameAt    uint32
-	held      slotNumber // of the Copy or Pinned body
+	state   entryState
+	kind    uint16
+	owner   ownerNumber
+	measure measureNumber
+	nameAt  uint32
+	held    slotNumber // of the Copy or Pinned body
 
-	Hallmark   item.Hallmark // of Version; it fills a gap here
-	measuredAt Guess         // the catalog's guessed, less this age's Guess
+	Hallmark item.Hallmark // of Version
 }
 
 // ownerNumber takes the three bytes that an entry has left for it.

@@ -24,7 +24,7 @@ func TestAnExtentIsLoggedAndCostsAPointNothing(t *testing.T) {
 		}
 		ok(t, s.Close())
 	}
-	if size := unsafe.Sizeof(Entry{}); size > 72 {
+	if size := unsafe.Sizeof(Entry{}); size > 64 {
 		t.Errorf("an entry takes %d bytes", size)
 	}
 }

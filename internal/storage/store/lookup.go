@@ -24,7 +24,7 @@ func (c cell) index() Index { return Index(c&indexMask) - 1 }
 
 func (c cell) mayBe(key item.Key) bool { return c&^indexMask == tagOf(key) }
 
-// table finds the items from first on, by open addressing on the key's top bits. It is at most half full.
+// table finds the items from first on, by open addressing on the key's top bits. It is at most three quarters full.
 type table struct {
 	cells []cell
 	first Index
@@ -71,7 +71,7 @@ func (t table) next(at int) int { return (at + 1) & (len(t.cells) - 1) }
 // insert takes the latest item.
 func (c *catalog) insert(latest Index) {
 	t, from := &c.tables[len(c.tables)-1], latest
-	if 2*int(latest-t.first) >= len(t.cells) {
+	if 4*int(latest-t.first) >= 3*len(t.cells) {
 		t.cells, from = make([]cell, 2*len(t.cells)), t.first
 	}
 	for i := from; i <= latest; i++ {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math"
 	"time"
 
@@ -53,7 +54,7 @@ func (f *frameWriter) entry(c *catalog, i Index) {
 	if kind == recordPacked {
 		w.Uint(uint64(e.Packed))
 	}
-	f.age(e)
+	f.age(e, c.measuredAt(i))
 }
 
 // What an entry's record has of a place.
@@ -100,7 +101,7 @@ func readRow(r *wire.Reader, kind byte) row {
 	if kind == recordPacked {
 		e.packed = int(r.Uint(uint64(e.size)))
 	}
-	e.key = item.KeyOf(string(e.owner), string(e.name))
+	e.key = item.KeyOf(e.owner, e.name)
 	if len(e.proof) > 0 {
 		if c, _, err := item.ParseHead(e.proof); err != nil {
 			r.Fail()
@@ -158,7 +159,7 @@ type versionID struct {
 func (s *Store) replayRecord(r *wire.Reader, found *replay) {
 	switch kind := r.Byte(); kind {
 	case recordHeader:
-		found.header = r.Bytes(maxFrameBytes)
+		found.header = bytes.Clone(r.Bytes(maxFrameBytes)) // the log's next part takes the room of this one
 	case recordCheckpoint:
 		if c := (checkpoint{time.Duration(r.Int()), time.UnixMicro(r.Int())}); r.OK() {
 			found.checkpoint = &c

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"io/fs"
-	"slices"
 
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/disk"
@@ -35,7 +34,7 @@ func (r *replay) isSound() bool { return r.damagedBytes == 0 && r.header != nil 
 // replayLog reads the log from an offset on.
 func (s *Store) replayLog(folder disk.FS, from int) (replay, error) {
 	found := replayFrom(from)
-	var unread []byte
+	var unread, joined []byte
 	for {
 		part, err := folder.ReadPart(logName, found.bytes, readBytes)
 		found.missing = errors.Is(err, fs.ErrNotExist)
@@ -44,7 +43,8 @@ func (s *Store) replayLog(folder disk.FS, from int) (replay, error) {
 		}
 		more := err == nil && len(part) == readBytes
 		found.bytes += len(part)
-		if unread = s.replayFrames(slices.Concat(unread, part), more, &found); !more {
+		joined = append(append(joined[:0], unread...), part...)
+		if unread = s.replayFrames(joined, more, &found); !more {
 			return found, nil
 		}
 	}

@@ -87,7 +87,7 @@ func (s *Store) forget(i Index) {
 	e.Version, e.Size, e.Packed, e.Deleted = 0, 0, 0, false
 	s.setType(i, nil)
 	s.setPlace(i, item.Place{})
-	s.forgotten, s.forgottenNameBytes, s.stillLogged = s.forgotten+1, s.forgottenNameBytes+int(e.nameBytes), s.stillLogged+1
+	s.forgotten, s.forgottenNameBytes, s.stillLogged = s.forgotten+1, s.forgottenNameBytes+len(s.Name(i)), s.stillLogged+1
 }
 
 // replayForgotten keeps a start from asking the bases again about what the log has yet to be rid of.
@@ -102,7 +102,7 @@ func (s *Store) replayForgotten(r *wire.Reader) {
 func (c *catalog) recall(i Index) {
 	e := c.edit(i)
 	e.set(retired, false)
-	c.retired, c.forgotten, c.forgottenNameBytes = c.retired-1, c.forgotten-1, c.forgottenNameBytes-int(e.nameBytes)
+	c.retired, c.forgotten, c.forgottenNameBytes = c.retired-1, c.forgotten-1, c.forgottenNameBytes-len(c.Name(i))
 	c.markRewritten(i) // the log may have left it out
 }
 

@@ -42,7 +42,7 @@ func wantSameCatalog(t *testing.T, got, want *Store) {
 	t.Helper()
 	plain := func(s *Store, i Index) Entry {
 		e := *s.Entry(i)
-		e.state, e.nameAt, e.kind = 0, 0, 0
+		e.state, e.nameAt, e.kind, e.measure = 0, 0, 0, 0
 		return e
 	}
 	if got.Len() != want.Len() || got.items() != want.items() || got.Sum(other.DeviceID) != want.Sum(other.DeviceID) {
@@ -50,7 +50,7 @@ func wantSameCatalog(t *testing.T, got, want *Store) {
 	}
 	for i := range Index(want.Len()) {
 		j, known := got.Find(want.Entry(i).Key)
-		if !known || plain(got, j) != plain(want, i) || got.Name(j) != want.Name(i) || got.LabelCheck(j) != want.LabelCheck(i) || !bytes.Equal(got.Proof(j), want.Proof(i)) {
+		if !known || plain(got, j) != plain(want, i) || got.measuredAt(j) != want.measuredAt(i) || got.Name(j) != want.Name(i) || got.LabelCheck(j) != want.LabelCheck(i) || !bytes.Equal(got.Proof(j), want.Proof(i)) {
 			t.Fatalf("%s is %+v, want %+v", want.Name(i), plain(got, j), plain(want, i))
 		}
 	}
