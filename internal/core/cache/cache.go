@@ -73,6 +73,7 @@ type Cache struct {
 	declinedSince time.Duration
 	evictedSince  time.Duration
 	scratch       []ranked
+	gains         [64]float32 // scratch too
 	rankedAt      time.Duration
 	fixedBytes    int64 // of backups and kept copies, at the last ranking
 	edgeRank      float32

@@ -2,10 +2,11 @@ package cache
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
+	"example.com/cairn/internal/core/cache/policy"
 	"example.com/cairn/internal/core/transport/transfer"
-	"example.com/cairn/internal/model/prefetch"
 	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/storage/store"
 )
@@ -123,18 +124,37 @@ func (c *Cache) wishRank(i store.Index, bar float32) float32 {
 	return (group + own) / bytes * prospect
 }
 
+// contenders has a bit for each of the 64 items from 64*w on whose wishRank may be above a bar.
+func (c *Cache) contenders(w int, bar float32) uint64 {
+	gains := c.gains[:min(c.store.Len()-64*w, len(c.gains))]
+	screener, screens := c.policy.(policy.Screener)
+	if !screens {
+		return 1<<len(gains) - 1
+	}
+	screener.MostGains(w, gains)
+	may := c.kept.Word(w) | c.duties.Word(w)
+	for k, gain := range gains {
+		i := store.Index(64*w + k)
+		e := c.store.Entry(i)
+		if _, holds := c.store.Held(i); holds || e.OwnerID == c.view.Self || gain > bar*float32(transfer.WholeBytes(e)) {
+			may |= 1 << k
+		}
+	}
+	return may
+}
+
 func (c *Cache) rankWishes() {
 	best, bar := c.scratch[:0], c.cutoff
-	for i := range store.Index(c.store.Len()) {
-		if i%2 == 0 { // a cache line has the counts of three
-			c.view.Demand.Prefetch(int(i) + 4*prefetch.Ahead)
-		}
-		if rank := c.wishRank(i, bar); rank > bar {
-			best = append(best, ranked{i, rank})
-		}
-		if len(best) == 2*maxWishes { // what follows must now beat the first that is no wish
-			slices.SortFunc(best, byFallingRank)
-			best, bar = best[:maxWishes+1], best[maxWishes].rank
+	for w := range (c.store.Len() + 63) / 64 {
+		for may := c.contenders(w, bar); may != 0; may &= may - 1 {
+			i := store.Index(64*w + bits.TrailingZeros64(may))
+			if rank := c.wishRank(i, bar); rank > bar {
+				best = append(best, ranked{i, rank})
+			}
+			if len(best) == 2*maxWishes { // what follows must now beat the first that is no wish
+				slices.SortFunc(best, byFallingRank)
+				best, bar = best[:maxWishes+1], best[maxWishes].rank
+			}
 		}
 	}
 	slices.SortFunc(best, byFallingRank)

@@ -15,6 +15,14 @@ type Set []uint64
 // Has reports whether i is in the set.
 func (s Set) Has(i int) bool { return i>>6 < len(s) && s[i>>6]&bit(i) != 0 }
 
+// Word has a bit for each of the 64 numbers from 64*w on.
+func (s Set) Word(w int) uint64 {
+	if w < len(s) {
+		return s[w]
+	}
+	return 0
+}
+
 // Put adds or removes i.
 func (s *Set) Put(i int, in bool) {
 	if s.Has(i) != in {
@@ -58,6 +66,14 @@ func (t *Table[T]) Get(i int) (value T) {
 		}
 	}
 	return value
+}
+
+// Word has a bit for each of the 64 numbers from 64*w on that is present.
+func (t *Table[T]) Word(w int) uint64 {
+	if w < len(t.runs) {
+		return t.runs[w].present
+	}
+	return 0
 }
 
 // Find is Get without a copy, and returns nil for a number that is absent. The pointer holds until the next At or Delete.

@@ -34,7 +34,7 @@ func newBlend() (b blend) {
 func setOf(view, level int) int { return foretelling + (2*view+level)*perSet }
 
 // learn credits each predictor with its part in foretelling a read of this device.
-func (m *Model) learn(e *entry) {
+func (m *Model) learn(e entry) {
 	b := &m.blend
 	m.course.read(&m.views[byPlace].clusters[e.cluster[byPlace]])
 	var part [predictors]float32

@@ -25,7 +25,7 @@ func (m *Model) weighForecast() {
 	var sum float32
 	for i := 0; m.expected > 0 && i < len(m.clusters); i++ {
 		if m.forecast.Has(i) {
-			sum += m.popularity(new(m.entry(i)))
+			sum += m.popularity(m.entry(i))
 		}
 	}
 	m.perExpected = forecastShare * max(m.ReadRate(), leastReadRate) / max(sum, PriorReads)

@@ -10,6 +10,7 @@ package demand
 
 import (
 	"math"
+	"math/bits"
 	"time"
 
 	"example.com/cairn/internal/model/item"
@@ -68,15 +69,15 @@ const (
 type entry struct {
 	// Counts are kept in units that shrink over time, which decays all without touching any.
 	count   *[tallies]float32
-	cluster [views]uint16
+	cluster *[views]uint16
 }
 
 // unread are the counts of an item that has none.
 var unread [tallies]float32
 
-// entry copies no counts: reading such a copy back took most of the time of a ranking.
+// entry copies nothing, and so stays in registers: reading a copy back took most of the time of a ranking.
 func (m *Model) entry(i int) (e entry) {
-	if e.count, e.cluster = m.counts.Find(i), m.clusters[i]; e.count == nil {
+	if e.count, e.cluster = m.counts.Find(i), &m.clusters[i]; e.count == nil {
 		e.count = &unread
 	}
 	return e
@@ -146,7 +147,7 @@ func (m *Model) Observe(i int, who Who) {
 	count := m.counts.At(i)
 	e := m.entry(i)
 	if who == Own {
-		m.learn(&e)
+		m.learn(e)
 		count[own] += m.unit[own]
 	}
 	if who != Stranger {
@@ -231,12 +232,16 @@ func flush(count float32) float32 {
 // Rate returns the reads a second that this device should expect of item i over the next few minutes.
 func (m *Model) Rate(i int) float32 {
 	e := m.entry(i)
-	return m.rate(&e, m.popularity(&e))
+	return m.rate(e, m.popularity(e))
 }
 
-func (m *Model) rate(e *entry, popularity float32) float32 {
-	lift := m.perCount[everyone] + m.views[byName].factors[e.cluster[byName]].lift + m.views[byPlace].factors[e.cluster[byPlace]].lift
-	return popularity*lift + e.count[own]*m.perCount[own] + e.count[pooled]*m.perCount[pooled] + e.count[burst]*m.perCount[burst]
+func (m *Model) rate(e entry, popularity float32) float32 {
+	return popularity*m.lift(e.cluster) + e.count[own]*m.perCount[own] + e.count[pooled]*m.perCount[pooled] + e.count[burst]*m.perCount[burst]
+}
+
+// lift is the rate that each read of an item's popularity stands for.
+func (m *Model) lift(cluster *[views]uint16) float32 {
+	return m.perCount[everyone] + m.views[byName].factors[cluster[byName]].lift + m.views[byPlace].factors[cluster[byPlace]].lift
 }
 
 // Liveliness is 1 while the group reads at half its usual pace or more, and falls as it stops reading, or as this device reads far more than its neighbours.
@@ -253,24 +258,46 @@ func (m *Model) findLiveliness() float32 {
 
 // LongRate is Rate for the next half hour or more.
 func (m *Model) LongRate(i int) float32 {
-	share := float32(popularShare)
-	if m.resting {
-		share = 1
-	}
+	share := m.popularShare()
 	e, perPopular := m.entry(i), share*m.perPopular
 	if m.forecast.Has(i) {
 		perPopular += m.perExpected
 	}
-	popularity := m.popularity(&e)
-	return (1-share)*m.rate(&e, popularity) + popularity*perPopular
+	popularity := m.popularity(e)
+	return (1-share)*m.rate(e, popularity) + popularity*perPopular
+}
+
+func (m *Model) popularShare() float32 {
+	if m.resting {
+		return 1
+	}
+	return popularShare
+}
+
+// LongRates gives the LongRate of the items from 64*w on, of which there are at most 64, and has a bit for each whose MissRate is not 0.
+// Most of a large catalog has never been read in earshot, and those take a few instructions each.
+func (m *Model) LongRates(w int, rates []float32) (missedNow uint64) {
+	share, clusters := m.popularShare(), m.clusters[min(64*w, len(m.clusters)):min(64*w+len(rates), len(m.clusters))]
+	clear(rates[len(clusters):]) // of items that are yet to be added
+	for k := range clusters {
+		rates[k] = (1-share)*(PriorReads*m.lift(&clusters[k])) + PriorReads*(share*m.perPopular)
+	}
+	m.counts.Prefetch(64 * (w + 1))
+	for met := (m.counts.Word(w) | m.forecast.Word(w)) & (1<<len(clusters) - 1); met != 0; met &= met - 1 {
+		k := bits.TrailingZeros64(met)
+		if rates[k] = m.LongRate(64*w + k); m.MissRate(64*w+k) > 0 {
+			missedNow |= 1 << k
+		}
+	}
+	return missedNow
 }
 
 // CommonRate is the rate to expect of a device of which nothing is known.
-func (m *Model) CommonRate(i int) float32 { return m.popularity(new(m.entry(i))) * m.perPopular }
+func (m *Model) CommonRate(i int) float32 { return m.popularity(m.entry(i)) * m.perPopular }
 
 // popularity is an item's long-run count of reads, unless its latest share of its
 // clusters' reads is higher than chance can explain: then that share counts at once.
-func (m *Model) popularity(e *entry) float32 {
+func (m *Model) popularity(e entry) float32 {
 	usual := e.count[everyone]*m.perRead + PriorReads
 	excess := e.count[burst]*m.perBurst - jumpReads
 	if excess <= 0 {

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"time"
 
 	"example.com/cairn/internal/storage/store"
@@ -94,6 +95,25 @@ func (c cairn) Gain(i store.Index, near bool) float32 {
 	}
 	// The first copy also serves all who are missing it around here, and those who will come after them.
 	return max(reads, c.Demand.MissRate(int(i))*missHorizon)
+}
+
+func (c cairn) MostGains(w int, gains []float32) {
+	const rounding = 1.001
+	missed, perRate := c.Demand.LongRates(w, gains), float32(len(c.Members))*farHorizon
+	displaces := c.Displaced > 0 && c.library.rank == 0
+	for k, rate := range gains {
+		if rate < mostAppeal*unreadRate {
+			rate = mostAppeal * unreadRate
+		}
+		if rate *= rounding; displaces {
+			rate -= c.Displaced * c.Bytes(store.Index(64*w+k))
+		}
+		if gains[k] = rate * perRate; missed>>k&1 != 0 {
+			gains[k] = math.MaxFloat32
+		} else if rate < 0 {
+			gains[k] = 0
+		}
+	}
 }
 
 func (c cairn) HoldElsewhere(i store.Index, member bool) float32 {

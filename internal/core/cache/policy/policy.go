@@ -30,6 +30,12 @@ type Policy interface {
 // Planner is a Policy that wants to know of each round of ranking before it begins.
 type Planner interface{ Plan() }
 
+// Screener is a Policy that can tell quickly which items of a large catalog are not worth a closer look.
+type Screener interface {
+	// MostGains gives no less than Gain(i, false) for each of at most 64 items from 64*w on, unless the device holds it.
+	MostGains(w int, gains []float32)
+}
+
 // Observer is a Policy that wants to see each read that the device makes or overhears.
 type Observer interface {
 	Observe(i store.Index, reader item.DeviceID)
