@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"example.com/cairn/internal/model/item"
@@ -36,21 +37,47 @@ func (p *page) add(i store.Index, key item.Key) {
 	}
 }
 
+type keyed struct {
+	key   item.Key
+	index store.Index
+}
+
+// byKey sorts items of one page. Keys are spread evenly, so it deals the items out by their next bits, and then sorts each small heap.
+func byKey(items []keyed) []keyed {
+	shift := 64 - bits.Len(uint(len(items)))
+	heapOf := func(k keyed) item.Key { return k.key << pageBits >> shift }
+	ends, sorted := make([]int32, 1<<(64-shift)+1), make([]keyed, len(items))
+	for _, k := range items {
+		ends[heapOf(k)+1]++
+	}
+	for heap := range ends[1:] {
+		ends[heap+1] += ends[heap]
+	}
+	for _, k := range items { // until now, each end is that of the heap before
+		sorted[ends[heapOf(k)]] = k
+		ends[heapOf(k)]++
+	}
+	start := int32(0)
+	for _, end := range ends {
+		if end > start+1 {
+			slices.SortFunc(sorted[start:end], func(a, b keyed) int { return cmp.Compare(a.key, b.key) })
+		}
+		start = end
+	}
+	return sorted
+}
+
 func (t *Table) ordered(number int) []store.Index {
 	p := &t.pages[number]
 	if p.sorted == len(p.items) {
 		return p.items
 	}
 	// Each look at an entry misses the processor's caches, so only the new items are sorted, and then merged in.
-	type keyed struct {
-		key   item.Key
-		index store.Index
-	}
 	added := make([]keyed, 0, len(p.items)-p.sorted)
 	for _, i := range p.items[p.sorted:] {
 		added = append(added, keyed{t.Store.Entry(i).Key, i})
 	}
-	slices.SortFunc(added, func(a, b keyed) int { return cmp.Compare(a.key, b.key) })
+	added = byKey(added)
 	for before, k := range slices.Backward(added) {
 		at, _ := slices.BinarySearchFunc(p.items[:p.sorted], k.key, func(i store.Index, key item.Key) int { return cmp.Compare(t.Store.Entry(i).Key, key) })
 		copy(p.items[at+before+1:], p.items[at:p.sorted])
@@ -105,7 +132,9 @@ func (t *Table) takePage(n *Neighbour, number int, all bool, list []byte) {
 	n.holds.grow(len(t.pages[number].set))
 	prefetch.Slice(n.holds)
 	prefetch.Slice(t.pages[number].set)
-	prefetch.Slice(t.pages[number].items)
+	if len(t.pages[number].items) < 32*len(list) { // or most of those lines would not be needed
+		prefetch.Slice(t.pages[number].items)
+	}
 	for w, on := range t.pages[number].set {
 		if n.holds[w] &^= on; all {
 			n.holds[w] |= on & t.live.word(w)

@@ -1,9 +1,9 @@
 package news
 
 import (
-	"math/big"
 	"time"
 
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
 )
@@ -24,7 +24,7 @@ const (
 
 // ages is the part of the catalog's ages that running clocks have not measured.
 type ages struct {
-	guessed            big.Int // a bit for each item
+	guessed            sparse.Set
 	count              int
 	sampleAt, surveyAt time.Duration
 	// disproved is set when a guess has turned out wrong. The same start may have bent the others, though neighbours have as many.
@@ -32,11 +32,11 @@ type ages struct {
 }
 
 func (a *ages) note(i store.Index, guessed bool) {
-	a.count += b2i(guessed) - int(a.guessed.Bit(int(i)))
-	a.guessed.SetBit(&a.guessed, int(i), uint(b2i(guessed)))
+	a.count += b2i(guessed) - b2i(a.guessed.Has(int(i)))
+	a.guessed.Put(int(i), guessed)
 }
 
-func (n *News) isGuessed(i store.Index) bool { return n.ages.guessed.Bit(int(i)) == 1 }
+func (n *News) isGuessed(i store.Index) bool { return n.ages.guessed.Has(int(i)) }
 
 func (n *News) noteGuesses() {
 	for i := range store.Index(n.Store.Len()) {

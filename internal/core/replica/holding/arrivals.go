@@ -1,6 +1,7 @@
 package holding
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/core/replica/holding/life"
@@ -173,11 +174,30 @@ func (h *Holder) recheck() {
 	h.Shelf.restore()
 	h.Shelf.scrub()
 	h.Shelf.trimThirds()
-	for i := range store.Index(h.Store.Len()) {
-		if h.Owns(i) && h.LacksHighest(h.KeyOf(i)) || h.holdsDeleted(i) {
-			h.Learned(h.Now, i)
+	for _, i := range h.unfinished() {
+		h.Learned(h.Now, i)
+	}
+}
+
+// unfinished returns the own items whose highest version is not here, and those that are held though deleted, in the catalog's order.
+func (h *Holder) unfinished() (items []store.Index) {
+	for ; int(h.ownAmong) < h.Store.Len(); h.ownAmong++ {
+		if h.Owns(h.ownAmong) {
+			h.own = append(h.own, h.ownAmong)
 		}
 	}
+	for _, i := range h.own {
+		if h.LacksHighest(h.KeyOf(i)) {
+			items = append(items, i)
+		}
+	}
+	for b := range h.Store.BodiesAndChunks() {
+		if h.holdsDeleted(b.Index) {
+			items = append(items, b.Index)
+		}
+	}
+	slices.Sort(items)
+	return slices.Compact(items)
 }
 
 // holdsDeleted reports whether a body lies under a deletion. A disk that refuses a body brings back the one before, even a copy.

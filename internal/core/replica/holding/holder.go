@@ -34,6 +34,8 @@ type Holder struct {
 
 	learned   []store.Index   // items whose news awaits the next step
 	relayed   map[uint64]bool // the tokens of hops that have been taken
+	own       []store.Index   // the items of this device, among the first ownAmong of the catalog
+	ownAmong  store.Index
 	recheckAt time.Duration
 	restedAt  time.Duration // see carry_on.go
 	farWord   farWord
@@ -61,7 +63,7 @@ func New(c Config, now time.Duration, newOwner func(*Holder) Owner) *Holder {
 	h.Intake.onKept, h.Intake.calledSafe = h.kept, h.spread.handover.calledSafe
 	h.Shelf.neighbours.leaving = func() bool { return h.spread.handover.leaving() || h.Host.Twin() || h.Store.Hung() }
 	for i := range store.Index(h.Store.Len()) {
-		if e := h.Store.Entry(i); h.holdsDeleted(i) || e.Deleted && h.Shelf.keepsAny(i) || e.OwnerID == h.Self || h.Shelf.HasDisplaced(i) {
+		if e := h.Store.Entry(i); h.holdsDeleted(i) || e.OwnerID == h.Self || h.Shelf.keepsAny(i) && (e.Deleted || h.Shelf.HasDisplaced(i)) {
 			h.learned = append(h.learned, i)
 		}
 	}
