@@ -144,6 +144,7 @@ type Query struct {
 	NearestFirst            bool // with Near; a later page also needs AfterM
 	AfterM                  float64
 	AnyDisk                 bool // Checked counts from when the owner's present disk was last matched, even for versions from before it
+	Exact                   bool // only the item whose owner and name are Owner and Prefix, byte for byte
 	AfterName, AfterOwner   string
 	Limit                   int
 }

@@ -46,7 +46,7 @@ func (n *Node) ListPausing(clock Clock, q Query, pause func()) Page {
 	selection := scope.Selection.Selection
 	walk := &stride{pause: pause}
 	n.followUpIndex(walk) // which areas need, and so do the page's threads
-	index, words := n.withPrefix(selection.Prefix, walk), search(strings.Fields(item.Fold(q.Contains)))
+	index, words := n.candidates(&q, selection.Prefix, walk), search(strings.Fields(item.Fold(q.Contains)))
 	wanted := func(i store.Index) bool { return n.matches(&q, words, i) }
 	if len(words) > 0 || selection.Near.Known {
 		index = n.sift(index, walk, func(i store.Index) bool {
@@ -84,6 +84,17 @@ func (n *Node) ListPausing(clock Clock, q Query, pause func()) Page {
 	}
 	page.Level = page.Level && !n.behind()
 	return page
+}
+
+// candidates returns the items that a query with a canonical prefix may find. A client asks for one name before each write, and that sorts no catalog.
+func (n *Node) candidates(q *Query, prefix string, walk *stride) nameIndex {
+	if !q.Exact {
+		return n.withPrefix(prefix, walk)
+	}
+	if i, known := n.store.Find(item.KeyOf(q.Owner, q.Prefix)); known && n.store.Owner(i) == q.Owner && n.store.Name(i) == q.Prefix && !n.store.IsChunk(i) {
+		return nameIndex{i}
+	}
+	return nil
 }
 
 // sift returns the items of an index that pass a test which few do. It tests them in the order in which they lie in memory, which is several times as quick.

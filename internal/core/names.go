@@ -32,40 +32,54 @@ func (n *Node) after(index nameIndex, name fullName) int {
 	return sort.Search(len(index), func(at int) bool { return n.fullName(index[at]).compare(name) > 0 })
 }
 
+// sortedAtOnce bounds the memory that sorting takes. All of a large catalog would be a tenth of a handheld's.
+const sortedAtOnce = 1 << 16
+
+// named is an item with how its name looks.
+type named struct {
+	look  string
+	index store.Index
+}
+
 // byName brings the index up to date. It makes a new one, since a listing that has paused may be walking the last.
 func (n *Node) byName(walk *stride) nameIndex {
-	rest, known := n.index, n.store.Len()
-	if n.indexed == known {
-		return rest
-	}
-	type named struct {
-		look  string
-		index store.Index
-	}
-	added := make([]named, 0, known-n.indexed)
-	for i := store.Index(n.indexed); int(i) < known; i++ {
-		if walk.step(); !n.store.IsChunk(i) {
-			added = append(added, named{item.Look(n.store.Name(i)), i})
+	index, first, known := n.index, n.indexed, n.store.Len()
+	added := make([]named, 0, min(known-first, sortedAtOnce))
+	for ; first < known; first += sortedAtOnce {
+		added = added[:0]
+		for i := store.Index(first); int(i) < min(known, first+sortedAtOnce); i++ {
+			if walk.step(); !n.store.IsChunk(i) {
+				added = append(added, named{item.Look(n.store.Name(i)), i})
+			}
 		}
+		index = n.withAdded(index, added, walk)
 	}
+	if known > n.indexed {
+		n.index, n.indexed = index, known
+	}
+	return index
+}
+
+// withAdded returns a new index that has some more items.
+func (n *Node) withAdded(rest nameIndex, added []named, walk *stride) nameIndex {
 	slices.SortFunc(added, func(a, b named) int {
-		if walk.step(); a.look != b.look {
-			return strings.Compare(a.look, b.look)
+		walk.step()
+		if order := strings.Compare(a.look, b.look); order != 0 {
+			return order
 		}
 		return n.fullName(a.index).compare(n.fullName(b.index))
 	})
-	merged := make(nameIndex, 0, known)
+	merged := make(nameIndex, 0, len(rest)+len(added))
 	for _, a := range added {
-		if walk.step(); len(rest) > 0 {
-			at := n.after(rest, n.fullName(a.index))
-			merged, rest = append(merged, rest[:at]...), rest[at:]
+		walk.step()
+		name, reach := n.fullName(a.index), 1
+		for ; reach <= len(rest) && n.fullName(rest[reach-1]).compare(name) <= 0; reach *= 2 { // its place is near if many are added
+			merged, rest = append(merged, rest[:reach]...), rest[reach:]
 		}
-		merged = append(merged, a.index)
+		at := n.after(rest[:min(reach-1, len(rest))], name)
+		merged, rest = append(append(merged, rest[:at]...), a.index), rest[at:]
 	}
-	if merged = append(merged, rest...); known > n.indexed {
-		n.index, n.indexed = merged, known
-	}
-	return merged
+	return append(merged, rest...)
 }
 
 // withPrefix returns the items whose names look as if they start with a canonical prefix.

@@ -102,8 +102,7 @@ func (s *Server) listOne(w http.ResponseWriter, r request) error {
 	}
 	s.awaitSites(r.Context(), spellingsOf(owner, r.query.Get("name")), sitesWait)
 	owner, name := s.storedName(w, owner, r.query.Get("name"))
-	page := s.spellings(owner, name)
-	page.Items = slices.DeleteFunc(page.Items, func(l core.Listed) bool { return l.Owner != owner || l.Name != name })
+	page := s.device.List(core.Query{Owner: owner, Prefix: name, Exact: true, WithDeleted: true})
 	listing := listingOf(page)
 	if listing.Items = each(page.Items, s.threads().itemJSON); len(page.Items) == 0 {
 		listing.FollowUps = s.threads().toUnknown(owner, name)
