@@ -36,7 +36,9 @@
 //		cairn lab run large --out runs/large --part 3/8 --hub first-host:7441 --secret-file secret
 //
 //	  - Part 0 is the hub. It plays the air, keeps the time and writes the report. Only its port must be reachable, and
-//	    the run dies with it. With --bare-hub it has no devices, as a run of thousands needs.
+//	    the run dies with it. With --bare-hub it has no devices, as a run of thousands needs. Each base, which is a
+//	    device with no radio and a larger budget, then gets a part and its machine's cores, if there are parts enough.
+//	  - A part that cannot start tells the hub why. Before time 0 that ends the run.
 //	  - A link between two parts carries the nodes' own TLS over TCP, through the hub's port. The scenario's rate and
 //	    delay come on top of the network's.
 //	  - The secret keys TLS, and is needed beyond loopback: openssl rand -hex 16 > secret.
