@@ -15,9 +15,6 @@ import (
 // mostListed items take about as much as a range's sums and the list that would follow.
 const mostListed = 6
 
-// A van's far names mostly differ from the base's, and rightly. If all parts of a range differ, and have at most mostLeft such items, offers cost less than going on.
-const mostLeft = 256
-
 // comparison is one end's part. It outlasts a connection, which may be shorter than it: each hello says how many messages have come.
 type comparison struct {
 	rows     *ranges // nil unless it is under way
@@ -33,7 +30,7 @@ func (u *Uplinks) beginComparison(l *link) {
 	c := &l.backlog.compare
 	c.rows = u.rangesFor(l)
 	if u.Count("link_comparisons", 1); l.Dialled {
-		c.describe(span{})
+		l.describe(span{})
 		c.endTurn()
 	}
 }
@@ -47,11 +44,13 @@ func (c *comparison) endTurn() {
 	c.answered, c.asked = false, false
 }
 
-func (c *comparison) describe(s span) {
+func (l *link) describe(s span) {
+	c := &l.backlog.compare
 	var w wire.Writer
 	s.write(&w)
-	if c.rows.tally(s).count <= mostListed && s.depth > 0 || s.depth == deepest {
-		for i := range c.rows.in(s) {
+	count := c.rows.tally(s).count
+	if count <= mostListed && s.depth > 0 || s.depth == deepest {
+		for i := range c.rows.in(s, false) {
 			e := c.rows.store.Entry(i)
 			w.Fixed(uint64(e.Key), 8)
 			w.Version(uint64(e.Version))
@@ -61,6 +60,9 @@ func (c *comparison) describe(s span) {
 	}
 	for n := range parts {
 		w.Fixed(c.rows.tally(s.part(n)).sum, sumBytes)
+	}
+	if l.takesOffers() && c.rows.isFar(s) {
+		w.Uint(uint64(count))
 	}
 	c.post(kindSums, w)
 }
@@ -124,26 +126,30 @@ func (u *Uplinks) hearSums(l *link, s span, r *wire.Reader) {
 	}
 	var sums [parts]uint64
 	var mine [parts]tally
-	farDiffer := l.takesOffers()
+	count, allDiffer := 0, true
 	for n := range sums {
 		sums[n], mine[n] = r.Fixed(sumBytes), c.rows.tally(s.part(n))
-		farDiffer = farDiffer && (sums[n] != mine[n].sum || !c.rows.isFar(s.part(n)))
+		count, allDiffer = count+mine[n].count, allDiffer && sums[n] != mine[n].sum
+	}
+	mostLeft := 0
+	if l.takesOffers() && c.rows.isFar(s) {
+		mostLeft = worthLeaving(s, count, int(r.Uint(store.MaxEntries)), allDiffer)
 	}
 	for turn := range parts {
 		n := (u.firstPart(l) + turn) % parts
 		switch part := s.part(n); {
 		case !r.OK() || mine[n].sum == sums[n]:
 		case sums[n] == 0:
-			for i := range c.rows.owedIn(part) {
+			for i := range c.rows.in(part, true) {
 				u.owe(l, i, false)
 			}
-		case farDiffer && c.rows.isFar(part) && mine[n].count <= mostLeft:
+		case mine[n].count > 0 && mine[n].count <= mostLeft:
 			var w wire.Writer
 			part.write(&w)
 			c.post(kindLeft, w)
 			u.leave(l, part)
 		default:
-			c.describe(part)
+			l.describe(part)
 		}
 	}
 }
@@ -156,7 +162,9 @@ func (u *Uplinks) takeTurn(l *link) {
 		c.endTurn()
 	}
 	if done {
-		c.rows, l.backlog.compared = nil, true
+		c.rows, l.backlog.compared, l.backlog.missed = nil, true, missed{}
+	} else {
+		u.weighMissed(l)
 	}
 }
 
@@ -178,7 +186,7 @@ func (u *Uplinks) hearList(l *link, s span, r *wire.Reader) {
 	if !r.OK() {
 		return
 	}
-	for i := range l.backlog.compare.rows.owedIn(s) {
+	for i := range l.backlog.compare.rows.in(s, true) {
 		if mine := u.Store.Entry(i); theirs[mine.Key] < mine.Version {
 			u.owe(l, i, theirs[mine.Key] != 0)
 		}
@@ -203,4 +211,17 @@ func (u *Uplinks) owe(l *link, i store.Index, listed bool) {
 	if u.Sites.Owes(l.Peer.Device, i) {
 		u.addDue(l.backlog, u.now, i, place{lane: dueNews, named: !listed})
 	}
+}
+
+// worthLeaving returns up to how many items a part of a span of far items may have for offers to cost less than going on. They take 6 bytes
+// for each item, and comparing about 100 for each difference. Both ends' counts of one site's items show that there are at least so many.
+func worthLeaving(s span, mine, theirs int, allPartsDiffer bool) int {
+	const itemsPerDifference = 16
+	switch {
+	case s.depth*partBits >= siteBits && (max(mine, theirs)-min(mine, theirs))*itemsPerDifference > min(mine, theirs):
+		return mine
+	case allPartsDiffer: // so each has two or three differences
+		return 3 * itemsPerDifference
+	}
+	return 0
 }

@@ -164,7 +164,7 @@ func (u *Uplinks) tellDue(l *link, d *draft) {
 	}
 	m.credit, before = m.credit-(len(d.Writer)-before), len(d.Writer)
 	u.tellNews(l, d, ownNews)
-	l.backlog.compare.fill(d)
+	l.backlog.tellComparison(d)
 	u.tellNews(l, d, dueNews)
 	m.credit = min(m.credit+(len(d.Writer)-before)/newsPerBulletin, maxCredit)
 	u.tellLetters(l, d, true)

@@ -56,6 +56,7 @@ type backlog struct {
 	ownListed bool          // the same holds for its own items
 	downAt    time.Duration // when its link was last heard, if that is down
 	compare   comparison
+	missed    missed
 	filling   filling
 	offers    offers
 	order     retirement.ID // the latest that both are known to have
@@ -216,15 +217,18 @@ func (u *Uplinks) Learned(now, since time.Duration, i store.Index, urgent bool) 
 	if urgent {
 		to = place{lane: urgentNews, named: true}
 	}
+	follow := func(b *backlog) {
+		if b.compare.rows.rose(i); u.Sites.Tells(b.peer.Device, i) {
+			u.addDue(b, since, i, to)
+		}
+	}
 	for _, l := range u.open {
-		if l.backlog != nil && u.Sites.Tells(l.Peer.Device, i) {
-			u.addDue(l.backlog, since, i, to)
+		if l.backlog != nil {
+			follow(l.backlog)
 		}
 	}
 	for _, b := range u.resting {
-		if u.Sites.Tells(b.peer.Device, i) {
-			u.addDue(b, since, i, to)
-		}
+		follow(b)
 	}
 	if u.Retirement == nil || u.Retirement.SparedBy(i) == 0 { // one that is recalled is no successor of itself, so a promise stands
 		u.Sites.Told(i)

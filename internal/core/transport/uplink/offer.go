@@ -176,7 +176,7 @@ func (b *backlog) withdrawOffers() {
 // leave ends the comparison of a range. Each end offers what it has there.
 func (u *Uplinks) leave(l *link, s span) {
 	l.backlog.filling.left = true
-	for i := range l.backlog.compare.rows.owedIn(s) {
+	for i := range l.backlog.compare.rows.in(s, true) {
 		u.owe(l, i, false)
 		l.backlog.offers.spares = true
 	}

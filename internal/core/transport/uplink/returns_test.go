@@ -76,8 +76,12 @@ var returns = []struct {
 	{"both-restart", func(r *region) { r.linked(1); r.restart(r.base); r.restart(r.vans[0]) }},
 	{"van-off-20s", func(r *region) { r.linked(1); r.outage(20, r.base); r.restart(r.vans[0]) }},
 	{"van-off-180s", func(r *region) { r.linked(1); r.outage(180, r.base); r.restart(r.vans[0]) }},
+	{"van-off-180s-told-by-others", func(r *region) { r.linked(1); r.outage(180, r.stations...); r.restart(r.vans[0]) }},
+	{"both-restart-after-180s", func(r *region) { r.linked(1); r.outage(180, r.base); r.restart(r.base); r.restart(r.vans[0]) }},
 	{"base-off-180s-8-vans", func(r *region) { r.linked(8); r.outage(180, r.vans...); r.restart(r.base) }},
 	{"far-names-few", func(r *region) { r.withFarNames(1, r.east[:50*r.scale], 10) }},
+	{"far-names-site-no-news", func(r *region) { r.withFarNames(1, r.east, 0) }},
+	{"far-names-site-few-edits", func(r *region) { r.withFarNames(1, r.east, 1) }},
 	{"far-names-site", func(r *region) { r.withFarNames(1, r.east, 10) }},
 	{"far-names-site-stale", func(r *region) { r.withFarNames(1, r.east, 80) }},
 	{"far-names-site-8-vans", func(r *region) { r.withFarNames(8, r.east, 10) }},
@@ -131,6 +135,7 @@ func TestAReturningLinkCostsLittleMoreThanItHasMissed(t *testing.T) {
 	// A site has 11,000 names, and writes 5 times a second. A notice takes 20 bytes, or 45 with its name.
 	mostBytes := map[string]int{
 		"both-restart": 200, "out-180s-only-van": 900 * 21, "far-names-few": 500 * 8, "far-names-site-stale": 11_000 * 8, "courier-while-out": 11_000 * 10,
+		"far-names-site-no-news": 300, "van-off-180s": 900 * 24, "base-off-180s-8-vans": 8 * 900 * 24,
 	}
 	for _, way := range returns {
 		if most, ok := mostBytes[way.name]; ok {
@@ -140,6 +145,34 @@ func TestAReturningLinkCostsLittleMoreThanItHasMissed(t *testing.T) {
 				t.Errorf("%s took %d bytes and %v, want at most %d and 6s", way.name, c.bytes, c.lastAt, most)
 			}
 			r.mustBeLevel()
+		}
+	}
+}
+
+// What a far end's last run was owed says nothing of the disk that it has now.
+func TestAnEndThatReturnsOnAnOldOrEmptyDiskGetsEverything(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(16) {
+		r := newRegion(t, seed, 1)
+		image := slices.Clone(r.home[:len(r.home)*int(seed/2%4)/3])
+		r.home = r.edited(r.home, r.random.IntN(300))
+		r.linked(2)
+		returning, told := r.base, r.vans
+		if seed%2 == 0 {
+			returning, told = r.vans[0], []*station{r.base, r.vans[1]}
+		}
+		r.outage(r.random.IntN(400), told...)
+		r.seed(returning, image)
+		for _, van := range r.vans {
+			r.connect(van, r.base)
+		}
+		for range seed / 8 * 100 {
+			r.write(&r.home[r.random.IntN(len(r.home))], r.stations[r.random.IntN(3)])
+			r.run(2 * starTick)
+		}
+		r.settle()
+		for _, d := range slices.Clone(r.stations) {
+			r.mustList(d, r.home)
 		}
 	}
 }

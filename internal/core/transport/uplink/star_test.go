@@ -108,14 +108,20 @@ func (s *star) edited(list []store.Listing, count int) []store.Listing {
 	return list
 }
 
-// add starts a device on a new disk. The first is the base.
+// add starts a new device. The first is the base.
 func (s *star) add(name string, catalogs ...[]store.Listing) *station {
-	d := &station{id: s.identity(name), disk: s.pool.NewDisk(0)}
+	d := &station{id: s.identity(name)}
+	s.stations = append(s.stations, d)
+	s.seed(d, catalogs...)
+	return d
+}
+
+// seed starts a device that has no connection on a new disk.
+func (s *star) seed(d *station, catalogs ...[]store.Listing) {
+	d.disk = s.pool.NewDisk(0)
 	seeded := must(must(store.NewTemplate(slices.Concat(catalogs...))).Open(d.disk, d.id, s.clock().Wall, s.random.Uint64()))
 	must(0, seeded.Close())
-	s.stations = append(s.stations, d)
 	s.start(d)
-	return d
 }
 
 func (s *star) start(d *station) {
