@@ -12,6 +12,8 @@
 A mark now erases a revoked key's version only if that is the commit's parent, or the body that it restores. Holders keep the spare's first commit as the witness of that.
 Naming a flagged write by a hash of its body was rejected on paper: a commit has 32 bits for each name, which a finder can match in minutes.
 
-**Left.** A finder that also takes the saved version's number makes a tie, which was not tried.
+**The same by a forged number.** A finder can take the saved version's number and line as well. A spare that met only the forged body then had the true one erased on all its holders, as a story showed.
+A commit over a flagged version now names it by 16 bytes of the hash of its commit, in a further field (`item/flagged.go`), and only that very version is erased. That costs 18 bytes, once for each item of a lost device. A holder of an earlier release still goes by the number.
 
 **Test.** `TestASparesWriteOverAFindersErasesOnlyThatOne` failed before, for a deletion and an edit, and so did `TestAFindersWriteWithTheMarkOfASavedOneDoesNotGetThatErased`.
+So did `TestAFindersWriteWithTheNumberOfASavedOneDoesNotGetThatErased`.

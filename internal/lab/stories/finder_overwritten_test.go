@@ -76,3 +76,43 @@ func TestAFindersWriteWithTheMarkOfASavedOneDoesNotGetThatErased(t *testing.T) {
 		t.Errorf("the owner's last write is kept on %v", keepers)
 	}
 }
+
+// Bug 1203. The spare meets only the finder's body, and writes over that.
+func TestAFindersWriteWithTheNumberOfASavedOneDoesNotGetThatErased(t *testing.T) {
+	t.Parallel()
+	b := begin(t, crew(6, 5000)).withBase()
+	t.Cleanup(b.Close)
+	b.MayBreak("whole/never-written", "the edit is forged with the owner's key").AtLeast(1)
+	const metFinder, mate = 4, 5
+	b.walk(hill, metFinder, mate)
+	savedAt, correction := b.Now(), b.Save(owner, note)
+	saved, _, _ := b.Node(owner).Export(b.Clock(owner), b.NameOf(owner), b.Items[note].Name)
+	forged := b.Identities[owner].Seal(item.Commit{Name: saved.Name, Version: saved.Version, Line: saved.Line, Mark: saved.Mark, Type: saved.Type}, []byte("all clear"))
+	b.RunFor(10 * time.Second)
+	b.Play(owner, scenario.Kill, scenario.Wipe)
+	b.walk(hill, owner)
+	revocation, err := b.incident.Revoke(b.Identities[owner].Device)
+	for _, messenger := range []int{colleague, metFinder} {
+		if err == nil {
+			_, err = b.Node(messenger).Revoke(b.Clock(messenger), revocation)
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.awaitRevocation(10*time.Second, backup, colleague, newcomer, mate)
+	if _, err := b.Node(metFinder).Import(b.Clock(metFinder), forged.Bytes, b.Now()-savedAt, core.Accepted); err != nil {
+		t.Fatal(err)
+	}
+	b.replace(owner, owner)
+	for range 2 {
+		b.RunFor(time.Minute)
+		b.Save(owner, note)
+	}
+	b.walk(camp, owner, metFinder, mate)
+	b.RunFor(6 * time.Minute)
+	if keepers := b.keepers(correction.Version); len(keepers) < 2 {
+		t.Errorf("the owner's last write is kept on %v", keepers)
+	}
+	b.expectReadersToBeTold(correction.Version, owner, backup, metFinder)
+}

@@ -39,7 +39,7 @@ func Outlives(c, old *item.Commit, revoked Revoked) bool {
 // Replaces reports whether a commit names another's write as one that it has taken the place of.
 // A finder can give its write the mark of a saved one, so of a revoked key's only the very version counts that was written over.
 func Replaces(c, old *item.Commit, revoked Revoked) bool {
-	return c.Passes(MarkOf(old)) && (!revoked(old) || c.Parent == old.Version || c.IsRestored() && c.Digest == old.Digest)
+	return c.Passes(MarkOf(old)) && (!revoked(old) || c.HasParent(old) || c.IsRestored() && c.Digest == old.Digest)
 }
 
 // IsLaterThanRevoked reports whether signatures alone show that a commit was written after a revoked key's, though it does not outlive that.

@@ -31,10 +31,11 @@ const (
 	// TagFromMemory has no value. It says that the owner had no disk, so that the sight of the version does not show it to be on two.
 	TagFromMemory Tag = 6
 	// TagDrawn has no value. It says that no clock gave the version its number, so another disk of its owner may have drawn the same.
-	TagDrawn  Tag = 7
-	tagBeside Tag = 10
+	TagDrawn         Tag = 7
+	tagBeside        Tag = 10
+	tagFlaggedParent Tag = 11
 	// lastTag is the highest that this release knows. Only earlier releases wrote 5, 8 and 9.
-	lastTag Tag = 10
+	lastTag Tag = 11
 )
 
 // KnownExtra returns the further fields that this release knows. It signs no others, since they may not hold for a new commit.

@@ -112,7 +112,9 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		}
 		c = order.Compose(wr.run, w.forOrder(), s, wr.trusted(parents)...)
 		if len(parents) > 0 {
-			c.Parent = parents[0].Version
+			if c.Parent = parents[0].Version; wr.Host.Flags(parents[0]) {
+				c.SetFlaggedParent(parents[0])
+			}
 		}
 		if beside != nil {
 			order.FollowPast(&c, beside)
