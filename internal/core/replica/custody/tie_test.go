@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
@@ -51,5 +52,33 @@ func TestOnlyANumberThatNoClockGaveIsTaggedAsDrawn(t *testing.T) {
 	owner.expect(writing.Saved, writing.Request{Name: "note", Body: []byte("2 trapped"), IdempotencyKey: "undated", IfMatch: base, Wait: 5 * time.Second})
 	if !isDrawn() {
 		t.Error("a possible repeat is not tagged")
+	}
+}
+
+// Bug 1217. That holder has the body which the owner has put on top again, so it sees only that its own version is outlived.
+func TestAHolderThatHasMissedATieLeavesTheOtherBodysNotice(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	number := owner.save("note", "empty")
+	owner.wipeApart(0)
+	tied := owner.id.Seal(item.Commit{Name: "note", Version: number, Line: 1, Mark: 1, Extra: item.Extra("").With(item.TagDrawn, "")}, []byte("2 trapped"))
+	owner.Announce(store.ListingOf(tied, owner.clock()), store.Measured)
+	c.must(owner.Admit(owner.clock(), 0, tied))
+	c.run(10 * time.Second)
+	c.expectHolders(store.Pinned, "2 trapped", 0, 2)
+	away, key := c.devices[2], tied.Key()
+	away.island, backup.island = 2, 0
+	if c.run(3 * time.Minute); owner.Highest(key) <= number || owner.Displaced(key) != number {
+		t.Fatalf("version %d is on top and %d displaced", owner.Highest(key), owner.Displaced(key))
+	}
+	away.hearNews(owner)
+	away.Notices.Set(holding.VersionID{Key: key, Version: number}, holding.Kept) // which comes before the body
+	away.island = 0
+	c.run(2 * time.Minute)
+	c.expectHolders(store.Pinned, "2 trapped", 0, 1, 2)
+	for n, d := range c.devices {
+		if d.Displaced(key) != number {
+			t.Errorf("device %d no longer tells of the other body", n)
+		}
 	}
 }

@@ -80,7 +80,7 @@ func (s *Shelf) sortOut(i store.Index, other *item.Commit) (err error) {
 		if fate != history.Spent || b.Role != store.Pinned {
 			err = errors.Join(err, s.Apply(b, fate))
 		} else {
-			s.Notices.Clear(s.idOf(b))
+			s.clearOutlived(b)
 		}
 	}
 	return err
@@ -120,11 +120,22 @@ func (s *Shelf) Apply(b store.Body, fate history.Fate) error {
 		s.toCompare = append(s.toCompare, owner)
 		return s.Move(b, life.Displace, nil)
 	}
-	if s.Notices.Clear(s.idOf(b)); s.isDisplaced(b) && b.Partner != 0 {
+	if s.clearOutlived(b); s.isDisplaced(b) && b.Partner != 0 {
 		s.toCompare = append(s.toCompare, b.Partner) // it counts on this device
 	}
 	s.letGo(b)
 	return nil
+}
+
+// clearOutlived ends the telling of a body that is spent. If that was never displaced here, and another may have its number, the notice may be that one's.
+func (s *Shelf) clearOutlived(b store.Body) {
+	id := s.idOf(b)
+	if !s.Notices.States[id].isTold() {
+		return
+	}
+	if c := s.Commit(b); b.Role.SetAside() || c == nil || !c.Extra.Has(item.TagDrawn) && !s.Host.Flags(c) {
+		s.Notices.Clear(id)
+	}
 }
 
 // letGo frees a body that has been outlived. A disk error leaves it to the next audit.
