@@ -8,7 +8,6 @@ import (
 	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 func TestAResentTryStaysBelowAnEditThatWasFirstSentDuringARestart(t *testing.T) {
@@ -182,7 +181,7 @@ func TestTheRepeatOfARefusedWriteStaysBelowAnEditAfterALostDisk(t *testing.T) {
 }
 
 func TestAFirstTryThatIsResentAfterManyEditsAndALostDiskStaysBelowThem(t *testing.T) {
-	for _, where := range []string{"beside its backup", "after a new edit", "among strangers"} {
+	for _, where := range []string{"after a new edit", "among strangers"} {
 		t.Run(where, func(t *testing.T) {
 			c := newCrew(t, 1, 2)
 			owner, old := c.devices[0], firstTry("empty", "old")
@@ -195,11 +194,8 @@ func TestAFirstTryThatIsResentAfterManyEditsAndALostDiskStaysBelowThem(t *testin
 				owner.wipeApart(0)
 				owner.expect(writing.Saved, old)
 				c.devices[1].island = 0
-			} else if owner.wipe(); where == "beside its backup" { // before the names of its writes have come back
-				if !owner.expect(writing.Saved, old).Conflict {
-					t.Error("its writer is told of no conflict")
-				}
 			} else {
+				owner.wipe()
 				owner.save("note", "2 trapped")
 				owner.expectUnconfirmed(writing.Superseded, old)
 			}
@@ -213,18 +209,19 @@ func TestAFirstTryThatIsResentAfterManyEditsAndALostDiskStaysBelowThem(t *testin
 }
 
 func TestAnOwnerOnANewDiskKnowsAResentFirstTryAtOnceBesideItsBackup(t *testing.T) {
-	bug := knownbug.Always(t, 3031, "^the repeat is saved above")
 	c := newCrew(t, 1, 2)
 	owner, old := c.devices[0], firstTry("empty", "old")
 	owner.expect(writing.Saved, old)
 	for n := range 4 * item.MaxPassed {
 		owner.save("note", fmt.Sprint(n))
 	}
-	last := owner.save("note", "2 trapped")
+	owner.save("note", "2 trapped")
 	c.run(10 * time.Second)
 	owner.wipe()
-	if result := c.await(owner.begin(old)); result.Outcome == writing.Saved && result.Version > last {
-		bug.Errorf("the repeat is saved above the edits: %+v", result)
+	owner.expectUnconfirmed(writing.Superseded, old)
+	c.expectOnTop("2 trapped")
+	if owner.wipe(); !owner.expect(writing.Saved, firstTry("3 trapped", "new")).Conflict {
+		t.Error("a new write with no base is told of no conflict")
 	}
 }
 

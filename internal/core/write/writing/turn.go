@@ -218,7 +218,7 @@ func (wr *Writer) prepare(t turn) bool {
 	case !wr.Host.LevelIn(w.key):
 		w.awaitTipFrom(wr.Now)
 		return wr.Host.Alone() // then it calls out, in case somebody has just arrived
-	case w.again == nil && (wr.awaitsRecall(w) || wr.awaitsTip(t)):
+	case w.again == nil && (wr.awaitsRecall(w) || wr.awaitsTip(t) || wr.awaitsEarlierWrites(t)):
 	case t.verdict == order.IsTip && wr.isUnsynced(w.key): // it is not saved until it is synced here too
 		wr.Store.Flush()
 	default:

@@ -62,6 +62,7 @@ type write struct {
 
 	recoverBy time.Duration // until when it waits for the version that it will replace
 	recallBy  time.Duration // see retired.go
+	link      awaitedLink   // see earlier_writes.go
 	hurriedTo time.Duration // until when that has been asked for
 	behindAt  time.Duration // when it last waited for news or for that version, or 0
 	hopedAt   time.Duration // when it last had a prospect of a neighbour
