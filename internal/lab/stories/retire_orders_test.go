@@ -12,6 +12,7 @@ import (
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/model/retirement"
+	"example.com/cairn/internal/model/wire"
 )
 
 // Bug 3341.
@@ -26,16 +27,10 @@ func TestAnOrderIncludesADraftThatMayHaveBeenSigned(t *testing.T) {
 	s.awaitBases()
 	first := s.draft(core.Retiring{Prefix: sc.Items[edited].Name})
 
-	atMate, err := s.PlanRetirement(secondBase, core.Retiring{Final: true})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if s.Within(time.Minute, "the other base's draft ends", func() bool { return atMate.Done }); !errors.Is(atMate.Err, bases.ErrAtMate) {
-		t.Errorf("the other base drafts a rival: %v", atMate.Err)
-	}
+	between := s.planAt(secondBase, core.Retiring{Prefix: sc.Items[other].Name, Final: true})
+	s.expectIncluded(first, between)
 	second := s.draft(core.Retiring{Prefix: sc.Items[other].Name})
-	earlier, _ := retirement.Decode(first.Text)
-	if later, _ := retirement.Decode(second.Text); second.Versions != 1 || !later.Includes(earlier.ID) {
+	if s.expectIncluded(between.Draft, &core.RetirePlanning{Draft: second}); second.Versions != 1 {
 		t.Errorf("the second draft is %+v", second)
 	}
 
@@ -61,6 +56,48 @@ func TestAnOrderIncludesADraftThatMayHaveBeenSigned(t *testing.T) {
 	s.RunFor(time.Minute)
 	s.expectLatest(edit, 2, oldDisk)
 	s.EndTogether()
+}
+
+func (s story) planAt(base int, selection core.Retiring) *core.RetirePlanning {
+	planning, err := s.PlanRetirement(base, selection)
+	if err != nil {
+		s.T.Fatal(err)
+	}
+	s.Within(time.Minute, "the draft ends", func() bool { return planning.Done })
+	return planning
+}
+
+func (s story) expectIncluded(d core.Draft, in *core.RetirePlanning) {
+	s.T.Helper()
+	earlier, _ := retirement.Decode(d.Text)
+	if later, err := retirement.Decode(in.Draft.Text); err != nil || !later.Includes(earlier.ID) {
+		s.T.Fatalf("order %d is a rival of order %d: %v", in.Draft.Serial, d.Serial, in.Err)
+	}
+}
+
+// Bug 3341. All but one of the notes are spared, so that the text takes many messages.
+func TestADraftOutlastsTheDiskOfItsBase(t *testing.T) {
+	t.Parallel()
+	const count = 400
+	s := beginWithBases(t, crewAndBases(simtest.Together, notes(count, 10)...))
+	s.Save(owner, count-1)
+	s.RunFor(20 * time.Second)
+	s.awaitBases()
+	s.draft(core.Retiring{})
+	first := s.draft(core.Retiring{Prefix: s.Scenario.Items[count-1].Name})
+	if len(first.Text) < 4*wire.MaxMessageBytes {
+		t.Fatalf("the text has only %d bytes", len(first.Text))
+	}
+	s.Play(firstBase, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(time.Minute)
+	s.awaitBases()
+	if again := s.planAt(firstBase, core.Retiring{Final: true}); !errors.Is(again.Err, bases.ErrAtMate) {
+		t.Errorf("the wiped base drafts order %d: %v", again.Draft.Serial, again.Err)
+	}
+	next := s.planAt(secondBase, core.Retiring{Final: true})
+	s.expectIncluded(first, next)
+	s.expectIncluded(next.Draft, s.planAt(firstBase, core.Retiring{Final: true}))
+	s.Close()
 }
 
 // Bug 3005.

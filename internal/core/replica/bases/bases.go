@@ -73,6 +73,7 @@ type Bases struct {
 	calls   map[uint64]call // that the mate has yet to answer
 	mirrors map[item.DeviceID]*mirror
 	plan    *planning
+	copied  draftCopy
 	sweep   sweep
 	leaving leaving
 
@@ -98,10 +99,11 @@ const (
 	opRecall                // to a base: the keys of items that reads wait for
 	opRecalled              // each key, and whether there is such an item
 	opConfirm               // to a mate: as opSettle
-	opPlan                  // its order, and a plan of which it has confirmed all
+	opPlan                  // its order, and a plan of which it has confirmed all, and that one's number
 	opWhole                 // an order of which it lists all
 	opReply                 // the mate's answer to any of those
 	opRecallLike            // to a base: a Likeness. It is answered as opRecall is
+	opDraft                 // to a mate: a part of the text of a plan that it has agreed to
 )
 
 func (b *Bases) message(op byte, to item.DeviceID, token uint64) wire.Writer {

@@ -2,6 +2,7 @@ package bases
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"example.com/cairn/internal/core/replica/chunks"
@@ -72,14 +73,25 @@ func (b *Bases) hearMate(op byte, m *holding.Heard) {
 		}
 	case opPlan:
 		order, plan := retirement.ReadID(&m.Reader), m.Fixed(8)
-		drafts := b.Book.Pending() != nil || b.plan != nil && b.plan.drafted
+		var serial uint32 // an earlier release does not say
+		if m.More() {
+			serial = uint32(m.Uint(math.MaxUint32))
+		}
+		drafts := b.hasRivalOf(serial)
 		agrees := m.OK() && order == b.Book.Order().ID && b.Book.IsWhole() && !drafts
 		if agrees {
 			b.Book.NotePlan(plan)
+			b.copied = draftCopy{plan: plan}
 		}
 		b.Holder.AfterFlush(func(err error) {
 			holding.WriteFlag(&w, agrees && err == nil)
 			holding.WriteFlag(&w, drafts)
+			holding.WriteFlag(&w, true) // it takes a copy
+			reply(w)
+		})
+	case opDraft:
+		b.hearDraft(&m.Reader, func(taken bool) {
+			holding.WriteFlag(&w, taken)
 			reply(w)
 		})
 	case opWhole:

@@ -29,7 +29,7 @@ var (
 	ErrNoBase   = errors.New("this device is no base: orders are drafted on one that is enrolled as NAME@" + item.AllSites)
 	ErrNoMate   = errors.New("no second base is linked to this one, and only what two bases have confirmed can be retired")
 	ErrNotReady = errors.New("the two bases are still catching up, with the sites or with each other; try again once their status shows no risk")
-	ErrAtMate   = errors.New("the other base has drafted an order that has not come back signed, and the next must include that; give it on that base")
+	ErrAtMate   = errors.New("only the other base has the draft of an order that has not come back signed, and the next must include that; give it on that base")
 	ErrChanged  = errors.New("a base has restarted, or another order or plan has come meanwhile; try again")
 )
 
@@ -224,6 +224,7 @@ func (b *Bases) draft(p *planning) {
 	b.callMate(b.mate(), opPlan, func(w *wire.Writer) {
 		p.after.Write(w)
 		w.Fixed(next.Plan, 8)
+		w.Uint(uint64(next.Serial))
 	}, func(r *wire.Reader) {
 		switch agrees, drafts := holding.ReadFlag(r), r.More() && holding.ReadFlag(r); {
 		case b.plan != p:
@@ -231,7 +232,9 @@ func (b *Bases) draft(p *planning) {
 			b.endPlan(ErrAtMate)
 		case !agrees:
 			b.endPlan(ErrNotReady)
-		default:
+		case r.More() && holding.ReadFlag(r):
+			b.copyDraft(p, next.Plan, text, 0)
+		default: // an earlier release keeps no copy
 			b.giveOut(p, next.Plan, text)
 		}
 	})
