@@ -47,8 +47,8 @@ func checkDatabase(file *os.File) error {
 // readStream refuses a database whose log it cannot look for.
 func readStream(r io.Reader, what string) ([]byte, error) {
 	body, err := readBody(r, what)
-	if schema.NamesDatabaseLog(body) {
-		return nil, fmt.Errorf("%s is an SQLite database that may have its latest edits in a %s file beside it: close it, and name its file in place of a pipe", what, walSuffix)
+	if schema.MayLackDatabaseLog(body, len(body)) {
+		return nil, fmt.Errorf("%s is an SQLite database that may have its latest edits in a %s or %s file beside it: close it, and name its file in place of a pipe", what, walSuffix, journalSuffix)
 	}
 	return body, err
 }

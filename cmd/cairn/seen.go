@@ -116,7 +116,7 @@ func (s *session) write(ctx context.Context, name string, c content, options cli
 	if err != nil {
 		return written, err
 	}
-	options.DatabaseClosed = schema.NamesDatabaseLog(c.body) // the command has checked that as it read it
+	options.DatabaseClosed = schema.MayLackDatabaseLog(c.body, len(c.body)) // the command has checked that as it read it
 	own, fresh, callers := ownKeys{id}, "", options.Sending
 	options.Sending = func(key string) {
 		if callers != nil {

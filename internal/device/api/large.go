@@ -29,10 +29,7 @@ func (s *Server) takeBody(w http.ResponseWriter, r request, write *core.WriteReq
 	}
 	body := http.MaxBytesReader(w, r.Body, item.MaxLargeBytes)
 	write.Body, err = io.ReadAll(io.LimitReader(body, item.MaxBodyBytes+1))
-	if schema.NamesDatabaseLog(write.Body) && r.Header.Get(schema.HeaderDatabaseClosed) != "true" && !restores(r.Header) {
-		return nil, badRequest("This SQLite database may have its latest edits in a -wal file beside it. Close it, and save it with cairn put, which checks that. "+
-			"A program that has checked sends %s: true.", schema.HeaderDatabaseClosed).because(schema.ReasonDatabaseLog)
-	}
+	start := write.Body
 	if err == nil && len(write.Body) > item.MaxBodyBytes {
 		var list item.List
 		list, release, err = s.device.Stage(write.Name, io.MultiReader(bytes.NewReader(write.Body), body))
@@ -46,6 +43,13 @@ func (s *Server) takeBody(w http.ResponseWriter, r request, write *core.WriteReq
 		return nil, diskFull(err)
 	case err != nil:
 		return nil, badRequest("The body did not arrive whole: %v.", err)
+	}
+	if schema.MayLackDatabaseLog(start, write.Bytes()) && r.Header.Get(schema.HeaderDatabaseClosed) != "true" && !restores(r.Header) {
+		if release != nil {
+			release()
+		}
+		return nil, badRequest("This SQLite database may not be whole without a -wal or -journal file beside it. Close it, and save it with cairn put, which checks that. "+
+			"A program that has checked sends %s: true.", schema.HeaderDatabaseClosed).because(schema.ReasonDatabaseLog)
 	}
 	if write.LargeBytes > 0 && !r.query.Has("wait") {
 		write.Wait = min(write.Wait+2*s.device.Airtime(write.LargeBytes), schema.MaxWait)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 
 	"example.com/cairn/internal/device/api/schema"
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 func noise(seed byte, size int) string {
@@ -94,5 +96,37 @@ func TestADatabaseThatMayLackItsLogIsRefusedUnlessItsClientHasChecked(t *testing
 		}
 		r.want(202, put, withLog, "Cairn-Database-Closed: true")
 		r.want(202, put, without)
+	}
+}
+
+// database has a rollback journal, and a header that gives so many pages of 4,096 bytes.
+func database(pages uint32, size int) string {
+	header := append([]byte(schema.DatabaseMagic), 0x10, 0, 1, 1, 0, 64, 32, 32, 0, 0, 0, 0)
+	header = binary.BigEndian.AppendUint32(header, pages)
+	return string(header) + strings.Repeat("\x00", 100-len(header)) + noise(1, size-100)
+}
+
+func TestADatabaseThatACrashHasLeftHalfGrownIsRefused(t *testing.T) { // bug 1610
+	r := loneDevice(t)
+	for _, pages := range []uint32{3, 100} {
+		const put = "PUT /v1/items/me/triage?queue=ok&wait=0"
+		size := int(pages) * 4096
+		for _, torn := range []string{database(pages-1, size), database(pages+1, size)} {
+			if e := decode[schema.Error](r.want(400, put, torn)); e.Reason != schema.ReasonDatabaseLog {
+				t.Errorf("it gets %+v", e)
+			}
+			r.want(202, put, torn, "Cairn-Database-Closed: true")
+		}
+		r.want(202, put, database(pages, size))
+		r.want(202, put, database(0, size)) // as SQLite before 3.7 has written it
+	}
+}
+
+// The second page is from after the edit, and the third from before it.
+func TestADatabaseThatACrashHasLeftHalfEditedInPlaceIsRefused(t *testing.T) {
+	r, before := loneDevice(t), database(3, 3*4096)
+	got := r.call("PUT /v1/items/me/triage?queue=ok&wait=0", before[:4096]+noise(2, 4096)+before[2*4096:])
+	if judge := knownbug.Always(t, 1610, "^it gets 202$"); got.Code != 400 {
+		judge.Errorf("it gets %d", got.Code)
 	}
 }
