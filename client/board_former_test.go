@@ -3,6 +3,7 @@ package client_test
 import (
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,7 +12,6 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/testing/crewtest"
-	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
@@ -78,15 +78,45 @@ func TestARecordKeepsItsLastPlaceWhileItsDeletionWaits(t *testing.T) {
 	}
 }
 
+// Bug 3304.
 func TestADeletedRecordKeepsItsLastPlaceOnceItsIDIsTaken(t *testing.T) {
 	wrong := &client.Place{Lat: 53.5, Lon: 9.9}
 	v := newFoundVictim(t, wrong, wrong)
 	v.put(client.WriteOptions{Place: &client.Place{Lat: 53.625, Lon: 9.9}})
-	must(v.ada.Delete(t.Context(), foundName, client.WriteOptions{Wait: time.Minute}))
-	v.put(client.WriteOptions{Place: &client.Place{Lat: 53.75, Lon: 9.9}})
-	judge, rows := knownbug.Always(t, 3304, "^it is at 53.5$"), must(v.ada.Board(t.Context(), client.Selection{}, time.Minute)).Records
-	if found := rows[slices.IndexFunc(rows, func(r client.Record) bool { return r.Present.Status == "found" })]; found.Place.Lat != 53.625 {
-		judge.Errorf("it is at %v", found.Place.Lat)
+	remove := func() { must(v.ada.Delete(t.Context(), foundName, client.WriteOptions{Wait: time.Minute})) }
+	expect := func(when string, want map[string]float64) {
+		t.Helper()
+		got := map[string]float64{}
+		for _, row := range must(v.ada.Board(t.Context(), client.Selection{}, time.Minute)).Records {
+			got[row.Present.Status] = row.Place.Lat
+		}
+		if !maps.Equal(got, want) {
+			t.Errorf("%s the rows are at %v", when, got)
+		}
+	}
+	remove()
+	second := v.put(client.WriteOptions{Place: &client.Place{Lat: 53.75, Lon: 9.9}})
+	expect("with a new record", map[string]float64{"found": 53.625, "reported": 53.75})
+	must(v.bo.Put(t.Context(), foundName+"/@ada/extricated", nil, client.WriteOptions{Wait: time.Minute, Place: wrong, Type: fmt.Sprint("text/plain; about=", second)}))
+	v.put(client.WriteOptions{Place: &client.Place{Lat: 53.875, Lon: 9.9}})
+	expect("after its edit", map[string]float64{"found": 53.625, "extricated": 53.875})
+	remove()
+	expect("after its deletion", map[string]float64{"found": 53.625, "extricated": 53.875})
+	v.put(client.WriteOptions{Place: &client.Place{Lat: 54, Lon: 9.9}})
+	expect("with a third", map[string]float64{"found": 53.625, "extricated": 53.875, "reported": 54})
+}
+
+// Bug 3304.
+func TestADeletedRecordKeepsItsLastPlaceWhileTheNextWaits(t *testing.T) {
+	wrong := &client.Place{Lat: 53.5, Lon: 9.9}
+	v := newFoundVictim(t, wrong, wrong)
+	v.put(client.WriteOptions{Place: &client.Place{Lat: 53.625, Lon: 9.9}})
+	v.device.MoveTo(1)
+	must(v.ada.Delete(t.Context(), foundName, client.WriteOptions{Wait: client.NoWait, Queue: true}))
+	must(v.ada.Put(t.Context(), foundName, []byte("{}"), client.WriteOptions{Wait: client.NoWait, Queue: true, Place: &client.Place{Lat: 53.75, Lon: 9.9}}))
+	rows := must(v.ada.Board(t.Context(), client.Selection{}, client.NoWait)).Records
+	if !slices.ContainsFunc(rows, func(r client.Record) bool { return r.Present.Status == "found" && r.Place.Lat == 53.625 }) {
+		t.Errorf("the board is %s", v.get("/v1/board?format=csv&min=0"))
 	}
 }
 

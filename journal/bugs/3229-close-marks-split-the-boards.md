@@ -11,6 +11,8 @@
 | 5 s by the clocks, or 9 s by the ages, which allows for the worst error of ages | `board_restarted.txtar` wants marks that are 3 s apart in order |
 | The margin for one device's words too | `board_mended.txtar` wants two users of one device in order at once |
 
-**Cost.** Marks within 2 s are a dispute. Boards can still differ at the edge if ages are over half a second out, if the clocks cannot tell, or if a program's statuses have no `saw=`.
+**Cost.** Marks within 2 s are a dispute. Boards could still differ at the edge if ages were over half a second out, or the clocks could not tell. The same margins now apply to [the times that the writers have signed](3230-restarts-split-the-boards.md), which ends that.
+
+**Left.** The edge remains for the marks that bug 3230 leaves, and for a program's statuses that have no `saw=`.
 
 **Test.** `TestAllDevicesAgreeOnTwoMarksHoweverCloseTheyWere`.

@@ -1,14 +1,17 @@
-# 3304. A deleted victim's row loses its corrected place once a new record takes its ID
+# 3304. A deleted victim's row lost its corrected place once a new record took its ID
 
-**Open.** **Found** by the model that fixed [3062](3062-deleted-record-jumps-back.md), as what that leaves.
+**Fixed.** **Found** by the model that fixed [3062](3062-deleted-record-jumps-back.md), as what that leaves.
 
-**Shows** when a record is marked by another device, moved, deleted, and its ID is used again. The old row is then where the record was when it was marked.
+**Showed** when a record was marked by another device, moved, deleted, and its ID was used again. The old row was then where the record had been when it was marked. So it was while the new record waited in the outbox.
 
 **Cause.** The last place is kept by the deletion, and the new record replaces that.
 
-| Option, judged on paper | Against |
-| --- | --- |
-| Carry the place in the new record's type, beside its bounds | Each reuse needs more room, and every edit would have to keep it |
-| Have the owner write a follow-up with that place as the ID is taken | It would work where the owner knows of the status. It is a second write that can fail by itself. There was no time to build it |
+**Fix.** The owner copies that place into the type of the new record as it signs, beside its bounds, and from there into each edit and deletion (`writing/remark.go`). While the new record waits, the board looks at the deletion ahead of it.
 
-**Test.** `TestADeletedRecordKeepsItsLastPlaceOnceItsIDIsTaken` in `client` is marked.
+Having the owner write a follow-up with that place was rejected on paper. It would have to know of the status, and it is a second write that can fail by itself.
+
+**Cost.** About 18 bytes for the first earlier record of an ID, and 27 for each further one. The place of a deleted record now stays in the catalog after its ID is taken, too.
+
+**Left.** A type of `application/json` has room for the last two, and a restore carries none. Older rows have their follow-up's place.
+
+**Tests.** `TestADeletedRecordKeepsItsLastPlaceOnceItsIDIsTaken` in `client` failed at each of its four steps. `TestADeletedRecordKeepsItsLastPlaceWhileTheNextWaits` has the outbox.

@@ -84,19 +84,25 @@ func (o order) answers(i, j int) bool {
 // One that its writer had not seen gives way only as an earlier step on the same way: whoever is found is later evacuated.
 func (o order) replaces(i, j int) bool {
 	later, w := o.words[i], o.words[j]
-	// Ages that have come through different starts may be off by any time between them.
-	areComparable := later.saw == nil || later.guess == w.guess || later.By == w.By
-	wasSaidLater := areComparable && o.isLaterEverywhere(i, j) && later.AgeMs+later.mended.Milliseconds() <= w.AgeMs
-	return o.answers(i, j) || later.rank >= w.rank && later.Status != cancelled && !o.stepsBack[j] && !o.saw[j][i] && wasSaidLater
+	return o.answers(i, j) || later.rank >= w.rank && later.Status != cancelled && !o.stepsBack[j] && !o.saw[j][i] && o.wasSaidLater(i, j)
 }
 
-// isLaterEverywhere is isLater with a margin between two writers. Each device has its own ages, so a margin on those alone would have boards differ at its edge.
-// The clocks in the versions are the same for all, and they decide unless they are wrong, or a word has waited in an outbox.
-func (o order) isLaterEverywhere(i, j int) bool {
-	const byClocksFromMs, byAgesFromMs = 2000, 2500 // the clocks count whole seconds
+// wasSaidLater goes by what two writers have signed where it can, since that is the same on every device and for ever. Each device has its own ages.
+func (o order) wasSaidLater(i, j int) bool {
 	later, w := o.words[i], o.words[j]
-	byClocks := later.first != 0 && w.first != 0 && clocksApartMs(later, w) >= byClocksFromMs
-	return o.isLater(i, j) && (later.saw == nil || later.By == w.By || byClocks || w.AgeMs-later.AgeMs > byAgesFromMs)
+	if later.about != 0 && later.about == w.about && later.By != w.By {
+		return later.sinceMs > w.sinceMs && isClearlyLater(later, w, later.sinceMs-w.sinceMs)
+	}
+	// Ages that have come through different starts may be off by any time between them.
+	isPlain := later.saw == nil || later.By == w.By || later.guess == w.guess && isClearlyLater(later, w, w.AgeMs-later.AgeMs)
+	return isPlain && o.isLater(i, j) && later.AgeMs+later.mended.Milliseconds() <= w.AgeMs
+}
+
+// isClearlyLater is the margin between two writers, one of which seems to be so much later. On a device's own ages alone it would have boards differ at its edge.
+// The clocks in the versions are the same for all, and they decide unless they are wrong, or a word has waited in an outbox.
+func isClearlyLater(later, w word, byMs int64) bool {
+	const byClocksFromMs, byAgesFromMs = 2000, 2500 // the clocks count whole seconds
+	return later.first != 0 && w.first != 0 && clocksApartMs(later, w) >= byClocksFromMs || byMs > byAgesFromMs
 }
 
 func clocksApartMs(later, w word) int64 {

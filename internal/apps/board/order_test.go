@@ -313,3 +313,30 @@ func TestAllDevicesAgreeOnTwoMarksHoweverCloseTheyWere(t *testing.T) {
 		}
 	})
 }
+
+// Bugs 3229 and 3230.
+func TestMarksThatSayWhenTheyWereGivenHaveOneOrderWhateverTheAgesAndClocks(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		k := newTalk("bo", "cy")
+		k.now = 3 * time.Hour
+		apart := time.Duration(rapid.IntRange(-5000, 5000).Draw(t, "apart")) * time.Millisecond
+		found := k.say("cy", "found", false)
+		k.now += apart - 10*time.Second
+		evacuated := k.say("bo", "evacuated", false)
+		found.contentType, evacuated.contentType = found.contentType+"; about=7", evacuated.contentType+"; about=7"
+		found.version -= rapid.Uint64Max(7200).Draw(t, "slow clock") << item.VersionRandomBits
+		k.meet("bo", "cy")
+		k.now += 10 * time.Hour
+		shown := map[string]bool{}
+		for _, offMs := range []int64{-3600_000, -1500, 0, 1500, 3600_000} {
+			k.age = func(s *spoken, it *schema.Item) {
+				it.SinceAboutMs, it.AgeGuessed, it.AgeGuess = new(s.at.Milliseconds()), true, ms(s.by == "bo", offMs)
+				it.AgeMs += it.AgeGuess
+			}
+			shown[k.shown("bo")] = true
+		}
+		if len(shown) > 1 || apart <= 0 && shown["evacuated"] || apart > 2500*time.Millisecond && !shown["evacuated"] {
+			t.Fatalf("%v apart, the boards show %v", apart, shown)
+		}
+	})
+}

@@ -7,8 +7,9 @@ import (
 	"example.com/cairn/internal/testing/knownbug"
 )
 
+// The record is from before an earlier night, so neither writer could measure its age.
 // Ada had both words when all were switched off. Bo got one of them only afterwards, from a device that had been off for longer.
-func TestBoardsAgreeAfterAllDevicesHaveBeenOff(t *testing.T) {
+func TestBoardsAgreeOnAnOldRecordAfterAllDevicesHaveBeenOff(t *testing.T) {
 	k := newTalk("ada", "bo")
 	k.say("bo", "found", false)
 	k.say("ada", "evacuated", false)

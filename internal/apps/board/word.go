@@ -24,6 +24,9 @@ type word struct {
 	guess  int64         // the AgeGuess of its whole age
 	// unsureMs is the part of its age that was signed when it was said again, with no word of a guess. Some releases left that out.
 	unsureMs int64
+	// sinceMs is how long after the version that it is about it was said, as its writer has signed. That version is 0 if it does not say.
+	sinceMs int64
+	about   item.Version
 	// saw has the names of the words that its writer had seen. It is nil if the follow-up does not say.
 	saw []string
 	// savedName is how other words name it. Without a version it has only its waitingName, which its own device alone can use.
@@ -80,6 +83,10 @@ func wordOf(kind schema.Kind, f schema.FollowUp) (w word, stands bool) {
 	if says {
 		w.saw = strings.Split(saw, sawSeparator)
 		w.mended, _ = cutMended(saw)
+	}
+	if f.Item != nil && f.Item.SinceAboutMs != nil && !IsMended(saw) {
+		w.sinceMs = *f.Item.SinceAboutMs
+		w.about, _ = item.About(contentType)
 	}
 	// The owner is left out, since another device may restore it. A version has 20 random bits.
 	if w.waitingName = shortName(w.By, f.Label, over, saw); w.first != 0 {

@@ -102,7 +102,7 @@ func itemJSON(l core.Listed) schema.Item {
 	return schema.Item{
 		Owner: l.Owner, Name: l.Name, Version: uint64(l.Version), Bytes: l.Bytes, Type: item.MediaType(l.Type), Place: placeJSON(l.Place),
 		AgeMs: l.Age.Milliseconds(), AgeAtLeast: l.AgeAtLeast, AgeGuessed: l.AgeGuessed, AgeGuess: int64(l.Guess), CheckedMs: l.Checked.Milliseconds(), CheckedAtLeast: l.CheckedAtLeast,
-		Extent: extentJSON(l.Place), SameAs: sameAsJSON(l.Type), EarlierGuess: earlierGuess(l.Type),
+		Extent: extentJSON(l.Place), SameAs: sameAsJSON(l.Type), EarlierGuess: earlierGuess(l.Type), SinceAboutMs: sinceAboutMs(l.Type),
 		Displaced: l.Displaced != 0, DisplacedVersion: uint64(l.Displaced), Conflict: l.Conflict,
 		Urgent: item.IsUrgent(l.Type), Reach: reach, Held: held, HeldVersion: uint64(l.Held), Deleted: l.Deleted, Revoked: l.Revoked, OneHolder: l.OneHolder,
 	}

@@ -94,17 +94,19 @@ func (g *gathering) formerUnder(t threads, owner, name string) (rows []schema.Re
 	thread := slices.DeleteFunc(t.followUps(last), func(f schema.FollowUp) bool {
 		return !last.Gone && (f.Counts || f.Subject == schema.SubjectNewer)
 	})
-	deletion := core.WriteRequest{Type: listed.Type, Place: listed.Place}
-	if waiting := t.waitingFor(owner, name); len(waiting) > 0 {
-		deletion = waiting[len(waiting)-1].Write
-	}
+	deleted, formers := t.deletionOf(owner, name, listed), item.FormersOf(listed.Type)
 	for i, part := range board.Parted(thread, last.Bounds, t.boundsOf) {
+		isDisplaced := i == 0 && !last.Gone && part.After < listed.Displaced // nobody has deleted it
 		var lastPlace item.Place
-		if last.Gone && i == 0 && part.After >= slices.Max(append(item.BoundsOf(deletion.Type).Starts(), 0)) { // it is the one that was deleted last
-			lastPlace = deletion.Place
+		switch at := slices.IndexFunc(formers, func(f item.Former) bool { return f.After == part.After }); {
+		case isDisplaced:
+		case i == 0 && deleted != nil && part.After >= deleted.After:
+			lastPlace = deleted.Place
+		case at >= 0:
+			lastPlace = formers[at].Place
 		}
 		record, stays := g.deletedRecord(kind, last, listed, part, lastPlace)
-		if i == 0 && !last.Gone && part.After < listed.Displaced { // nobody has deleted it
+		if isDisplaced {
 			var said schema.Record
 			board.Judge(&said, kind, schema.Claim{}, part.Thread)
 			record.Disputes = slices.DeleteFunc(record.Disputes, func(c schema.Claim) bool { return c.Status == schema.ReasonDeleted })
@@ -118,6 +120,19 @@ func (g *gathering) formerUnder(t threads, owner, name string) (rows []schema.Re
 		}
 	}
 	return rows, displaced
+}
+
+// deletionOf returns what the deletion of a name's last saved record says, or nil if that stands. A new record may wait behind it.
+func (t threads) deletionOf(owner, name string, listed core.Listed) *item.Former {
+	if listed.Deleted {
+		return new(item.FormerOf(listed.Type, listed.Place))
+	}
+	for _, entry := range t.waitingFor(owner, name) {
+		if entry.Write.Delete {
+			return new(item.FormerOf(entry.Write.Type, entry.Write.Place))
+		}
+	}
+	return nil
 }
 
 func (t threads) boundsOf(f schema.FollowUp) item.Bounds {

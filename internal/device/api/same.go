@@ -44,3 +44,10 @@ func describeSameAs(header http.Header, storedType string) {
 		header.Set(schema.HeaderSameAs, same.String())
 	}
 }
+
+func sinceAboutMs(storedType string) *int64 {
+	if since, measured := item.SinceAbout(storedType); measured {
+		return new(since.Milliseconds())
+	}
+	return nil
+}

@@ -164,7 +164,7 @@ func (s *Server) parseRest(r request, write *core.WriteRequest) error {
 }
 
 func parseContent(r request, write *core.WriteRequest) error {
-	write.Type = item.WithByHand(item.WithBounds(r.Header.Get("Content-Type"), nil), item.ByHand{}) // an earlier release serves them as part of the type
+	write.Type = item.WithoutRemark(item.WithByHand(item.WithBounds(r.Header.Get("Content-Type"), nil), item.ByHand{})) // an earlier release serves them as part of the type
 	if err := item.CheckGivenType(write.Type); err != nil {
 		return badRequest("Nothing changed: %v.", err)
 	}

@@ -22,7 +22,12 @@ func InPicture(name string) bool {
 }
 
 func beginsPicture(prefix string) bool {
-	return strings.HasPrefix(prefix, eventPrefix) || prefix != "" && prefix[0]|0x20 == 'r' && boardName.MatchString(prefix)
+	return strings.HasPrefix(prefix, eventPrefix) || IsOnBoard(prefix)
+}
+
+// IsOnBoard reports whether a name is a record's, or that of a follow-up to one.
+func IsOnBoard(name string) bool {
+	return name != "" && name[0]|0x20 == 'r' && boardName.MatchString(name)
 }
 
 // GoesEverywhere reports whether every site hears of every version of a name: the picture, and the rest of what TAK's clients send.

@@ -24,6 +24,7 @@ func MediaType(storedType string) string {
 	_, given := cutRecordMark(rest)
 	given, _ = cutBounds(given)
 	given, _ = cutByHand(given)
+	given, _ = cutRemark(given)
 	return given
 }
 

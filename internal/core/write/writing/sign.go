@@ -149,7 +149,10 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 	c.Name, c.Type, c.Place, c.Deleted, c.Size = w.Name, wr.typeToSign(w), w.Place, w.Delete, w.LargeBytes
 	if w.again == nil && !w.Delete {
 		wr.markRecord(&c, i, w.Restores, t.tip.Commit)
-		c.Type = wr.withGuess(item.WithByHand(c.Type, w.ByHand), w)
+		c.Type = item.WithByHand(c.Type, w.ByHand)
+	}
+	if w.again == nil {
+		c.Type = wr.withGuess(wr.withRemark(&c, i, w), w)
 	}
 	for _, p := range slices.Backward(t.passedToName()) {
 		c.Pass(p.mark())

@@ -16,6 +16,7 @@ type Item struct {
 	AgeGuessed       bool    `json:"age_guessed,omitempty"`  // it rests on a wall clock that may have changed
 	AgeGuess         int64   `json:"-"`                      // only on the device: ages with the same one are wrong by the same amount
 	EarlierGuess     Guess   `json:"-"`                      // likewise, of the time in SameAs
+	SinceAboutMs     *int64  `json:"-"`                      // of a status: how long after its record's version it was given, if its writer has measured that
 	CheckedMs        int64   `json:"checked_ms"`
 	CheckedAtLeast   bool    `json:"checked_at_least,omitempty"`
 	Held             bool    `json:"held"`                   // this version's bytes are here
