@@ -131,7 +131,7 @@ paths:
         - &w_age {name: Cairn-Age-Ms, in: header, description: "With Cairn-Same-As, and without queue: the age that the version keeps.", schema: {type: integer, format: int64}}
         - &w_restores {name: Cairn-Restores, in: header, description: "With Cairn-Age-Ms: the commit in an export's index, so that the new version descends from that one. If its signature is bad, the answer is 400 damaged.", schema: {type: string, format: byte}}
         - &w_at_least {name: Cairn-Age-At-Least, in: header, description: That age is only a lower bound., schema: {type: boolean}}
-        - {name: Cairn-Database-Closed, in: header, description: "No edits lie in a file beside the body. Without it, an SQLite database in WAL mode gets 400 database-log.", schema: {type: boolean}}
+        - {name: Cairn-Database-Closed, in: header, description: "No edits lie in a file beside the body. Without it, an SQLite database in WAL mode, or of another size than its header gives, gets 400 database-log.", schema: {type: boolean}}
         - {name: Cairn-Urgent, in: header, description: "Sends it to every device ahead of other items. Up to 10,240 bytes.", schema: {type: boolean}}
       requestBody: {description: "Any bytes, up to 16,777,216.", content: *bytes}
       responses: &written
