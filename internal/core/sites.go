@@ -37,6 +37,18 @@ func (n *Node) assembleSites() {
 	n.sites.Sites = sites.New(sites.Config{
 		Device: n.config.Identity.Device, Run: n.radio.cipher.Session(), Store: n.store, Links: n.links, Host: sitesHost{n}, Rand: n.rand, Count: n.count,
 	}, n.now)
+	if item.HomeOf(n.config.Identity.Device) != "" {
+		n.touchUnread()
+	}
+}
+
+// touchUnread has the items looked at that count without a body.
+func (n *Node) touchUnread() {
+	for i := range store.Index(n.store.Len()) {
+		if n.store.Entry(i).Deleted || item.IsUrgent(n.store.Type(i)) {
+			n.holdings.touch(i)
+		}
+	}
 }
 
 // unanswered reports whether a base may have had a successor of an item's version for a minute, and not have told of it.
@@ -51,18 +63,18 @@ func (n *Node) isYoung(i store.Index, age time.Duration) bool {
 }
 
 // staysUnsettled is true of a retired copy too, since a deletion must erase that, of a deletion, which is served like a copy,
-// and of an urgent item, which is shown without being read.
+// and of an urgent item, which is shown without being read. Part of the picture needs no answer to be served, but is a stray without one.
 func (n *Node) staysUnsettled(i store.Index) bool {
 	_, holds := n.store.Held(i)
-	return (holds || n.store.Entry(i).Deleted || item.IsUrgent(n.store.Type(i))) && n.sites.Unanswered(i)
+	return (holds || n.store.Entry(i).Deleted || item.IsUrgent(n.store.Type(i))) && n.sites.Unanswered(i) || n.sites.IsStray(i) && n.sites.Abroad(n.store.Owner(i))
 }
 
 func (n *Node) watchAbroad(touched []store.Index) {
 	a := &n.sites
-	if !a.Fed() {
-		return
-	}
 	for _, i := range touched {
+		if a.NoteHeld(n.now, i); !a.Fed() {
+			continue
+		}
 		withheld := a.Unanswered(i) && !n.isYoung(i, vouchedFor)
 		a.withheld.Put(int(i), withheld)
 		if held, _ := n.store.Held(i); withheld && held.Role == store.Copy && held.Since <= n.startedAt && n.holdsCurrent(i) {
@@ -200,12 +212,7 @@ func (n sitesHost) Lags(site string) bool { return n.uplinks.Lags(n.now, site) }
 
 func (n sitesHost) FeedsChanged() {
 	n.sites.followAt = wire.LongAgo
-	n.holdings.touchDeletions()
-	for i := range store.Index(n.store.Len()) {
-		if item.IsUrgent(n.store.Type(i)) {
-			n.holdings.touch(i)
-		}
-	}
+	n.touchUnread()
 	for b := range n.store.Bodies() {
 		n.holdings.touch(b.Index)
 	}

@@ -53,6 +53,8 @@ type Claim struct {
 	First, AsOf time.Duration
 	// Lacking is whose news that may be. It only shrinks.
 	Lacking Owners
+	// Spares has the sites of whose owners it is no news that matters. It only grows.
+	Spares Sites
 	// Below is the highest version that the subject had. Neither that nor any above it can have a successor there.
 	Below item.Version
 

@@ -68,7 +68,7 @@ func (t *Table) isOutranked(now time.Duration, g Gap) bool {
 	left := t.Beyond(g.Peer, asOf)
 	for _, e := range t.entries {
 		timely := e.First <= first+slack && now < e.Renewed+Lasts/2 && (e.Ripe || now < first+DoubtAfter)
-		if (e.Subject < g.Peer || e.Subject > g.Peer && !named) && e.leads(now) && !e.isHeldBy(g.Peer) && timely && e.Below >= below {
+		if (e.Subject < g.Peer || e.Subject > g.Peer && !named) && e.leads(now) && !e.isHeldBy(g.Peer) && timely && e.Below >= below && e.Spares.IsEmpty() {
 			if left = left.Without(e.Lacking); left.IsEmpty() {
 				return true
 			}
@@ -99,7 +99,7 @@ func (t *Table) covering(now time.Duration, g Gap, first, asOf time.Duration) (b
 	for _, e := range t.entries {
 		counts := e.stands(now) || e.pressed && e.Lacking.IsEmpty()
 		if e.Subject == g.Peer && (e.OneWay || g.Below == nil) && counts && e.First <= first+slack && e.AsOf >= asOf && (best == nil || e.AsOf > best.AsOf) &&
-			(e.pressed || e.Lacking.Covers(t.Beyond(g.Peer, e.AsOf))) {
+			(e.pressed || e.Spares.IsEmpty() && e.Lacking.Covers(t.Beyond(g.Peer, e.AsOf))) {
 			best = e
 		}
 	}

@@ -29,7 +29,7 @@ type Table struct {
 
 	entries []*entry
 	toldAt  time.Duration // by radio,
-	doubted Owners        // and the doubt that claims then cast
+	casting []Claim       // and those that then cast doubt
 }
 
 // entry is a claim, and what does not travel with it.
@@ -128,6 +128,7 @@ func (t *Table) Hear(now time.Duration, from Teller, told Claim) {
 		e.First = min(e.First, told.First)
 	}
 	if told.IsOpen() {
+		t.spare(now, e, told.Spares)
 		t.renew(now, e, told.Renewed, told.Ripe && (alike || now >= e.First+DoubtAfter), max(e.until, told.lapsesAt(now)), false)
 	}
 	switch {
@@ -209,7 +210,7 @@ func (t *Table) Review(now time.Duration) {
 		}
 		e.heir = nil
 		for _, h := range t.entries {
-			if h.Subject == e.Subject && h.Ripe && h.AsOf > e.AsOf && h.leads(now) && h.OneWay == e.OneWay && h.Below >= e.Below && h.Lacking.Covers(e.Lacking) {
+			if h.Subject == e.Subject && h.Ripe && h.AsOf > e.AsOf && h.leads(now) && h.OneWay == e.OneWay && h.Below >= e.Below && h.Lacking.Covers(e.Lacking) && e.Spares.Covers(h.Spares) {
 				e.heir, e.ends = h, false
 			}
 		}

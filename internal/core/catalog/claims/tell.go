@@ -31,7 +31,7 @@ func (t *Table) settle(now time.Duration, e *entry, from Teller, told *Claim) {
 		} else if !e.IsOpen() && e.changedAt == now {
 			e.owed = 0
 		}
-	case (from.Reaches || t.Jammed) && from.ID != e.Subject && told.Ended == e.Ended && mine.Equal(told.Lacking) && (!e.IsOpen() || told.Ripe == e.Ripe && told.Renewed+sameRenewal > e.Renewed):
+	case (from.Reaches || t.Jammed) && from.ID != e.Subject && told.Ended == e.Ended && mine.Equal(told.Lacking) && (!e.IsOpen() || told.Ripe == e.Ripe && told.Spares.Covers(e.Spares) && told.Renewed+sameRenewal > e.Renewed):
 		e.owed, e.airedAt = 0, now
 	}
 }
@@ -41,23 +41,29 @@ func (t *Table) Pressing(now time.Duration) bool {
 	if !slices.ContainsFunc(t.entries, func(e *entry) bool { return e.pressing && e.owed > 0 }) {
 		return false
 	}
-	doubted, casting := t.doubt(now)
-	switch {
-	case !t.doubted.Covers(doubted):
-		return true
-	case t.Jammed:
+	casting := 0
+	for _, e := range t.entries {
+		if e.Ripe && e.leads(now) {
+			if casting++; !t.hasTold(&e.Claim) {
+				return true
+			}
+		}
+	}
+	if t.Jammed {
 		return now >= t.toldAt+Lasts/2
 	}
 	return casting <= fewClaims || now >= t.toldAt+RenewEvery/2
 }
 
-func (t *Table) doubt(now time.Duration) (doubted Owners, casting int) {
-	for _, e := range t.entries {
-		if e.Ripe && e.leads(now) {
-			doubted, casting = doubted.Or(e.Lacking), casting+1
+// hasTold reports whether the last telling has cast all of a claim's doubt.
+func (t *Table) hasTold(c *Claim) bool {
+	left := c.Lacking
+	for _, told := range t.casting {
+		if c.Spares.Covers(told.Spares) {
+			left = left.Without(told.Lacking)
 		}
 	}
-	return doubted, casting
+	return left.IsEmpty()
 }
 
 // PressingSince is Pressing for a link that was last told at a time.
@@ -73,9 +79,11 @@ func (t *Table) Tell(now time.Duration, room int) []Claim {
 	if folded {
 		told, _ = t.fit(now, now-Lasts/2, max(room, Room), due)
 	}
-	t.toldAt = now
-	t.doubted, _ = t.doubt(now)
+	t.toldAt, t.casting = now, t.casting[:0]
 	for _, e := range t.entries {
+		if e.Ripe && e.leads(now) {
+			t.casting = append(t.casting, e.Claim)
+		}
 		fitted := slices.ContainsFunc(told, func(c Claim) bool { return c.ID == e.ID && c.Subject == e.Subject })
 		if fitted {
 			e.airedAt = now
@@ -126,7 +134,11 @@ func (t *Table) fit(now, since time.Duration, room int, due func(*entry) bool) (
 			told = append(told, c)
 		} else if w = w[:before]; at < casting && e.airedAt < since {
 			latest := slices.MaxFunc(list[at:casting], func(a, b *entry) int { return cmp.Compare(a.Renewed, b.Renewed) })
-			return append(told, Alarm(latest.Renewed, allLots, item.MaxVersion)), true
+			spares := All()
+			for _, rest := range list[at:casting] {
+				spares = spares.And(rest.Spares)
+			}
+			return append(told, Alarm(latest.Renewed, allLots, item.MaxVersion).Sparing(spares)), true
 		}
 	}
 	return told, false

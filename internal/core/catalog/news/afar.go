@@ -39,7 +39,8 @@ func (n *News) reviewFarEnds(now time.Duration) {
 }
 
 func (n *News) weighFarEnds(now time.Duration, v *verdict) {
-	for _, f := range n.farEndsThatCount(now) {
+	farEnds := n.farEndsThatCount(now)
+	for _, f := range farEnds {
 		behind, heardAt := f.Behind(now), min(now, f.lastHeard)
 		if behind == 0 {
 			continue
@@ -51,12 +52,21 @@ func (n *News) weighFarEnds(now time.Duration, v *verdict) {
 		if f.late.version > 0 {
 			g.Late = []claims.Late{{Since: now - behind, At: f.late.namedAt}}
 		}
-		v.add(now, g.From, func(at time.Duration) claims.Owners { return n.beyond(f.subject(), at) })
+		if f.spared.IsEmpty() {
+			v.add(now, g.From, func(at time.Duration) claims.Owners { return n.beyond(f.subject(), at) })
+		} else if now > g.From+doubtAfter {
+			v.bySite = append(v.bySite, claims.Claim{Lacking: n.beyond(f.subject(), now-doubtAfter), Spares: f.spared})
+		}
 		// The clock of one that has parted stands still, unless its news is nearly due.
 		if v.behindFor = max(v.behindFor, behind); behind > doubtAfter || now < f.clock(now)+claims.RenewEvery {
 			n.claims.Press(now, g)
-			n.claims.Renew(now, f.subject(), renewalLasts)
+			if n.claims.Renew(now, f.subject(), renewalLasts); f.site == "" {
+				n.standForSilent(now, f.statedAt)
+			}
 		}
+	}
+	for _, f := range farEnds {
+		n.spareOtherSites(now, f)
 	}
 }
 
@@ -101,7 +111,7 @@ func (n *News) AppendState(now time.Duration, w *wire.Writer, to *FarEnd) field.
 	owners(0).write(w) // no all-clear
 	writeQuotes(now, w, slices.DeleteFunc(n.quotesFor(now, list, claimsRoom), func(q quote) bool { return q.peer == to.peer }))
 	w.Uint(0) // no acquittals
-	return claimsField(now, list)
+	return n.withStrays(now, claimsField(now, list), to)
 }
 
 // FarState is what a far end's state says of it.
@@ -135,6 +145,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, f
 		return FarState{}
 	}
 	f.statedAt = sentAt
+	n.hearStrays(now, sentAt, fields, f)
 	n.hearVoucher(f.peer, theirs.displaced, head&1 != 0 || now > f.metAt+overdueAfar)
 	if f.levelAt = max(f.levelAt, sentAt-owed); f.theirsAt <= f.levelAt || sentAt > f.theirsAt+digestSpan {
 		f.theirs, f.theirsAt = theirs, sentAt
@@ -154,6 +165,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, f
 		list = n.claimsFromShare(f, list)
 	}
 	n.hearClaims(now, teller, warnings{list, quotes})
+	n.spareOtherSites(now, f)
 	n.planTelling(now)
 	return FarState{Settled: head&1 != 0, Surer: head>>6 < n.ages.count}
 }

@@ -139,7 +139,7 @@ type answered struct {
 // so a level neighbour that only one start hears one way would stop the reads of all.
 func (n *News) mayBeBeyondBackers(l *lookup, e *store.Entry) bool {
 	return slices.ContainsFunc(n.beyondAsking, func(c claims.Claim) bool {
-		return c.Lacking.Has(e.OwnerID) && !slices.ContainsFunc(l.backers, func(b backer) bool {
+		return n.isAbout(&c, e.OwnerID) && !slices.ContainsFunc(l.backers, func(b backer) bool {
 			return c.OneWay && b.version <= e.Version && b.askedAt >= n.answeredSince(&c, b.source)
 		})
 	})

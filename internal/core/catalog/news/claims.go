@@ -47,6 +47,9 @@ func (n *News) pressGaps(now time.Duration, gaps []*gap) {
 	var pressed []*gap
 	for _, g := range gaps {
 		since := max(n.begun(g), now-doubtAfter)
+		if g.present && now > since+doubtAfter-claims.RenewEvery {
+			n.standForSilent(now, g.heardAt)
+		}
 		standsFor := func(p *gap) bool {
 			return p.from <= g.from+claims.RenewEvery && n.begun(p) <= since+claims.RenewEvery &&
 				(p.theirs.fingerprint() == g.theirs.fingerprint() || n.Links.Linked(p.peer, g.peer) && n.beyond(p.peer, since).Covers(n.beyond(g.peer, since)))
@@ -128,6 +131,9 @@ func claimsField(now time.Duration, list []claims.Claim) (fields field.List) {
 	for _, c := range list {
 		c.Write(now, &w)
 	}
+	if spares := claims.WriteSpares(list); spares != nil {
+		fields = fields.With(tagSpares, string(spares))
+	}
 	return fields.With(tagClaims, string(w))
 }
 
@@ -135,7 +141,11 @@ func claimsField(now time.Duration, list []claims.Claim) (fields field.List) {
 func readClaims(sentAt time.Duration, fields field.List) (list []claims.Claim, found bool) {
 	value, found := fields.Value(tagClaims)
 	r := wire.NewReader([]byte(value))
-	return claims.Read(sentAt, &r), found
+	list = claims.Read(sentAt, &r)
+	value, _ = fields.Value(tagSpares)
+	r = wire.NewReader([]byte(value))
+	claims.ReadSpares(list, &r)
+	return list, found
 }
 
 func (n *News) hearClaims(now time.Duration, from claims.Teller, t warnings) {

@@ -59,8 +59,9 @@ func (e *evidence) excuse(at time.Duration) {
 
 // verdict is what a device makes of its own evidence, once a second.
 type verdict struct {
-	behindFor        time.Duration // the longest that it has lacked any news
-	overdue, doubted claims.Owners // whose news it may have lacked for overdueAfter, and for doubtAfter
+	behindFor        time.Duration  // the longest that it has lacked any news
+	overdue, doubted claims.Owners  // whose news it may have lacked for overdueAfter, and for doubtAfter
+	bySite           []claims.Claim // the doubt that spares some sites, which is not in doubted
 	wantsTally       bool
 }
 
@@ -83,7 +84,7 @@ func (n *News) late() bool { return n.verdict.behindFor > overdueAfter }
 
 // InDoubt reports whether the device Doubts any owner's items. Only Tick changes it.
 func (n *News) InDoubt() bool {
-	return !n.doubted.IsEmpty() || len(n.beyondAsking) > 0
+	return !n.doubted.IsEmpty() || len(n.beyondAsking)+len(n.verdict.bySite) > 0
 }
 
 // Doubts reports that the device may have lacked news of an owner's items for so long that its copies may not be served.
@@ -91,7 +92,8 @@ func (n *News) Doubts(owner item.DeviceID) bool { return n.DoubtsVersion(owner, 
 
 // DoubtsVersion is Doubts for one of them.
 func (n *News) DoubtsVersion(owner item.DeviceID, v item.Version) bool {
-	return n.doubted.Has(owner) || n.mayBeBeyondAsking(owner, v)
+	return n.doubted.Has(owner) || n.mayBeBeyondAsking(owner, v) ||
+		slices.ContainsFunc(n.verdict.bySite, func(c claims.Claim) bool { return n.isAbout(&c, owner) })
 }
 
 // judge decides which owners are in doubt.
@@ -134,8 +136,12 @@ func (n *News) weighClaims(now time.Duration) {
 		if c.Ripe && (c.OneWay || c.Subject == claims.Nobody) {
 			n.beyondAsking = append(n.beyondAsking, c)
 		}
-		if c.Ripe && !c.OneWay && c.Below == item.MaxVersion {
+		switch {
+		case !c.Ripe || c.OneWay || c.Below != item.MaxVersion:
+		case c.Spares.IsEmpty():
 			n.doubted = n.doubted.Or(c.Lacking)
+		default:
+			n.verdict.bySite = append(n.verdict.bySite, c)
 		}
 	}
 	if !n.doubted.IsEmpty() {

@@ -66,6 +66,8 @@ type Config struct {
 	Retirement Retirement
 	// Stating, unless nil, adds what must cross wherever this device's state does. That follows it.
 	Stating func(now time.Duration)
+	// Strays, unless nil, lets the claims that cross a base spare other sites.
+	Strays Strays
 }
 
 // change is one rise of the catalog.
@@ -135,7 +137,8 @@ type News struct {
 	retellings     int           // of the state, that are owed ahead of the next beacon
 	wantsProof     bool          // of the sender of the last state
 	twinGaps       map[run]twinGap
-	beyondAsking   []claims.Claim // that cast doubt, on a subject that hears no question
+	homes          map[item.DeviceID]item.DeviceID // the sites of owners, as far as doubt has needed them
+	beyondAsking   []claims.Claim                  // that cast doubt, on a subject that hears no question
 }
 
 // New starts with the catalog in the store.
@@ -149,7 +152,7 @@ func New(c Config, now time.Duration) *News {
 	n.tallies = tallies{askedAt: wire.LongAgo, sentAt: wire.LongAgo}
 	n.lifelines, n.tellings = map[item.DeviceID]*lifeline{}, 1
 	n.filling = filling{askedAt: wire.LongAgo, mergingAt: wire.LongAgo}
-	n.feedingAt, n.twinGaps = wire.LongAgo, map[run]twinGap{}
+	n.feedingAt, n.twinGaps, n.homes = wire.LongAgo, map[run]twinGap{}, map[item.DeviceID]item.DeviceID{}
 	n.noteGuesses()
 	return n
 }

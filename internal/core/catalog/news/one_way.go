@@ -64,5 +64,5 @@ func (n *News) weighOneWay(now time.Duration, g *gap, l *link.Link) {
 // mayBeBeyondAsking reports whether an owner's news may have long been on a device that hears no question.
 // It may hold that of any lot which its tallies do not clear, whatever it has recited.
 func (n *News) mayBeBeyondAsking(owner item.DeviceID, v item.Version) bool {
-	return slices.ContainsFunc(n.beyondAsking, func(c claims.Claim) bool { return v < c.Below && c.Lacking.Has(owner) })
+	return slices.ContainsFunc(n.beyondAsking, func(c claims.Claim) bool { return v < c.Below && n.isAbout(&c, owner) })
 }

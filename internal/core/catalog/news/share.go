@@ -19,6 +19,8 @@ type share struct {
 	site  string
 	gives bool                      // this device is the base
 	knows map[claimKey]claims.Claim // as the van has last told them. Its site judges those better than the base can
+	// spared has the sites of which, by the van's last word, its island holds nothing that the base lacks.
+	spared claims.Sites
 }
 
 type claimKey struct {
@@ -35,7 +37,7 @@ type renaming struct {
 // Share says that the link carries only a site's share, from this device or to it. An empty site says nothing.
 func (f *FarEnd) Share(site string, fromHere bool) {
 	if site != "" {
-		f.share = share{site, fromHere, map[claimKey]claims.Claim{}}
+		f.share = share{site: site, gives: fromHere, knows: map[claimKey]claims.Claim{}}
 	}
 }
 
@@ -67,7 +69,7 @@ func (n *News) claimsForShare(now time.Duration, to *FarEnd, list []claims.Claim
 			c.ID = c.ID.Renamed(uint32(to.nameFor(n.self)))
 			told, n.renamed[claimKey{c.Subject, c.ID}] = append(told, c), was
 		case c.CastsDoubt():
-			told = append(told, claims.Alarm(c.Renewed, c.Lacking.Lots(), c.Below))
+			told = append(told, claims.Alarm(c.Renewed, c.Lacking.Lots(), c.Below).Sparing(c.Spares))
 		}
 	}
 	return told
@@ -80,6 +82,8 @@ func (n *News) claimsFromShare(from *FarEnd, list []claims.Claim) (heard []claim
 		switch was, renamed := n.renamed[key]; {
 		case c.Subject == from.nameFor(n.self): // that the link is behind is no matter for other sites
 			continue
+		case c.Subject == claims.Nobody && c.Spares.IsEmpty():
+			c = c.Sparing(from.spared)
 		case renamed:
 			c.ID = was.id
 		case c.Ended && !c.Lacking.IsEmpty():

@@ -62,7 +62,8 @@ const answerForm, itemForm, listingForm = 1, 2, 3
 // Ask seeks the answers that an item lacks. One that a read waits for is asked for at once.
 func (s *Sites) Ask(now time.Duration, i store.Index, awaited bool) {
 	for _, f := range s.feeds {
-		if (awaited || len(f.open) < maxOpen/2) && f.filters(s.Store.Owner(i), s.Store.Name(i)) {
+		owner := s.Store.Owner(i)
+		if (awaited || len(f.open) < maxOpen/2) && (f.filters(owner, s.Store.Name(i)) || f.leavesOut(owner) && s.IsStray(i)) {
 			s.ask(now, f, s.Store.Entry(i).Key, awaited)
 		}
 	}
@@ -186,6 +187,7 @@ func (s *Sites) Wanted(from Peer, key item.Key, theirs item.Version) {
 	switch mine := s.version(key); {
 	case theirs > mine || mine == 0:
 		if b.promiseAbove(key, theirs) {
+			s.noteLacked(key, theirs)
 			s.reply(from, owed{b.id, key, theirs})
 		}
 	case !s.Store.IsChunk(i) && !item.AtHome(s.Store.Owner(i), b.site):

@@ -66,6 +66,7 @@ type Sites struct {
 	books     map[string]*book
 	replies   map[Peer][]owed // all of the radio's under the zero Peer
 	distances map[item.DeviceID]distance
+	strays    strays
 	wordDue   time.Duration
 	spokeAt   time.Duration // on the radio
 
@@ -77,6 +78,7 @@ func New(c Config, now time.Duration) *Sites {
 	return &Sites{
 		Config: c, self: item.IDOf(c.Device), startedAt: now, wordDue: never, spokeAt: longAgo, withBaseFrom: never,
 		books: map[string]*book{}, replies: map[Peer][]owed{}, distances: map[item.DeviceID]distance{},
+		strays: strays{held: map[string]*held{}, heard: map[topic]renewal{}, asOf: now},
 	}
 }
 

@@ -187,7 +187,7 @@ func (s *Sites) begin(now time.Duration, v word) *feed {
 	s.weighFeeds(now)
 	s.noteShare(f.site)
 	s.wordDue = min(s.wordDue, now+wire.Between(s.Rand, 0, passOnWithin))
-	s.Host.FeedsChanged()
+	s.feedsChanged()
 	return f
 }
 
@@ -212,7 +212,7 @@ func find(feeds []*feed, src source) *feed {
 func (s *Sites) lapse(f *feed) {
 	s.feeds, f.open = slices.DeleteFunc(slices.Clone(s.feeds), func(other *feed) bool { return other == f }), nil
 	s.lapsed = append(s.lapsed[max(len(s.lapsed)+1-maxFeeds, 0):], f)
-	s.Host.FeedsChanged()
+	s.feedsChanged()
 }
 
 // Tick ends the feeds that no longer lead here. It is called about once a second.
@@ -226,9 +226,10 @@ func (s *Sites) Tick(now time.Duration) {
 		}
 	}
 	if s.weighFeeds(now) {
-		s.Host.FeedsChanged()
+		s.feedsChanged()
 	}
 	s.followBase(now)
+	s.tickStrays(now)
 	s.lapsed = slices.DeleteFunc(s.lapsed, func(f *feed) bool { return now > f.roseAt+lapsedFor })
 	maps.DeleteFunc(s.distances, func(_ item.DeviceID, d distance) bool { return now > d.at+distanceLasts })
 	for _, b := range s.books {

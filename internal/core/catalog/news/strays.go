@@ -1,0 +1,88 @@
+package news
+
+import (
+	"time"
+
+	"example.com/cairn/internal/core/catalog/claims"
+	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
+)
+
+// Further fields of a state: what its claims spare, the word of strays, and what a van makes of that for its base.
+const tagSpares, tagStrays, tagForBase field.Tag = 42, 43, 44
+
+// Strays knows of which sites the island may hold versions that a base lacks. Package sites explains it.
+type Strays interface {
+	TellStrays(now time.Duration) (word wire.Writer, tells bool)
+	HearStrays(now, sentAt time.Duration, word *wire.Reader, told bool)
+	TellBase(now time.Duration, base item.DeviceID) wire.Writer
+	HearVan(*wire.Reader) (spared claims.Sites)
+}
+
+// withStrays adds the word to a state for a far end, or with none for the radio.
+func (n *News) withStrays(now time.Duration, fields field.List, to *FarEnd) field.List {
+	if n.Strays == nil {
+		return fields
+	}
+	if to != nil && to.site != "" {
+		if word := n.Strays.TellBase(now, to.peer); !to.gives && word != nil {
+			return fields.With(tagForBase, string(word))
+		}
+	} else if word, tells := n.Strays.TellStrays(now); tells {
+		return fields.With(tagStrays, string(word))
+	}
+	return fields
+}
+
+func (n *News) hearStrays(now, sentAt time.Duration, fields field.List, from *FarEnd) {
+	switch {
+	case n.Strays == nil:
+	case from == nil || from.site == "":
+		value, told := fields.Value(tagStrays)
+		word := wire.NewReader([]byte(value))
+		n.Strays.HearStrays(now, sentAt, &word, told)
+	case from.gives:
+		value, _ := fields.Value(tagForBase)
+		word := wire.NewReader([]byte(value))
+		from.spared = n.Strays.HearVan(&word)
+	}
+}
+
+// maySilenceHide is when a device's last state is too old to say what strays it holds, or has heard of.
+const maySilenceHide = 2 * silentAfter
+
+// standForSilent follows the renewal of claims on a device. Its word of strays would lapse before they do.
+func (n *News) standForSilent(now, heardAt time.Duration) {
+	if now > heardAt+maySilenceHide {
+		n.hearStrays(now, now, "", nil)
+	}
+}
+
+// spareOtherSites narrows the claims on a van, and those that have come from its island.
+func (n *News) spareOtherSites(now time.Duration, van *FarEnd) {
+	if !van.gives {
+		return
+	}
+	n.claims.Spare(now, van.spared, func(c *claims.Claim) bool {
+		_, told := van.knows[claimKey{c.Subject, c.ID}]
+		return told || c.Subject == van.peer
+	})
+}
+
+// isAbout reports whether a claim's news may be of an owner.
+func (n *News) isAbout(c *claims.Claim, owner item.DeviceID) bool {
+	if !c.Lacking.Has(owner) || c.Spares.IsEmpty() {
+		return c.Lacking.Has(owner)
+	}
+	site, known := n.homes[owner]
+	if !known {
+		name := n.Store.OwnerNamed(owner)
+		if name == "" {
+			return true
+		}
+		site = claims.SiteID(name)
+		n.homes[owner] = site
+	}
+	return !c.Spares.Has(site)
+}
