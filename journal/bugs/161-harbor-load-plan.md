@@ -114,4 +114,25 @@ That fix had put a tally into the first beacons of devices that had yet to hear 
 | 2adcb1b4, with those tallies | 9, 11, 1, 3, 10, 13, 4, 5, 6, 20, 28, 10 | 10.0 | 10 |
 | 25002688, without them | 0, 9, 3, 5, 17, 0, 11, 0, 10, 6, 1, 4 | 5.5 | 7 |
 
-So any change that draws the run anew has about an even chance of failing it. The mark was left as it is.
+So any change that drew the run anew had about an even chance of failing it. The mark was left as it is, and the cause was sought.
+
+### What the air went to
+
+A log of every piece, and of each holder's reason for waiting, showed two causes on seed 5.
+
+- **Thirds took half of the air in the third try.** An idle placement is ended when the air is busy, but its request stayed for 8 s at the lowest grade. That is above the grade 0 of a pause, so ending it made it send. Those who overheard it then asked for the rest, at a grade above all reads.
+- **Holders in the middle waited for up to a second on idle air.** The draw for the next turn is spread over a hundred rivals, at the last speaker's pace. Runs of three pieces, of which some are lost, had put that at 3 to 10 times a frame's time.
+
+| Added in turn; seeds 2, 3, 4, 5 and 7 | Left after three tries, in all | After four |
+| --- | --- | --- |
+| Nothing | | 9, 3, 5, 17, 11 |
+| Ended placements, and those with no deadline, pause while pleas go first | 122 | 7, 1, 0, 6, 0 |
+| Not kept: a spare piece for each plea | 180 | 8, 2, 0, 9, 11 |
+| In a rush the draw goes by a frame's time | 89 | 0, 0, 0, 1, 0 |
+| Not kept: and is half as long | 132 | 2, 1, 1, 4, 4 |
+| Not kept: that draw in any crowd. It would need a price in `harbor` | 55 | 0, 0, 0, 0, 0 |
+| **Kept:** no third is begun either, as on air that repairs have taken | 98 | 0, 0, 0, 0, 0 |
+
+**On seeds 1 to 20, 17 leave no reader, two leave 1, and one leaves 3.** None exceeds the mark, which stays. Nothing changes outside a rush.
+The cost is that thirds which are at no risk, and routine audits, wait for up to 25 s of each minute of a rush.
+`TestASlowSpeakerLeavesNoLongDrawInARush` and `TestAnOwnersLostItemGoesAheadOfAMovedBackup` fail without their parts.

@@ -17,7 +17,7 @@ import (
 func TestEverybodyInACrowdGetsANoteFromTwoHopsAway(t *testing.T) {
 	t.Parallel()
 	left := readAcrossCrowd(t, 12)
-	if judge := knownbug.Expect(t, 161, `^[1-3] readers`); left > 0 { // on about one seed in four
+	if judge := knownbug.Expect(t, 161, `^[1-3] readers`); left > 0 { // on about one seed in seven
 		judge.Errorf("%d readers were refused four times", left)
 	}
 }

@@ -92,7 +92,7 @@ type Channel uint8
 const (
 	Spare  Channel = iota // nothing of much worth waits for it
 	Busy                  // copies do, or the policy sends nothing unasked
-	Taken                 // by repairs
+	Taken                 // by repairs, or by a crowd's waiting reads
 	Jammed                // by talk
 )
 

@@ -55,6 +55,8 @@ type turn struct {
 	bid      lasting       // this device's
 	waitFrom time.Duration // since when it could have begun or bid, or 0
 	luck     float64
+
+	rushUntil time.Duration // see Rush
 }
 
 // lasting is a grade that holds for a while.
@@ -267,6 +269,10 @@ func (s *Scheduler) gone(now time.Duration, sp, voice *speaker) time.Duration {
 	return s.resumed(sp.at, now) + 2*tick + 2*sp.pace
 }
 
+// Rush says until when the transfers are mostly a crowd's notes. So short a run, of which some pieces are lost, shows no pace,
+// and a draw among a hundred rivals at that pace would leave the air idle for most of a second.
+func (s *Scheduler) Rush(until time.Duration) { s.turn.rushUntil = until }
+
 // myMoment spreads out those who could begin or bid at the same time, the worthiest first.
 func (s *Scheduler) myMoment(now time.Duration, grade Grade, rivals float64) time.Duration {
 	t := &s.turn
@@ -275,7 +281,7 @@ func (s *Scheduler) myMoment(now time.Duration, grade Grade, rivals float64) tim
 	}
 	wait, pace := time.Duration(0), s.frameTime
 	if last := &t.silenced; now < last.at+2*s.clock.period && grade < Urgent {
-		if !s.inEarshot() {
+		if !s.inEarshot() && now >= t.rushUntil {
 			pace = max(pace, last.pace)
 		}
 		wait = max(tick, 2*pace) * time.Duration(min(max(int(last.Grade)+Octave-int(grade), 0), 4*Octave)) / Octave

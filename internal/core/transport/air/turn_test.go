@@ -145,3 +145,17 @@ func TestACopyFollowsSoonAfterNewsThatCameInBursts(t *testing.T) {
 		t.Errorf("on idle air a copy waits %v after the last frame of news", until-now)
 	}
 }
+
+func TestASlowSpeakerLeavesNoLongDrawInARush(t *testing.T) { // bug 161
+	const rivals = 100
+	s := newChannel(1, worthy).stations[0]
+	now := time.Minute
+	s.turn.silenced = speaker{Label: Label{Grade: worthy}, at: now, pace: 10 * s.frameTime}
+	s.Rush(now + time.Second)
+	for range 50 {
+		s.turn.waitFrom = 0
+		if wait := s.myMoment(now, worthy, rivals) - now; wait > rivals*s.frameTime/2 {
+			t.Fatalf("it waits for %v", wait)
+		}
+	}
+}

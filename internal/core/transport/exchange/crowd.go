@@ -75,6 +75,7 @@ func (x *Exchange) followPlea(now time.Duration, e *entry, w *want) {
 				c.rushSince = now
 			}
 			c.rushUntil = now + rushLasts
+			x.Air.Rush(c.rushUntil)
 		}
 	}
 	w.inRush = now < c.rushUntil
@@ -206,9 +207,12 @@ func (x *Exchange) standBy(now time.Duration, p *plea) {
 	}
 }
 
+// PleasGoFirst reports whether a rush holds back other copies now, and the placing of versions that are at no risk.
+func (x *Exchange) PleasGoFirst(now time.Duration) bool { return now < x.crowd.firstUntil }
+
 // yieldsToPleas reports whether sending an item at this grade must wait for a helper, or for other pleas.
 func (x *Exchange) yieldsToPleas(now time.Duration, e *entry, grade air.Grade) bool {
-	return grade < air.Urgent && (e.plea != nil && now < e.plea.quietUntil || now < x.crowd.firstUntil && !e.unmet(now) && !x.Air.Floor(now))
+	return grade < air.Urgent && (e.plea != nil && now < e.plea.quietUntil || x.PleasGoFirst(now) && !e.unmet(now) && !x.Air.Floor(now))
 }
 
 // unmet reports whether a neighbour still waits for the item.

@@ -47,6 +47,8 @@ func (x *Exchange) Needs(now time.Duration, placings []Placing, backlog int, nee
 		e.grade = air.Copy                                                              // its placement has ended
 		if i, known := x.Store.Find(e.Key); known && x.Store.Entry(i).OwnerID == e.to { // an owner's lost item goes ahead of mere moves
 			e.grade = air.Regain
+		} else if x.PleasGoFirst(now) { // or a placement that ends for lack of air would begin to send
+			e.grade = 0
 		}
 	}
 	var writes, pieces int

@@ -39,4 +39,8 @@ func TestAnOwnersLostItemGoesAheadOfAMovedBackup(t *testing.T) {
 	if regain.grade <= move.grade {
 		t.Errorf("the owner's item has grade %d, and the move %d", regain.grade, move.grade)
 	}
+	x.crowd.firstUntil = time.Second // bug 161
+	if x.Needs(0, nil, 0, nil); move.grade != 0 || regain.grade == 0 {
+		t.Errorf("in a rush, the owner's item has grade %d, and the move that has ended %d", regain.grade, move.grade)
+	}
 }
