@@ -86,32 +86,60 @@ func (n *Node) OtherDevices(clock Clock) []OtherDevice {
 	return slices.SortedFunc(maps.Values(devices), func(a, b OtherDevice) int { return cmp.Compare(a.Name, b.Name) })
 }
 
+// hearsay is all that decides whether a device's note is written again, besides that note.
+type hearsay struct {
+	at        time.Duration
+	guessed   store.Guess
+	run       presence.Start
+	id        item.DeviceID
+	dismissed uint32
+	owners    int32 // in the catalog, of which a new one may bring its name
+	alarms    presence.Signs
+	silence   presence.Silence
+
+	exactly, named, hasVitals bool
+}
+
 // NoteDevices notes on the disk who has been heard of, so that a crew that is out is still missed after a restart.
 // A driver calls it every few seconds, and with last set before it closes the node.
 func (n *Node) NoteDevices(clock Clock, last bool) {
-	now := n.at(clock)
+	now, place := n.at(clock), 0
 	n.noteReplacements()
 	for id, at := range n.presence.Heard() {
-		note := heardNote(id)
-		noted := n.noteOfDevice(note)
-		name, exactly := n.bestName(id, noted.name), last || now > at+silentAfter
-		silence, vitals := n.presence.Silence(now, id), n.lastVitals(id, noted)
-		run := cmp.Or(n.presence.LastStart(id), noted.run)
-		if run != noted.run || name != noted.name || silence != noted.silence || vitals.Alarms() != noted.vitals.Alarms() || vitals.Dismissed != noted.vitals.Dismissed ||
-			noted.guessed != n.store.Guessed() || at > noted.at+noteLag || at > noted.at && exactly {
-			var w wire.Writer
-			w.String(name)
-			w.Int(int64(at))
-			w.Int(int64(n.store.Guessed()))
-			n.lastSighting(id, noted).Write(&w, at)
-			w.Byte(byte(silence))
-			w.Further(vitals.Field(at))
-			run.Write(&w)
-			_ = n.store.SetNote(note, w) // it is short
+		vitals := n.presence.Vitals(id)
+		is := hearsay{
+			at: at, guessed: n.store.Guessed(), run: n.presence.LastStart(id), id: id, dismissed: vitals.Dismissed, owners: int32(n.store.OwnerCount()),
+			alarms: vitals.Alarms(), silence: n.presence.Silence(now, id), exactly: last || now > at+silentAfter, named: n.presence.Name(id) != "", hasVitals: vitals.Known(),
 		}
-		if name != noted.name {
-			n.store.Flush()
+		if place == len(n.beacons.hearsay) {
+			n.beacons.hearsay = append(n.beacons.hearsay, hearsay{})
 		}
+		if is != n.beacons.hearsay[place] { // of thousands, few have changed
+			n.beacons.hearsay[place] = is
+			n.noteDevice(&is)
+		}
+		place++
+	}
+}
+
+func (n *Node) noteDevice(is *hearsay) {
+	note, at := heardNote(is.id), is.at
+	noted := n.noteOfDevice(note)
+	name, vitals, run := n.bestName(is.id, noted.name), n.lastVitals(is.id, noted), cmp.Or(is.run, noted.run)
+	if run != noted.run || name != noted.name || is.silence != noted.silence || vitals.Alarms() != noted.vitals.Alarms() || vitals.Dismissed != noted.vitals.Dismissed ||
+		noted.guessed != is.guessed || at > noted.at+noteLag || at > noted.at && is.exactly {
+		var w wire.Writer
+		w.String(name)
+		w.Int(int64(at))
+		w.Int(int64(is.guessed))
+		n.lastSighting(is.id, noted).Write(&w, at)
+		w.Byte(byte(is.silence))
+		w.Further(vitals.Field(at))
+		run.Write(&w)
+		_ = n.store.SetNote(note, w) // it is short
+	}
+	if name != noted.name {
+		n.store.Flush()
 	}
 }
 

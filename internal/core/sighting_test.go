@@ -35,3 +35,13 @@ func TestAFarDeviceKnowsWhereOneWasLastHeardAlsoAfterARestart(t *testing.T) {
 		t.Errorf("after a restart it is known as %+v", d)
 	}
 }
+
+// A handheld has heard of thousands, and is asked every two seconds.
+func TestNotingDevicesOfWhichThereIsNoNewWordReadsNoNote(t *testing.T) {
+	s := simtest.Begin(t, simtest.Row(4, simtest.Together))
+	s.RunFor(10 * time.Second)
+	node, clock := s.Node(0), s.Clock(0)
+	if allocations := testing.AllocsPerRun(100, func() { node.NoteDevices(clock, false) }); allocations >= 3 || len(node.OtherDevices(clock)) != 3 {
+		t.Errorf("noting three devices again takes %g allocations", allocations)
+	}
+}
