@@ -3,6 +3,7 @@ package news
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"example.com/cairn/internal/core/catalog/claims"
@@ -140,18 +141,65 @@ func (o *order) sort() {
 	}
 	o.sorted, o.stale = slices.DeleteFunc(o.sorted, func(i store.Index) bool { return o.tags[i]&moved != 0 }), false
 	rest := len(o.sorted)
-	added := make([]slot, 0, o.listed-rest)
+	added := make([]sortKey, 0, o.listed-rest)
 	for i, t := range o.tags {
 		if t&moved != 0 {
-			added, o.tags[i] = append(added, o.slot(store.Index(i))), t&^moved
+			added, o.tags[i] = append(added, sortKey(i)), t&^moved
 		}
 	}
-	slices.SortFunc(added, inOrder)
+	o.sortKeys(added)
 	o.sorted = slices.Grow(o.sorted, len(added))[:o.listed]
-	for before, s := range slices.Backward(added) {
+	for before, key := range slices.Backward(added) {
+		if rest == 0 { // as at the first time, which need not look at the entries again
+			o.sorted[before] = key.index()
+			continue
+		}
+		s := o.slot(key.index())
 		at, _ := slices.BinarySearchFunc(o.sorted[:rest], s, func(i store.Index, s slot) int { return inOrder(o.slot(i), s) })
 		copy(o.sorted[at+before+1:], o.sorted[at:rest])
 		o.sorted[at+before], rest = s.index, at
+	}
+}
+
+// sortKey has an index in its low bits, and above them what it is sorted by. The first sort is of the whole catalog,
+// under the device's lock, and plain numbers take half the memory of slots and a third of the time.
+type sortKey uint64
+
+const (
+	indexBits = 22
+	_         = uint(1<<indexBits - store.MaxEntries) // fails to compile if an index does not fit
+)
+
+func (k sortKey) index() store.Index { return store.Index(k & (1<<indexBits - 1)) }
+
+// sortKeys puts indexes in the order of their slots.
+func (o *order) sortKeys(keys []sortKey) {
+	lowest, highest := item.MaxVersion, item.Version(0)
+	for _, key := range keys {
+		version := o.catalog.Entry(key.index()).Version
+		lowest, highest = min(lowest, version), max(highest, version)
+	}
+	dropped := max(bits.Len64(uint64(highest-lowest))+indexBits-64, 0) // none for the versions of a few weeks
+	for at, key := range keys {
+		keys[at] |= sortKey(o.catalog.Entry(key.index()).Version-lowest) >> dropped << indexBits
+	}
+	slices.Sort(keys)
+	var tied []slot
+	for len(keys) > 0 {
+		end := 1
+		for end < len(keys) && keys[end]>>indexBits == keys[0]>>indexBits {
+			end++
+		}
+		if tied = tied[:0]; end > 1 {
+			for _, key := range keys[:end] {
+				tied = append(tied, o.slot(key.index()))
+			}
+			slices.SortFunc(tied, inOrder)
+			for at, s := range tied {
+				keys[at] = sortKey(s.index)
+			}
+		}
+		keys = keys[end:]
 	}
 }
 
