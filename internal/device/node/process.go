@@ -8,11 +8,11 @@ import (
 
 // Every read allocates its body, so with a small heap Go would collect after
 // every few dozen. The heap may always grow to heapFloorBytes, which with the
-// runtime's own needs stays within a handheld's 30 MB; a larger one grows little.
-// That is cheap, since the catalog has no pointers to follow.
+// runtime's own needs stays within a handheld's 30 MB. A collection costs what the
+// heap has of pointers, and the catalog has none. So a larger heap grows by a part of the rest.
 const (
-	heapFloorBytes               = 17_000_000
-	minGrowthBytes, minGCPercent = 3_000_000, 10
+	heapFloorBytes              = 17_000_000
+	minGrowthBytes, scannedPart = 3_000_000, 3
 	// goHeapMinimum is the live heap that Go assumes when there is less.
 	goHeapMinimum = 4 << 20
 )
@@ -26,10 +26,10 @@ func TuneProcess() {
 
 // paceCollector sets the next collection's goal, and has itself called after that collection.
 func paceCollector(struct{}) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	bytes := max(live[0].Value.Uint64(), goHeapMinimum)
-	percent := int(100*max(heapFloorBytes, bytes+minGrowthBytes)/bytes) - 100
-	debug.SetGCPercent(max(percent, minGCPercent))
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(heap)
+	live := max(heap[0].Value.Uint64(), goHeapMinimum)
+	goal := max(heapFloorBytes, live+max(minGrowthBytes, heap[1].Value.Uint64()/scannedPart))
+	debug.SetGCPercent(max(int(100*goal/live)-100, 1))
 	runtime.AddCleanup(new(*byte), paceCollector, struct{}{})
 }
