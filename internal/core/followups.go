@@ -89,8 +89,17 @@ func (n *Node) FollowUps(clock Clock, owner, name string) (followUps []Listed) {
 
 // Entry lists the item that a read of this name finds, even if it is deleted. It has no version if there is none.
 func (n *Node) Entry(clock Clock, owner, name string) Listed {
+	storedOwner, storedName := n.StoredName(owner, name)
+	if l := n.ExactEntry(clock, storedOwner, storedName); l.Version != 0 {
+		return l
+	}
+	return Listed{Owner: owner, Name: name}
+}
+
+// ExactEntry is Entry for this very spelling.
+func (n *Node) ExactEntry(clock Clock, owner, name string) Listed {
 	n.at(clock)
-	if i, known := n.find(owner, name); known {
+	if i, known := n.store.Find(item.KeyOf(owner, name)); known && n.isShown(i) {
 		return n.listed(i)
 	}
 	return Listed{Owner: owner, Name: name}

@@ -4,6 +4,7 @@ import "example.com/cairn/internal/core"
 
 // StoredName returns the spelling of the item that a person means.
 func (d *Device) StoredName(owner, name string) (storedOwner, storedName string) {
+	d.List(core.Query{Owner: owner, Prefix: name, Limit: 1}) // which pauses while it sorts a large catalog
 	d.do(func(core.Clock) { storedOwner, storedName = d.core.StoredName(owner, name) })
 	return storedOwner, storedName
 }
