@@ -19,9 +19,10 @@ const mostListed = 6
 type comparison struct {
 	rows     *ranges // nil unless it is under way
 	unsent   []errand
-	answered bool // this turn has something for the far end to act on
-	asked    bool // and so had the far end's
-	heard    int  // messages, which the size of both catalogs bounds
+	answered bool   // this turn has something for the far end to act on
+	asked    bool   // and so had the far end's
+	heard    int    // messages, which the size of both catalogs bounds
+	awaited  uint64 // the number of the last notice that goes before its messages; see missed.go
 	// The messages of all comparisons so far.
 	sent, received uint64
 }
@@ -30,6 +31,9 @@ func (u *Uplinks) beginComparison(l *link) {
 	c := &l.backlog.compare
 	c.rows = u.rangesFor(l)
 	if u.Count("link_comparisons", 1); l.Dialled {
+		if l.takesOffers() && !l.backlog.filling.underWay {
+			c.post(kindCensus, c.rows.census(c.rows.anchor()).encode())
+		}
 		l.describe(span{})
 		c.endTurn()
 	}
@@ -107,6 +111,8 @@ func (u *Uplinks) hearComparison(l *link, k kind, r *wire.Reader) {
 		u.hearSums(l, readSpan(r), r)
 	case kindList:
 		u.hearList(l, readSpan(r), r)
+	case kindCensus:
+		u.hearCensus(l, r)
 	case kindLeft:
 		if s := readSpan(r); r.OK() {
 			u.leave(l, s)
@@ -162,9 +168,7 @@ func (u *Uplinks) takeTurn(l *link) {
 		c.endTurn()
 	}
 	if done {
-		c.rows, l.backlog.compared, l.backlog.missed = nil, true, missed{}
-	} else {
-		u.weighMissed(l)
+		c.rows, l.backlog.compared = nil, true
 	}
 }
 
@@ -216,7 +220,6 @@ func (u *Uplinks) owe(l *link, i store.Index, listed bool) {
 // worthLeaving returns up to how many items a part of a span of far items may have for offers to cost less than going on. They take 6 bytes
 // for each item, and comparing about 100 for each difference. Both ends' counts of one site's items show that there are at least so many.
 func worthLeaving(s span, mine, theirs int, allPartsDiffer bool) int {
-	const itemsPerDifference = 16
 	switch {
 	case s.depth*partBits >= siteBits && (max(mine, theirs)-min(mine, theirs))*itemsPerDifference > min(mine, theirs):
 		return mine

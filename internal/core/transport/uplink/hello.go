@@ -151,13 +151,7 @@ func (u *Uplinks) hearHello(l *link, r *wire.Reader) {
 		return
 	case b == nil:
 		b, resume = &backlog{peer: l.Peer, session: g.session, dialled: l.Dialled, token: fresh}, 0
-		u.resting = slices.DeleteFunc(u.resting, func(old *backlog) bool {
-			gone := b.replaces(old) && (old.token == g.resume || !u.isOffered(old))
-			if gone && l.takesOffers() { // any other compares what it had when it began
-				b.inherit(old)
-			}
-			return gone
-		})
+		u.resting = slices.DeleteFunc(u.resting, func(old *backlog) bool { return b.replaces(old) && (old.token == g.resume || !u.isOffered(old)) })
 	case !b.compare.resume(arrived):
 		r.Fail()
 		return

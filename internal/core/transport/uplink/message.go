@@ -42,7 +42,7 @@ const (
 const kindAbroad, kindFeeds = kind(wire.Abroad), kind(wire.Feeds)
 
 func (k kind) known() bool {
-	return k < kinds && k != kindSpans || k == kindAbroad || k == kindFeeds || k == kindAtHand || k >= kindOffer && k <= kindLeft || k.isOfRetirement()
+	return k < kinds && k != kindSpans || k == kindAbroad || k == kindFeeds || k == kindAtHand || k >= kindOffer && k <= kindCensus || k.isOfRetirement()
 }
 
 const (
@@ -214,7 +214,7 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader, fi
 		u.hearNotices(l, sentAt, r)
 	case kindName:
 		u.hearNames(l, r)
-	case kindSums, kindList, kindLacked, kindTurnEnd, kindAgain, kindLeft:
+	case kindSums, kindList, kindLacked, kindTurnEnd, kindAgain, kindLeft, kindCensus:
 		u.hearComparison(l, k, r)
 	case kindOffer:
 		u.hearOffer(l, r)

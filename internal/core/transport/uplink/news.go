@@ -41,9 +41,9 @@ type pending struct {
 
 // place is where an item is in a backlog.
 type place struct {
-	lane   lane
-	named  bool // its notice is to have its name
-	lacked bool // the far end has said so, and it is not offered again
+	lane  lane
+	named bool // its notice is to have its name
+	guess guess
 }
 
 // backlog is what one far end has yet to be told. It outlasts a connection, though not a restart of either end.
@@ -56,7 +56,6 @@ type backlog struct {
 	ownListed bool          // the same holds for its own items
 	downAt    time.Duration // when its link was last heard, if that is down
 	compare   comparison
-	missed    missed
 	filling   filling
 	offers    offers
 	order     retirement.ID // the latest that both are known to have
@@ -87,7 +86,7 @@ func (b *backlog) move(i store.Index, to place) {
 // raise reports whether an item has to join a queue to be in at least such a lane.
 func (b *backlog) raise(p pending) bool {
 	was := b.placeOf(p.index)
-	b.move(p.index, place{max(was.lane, p.lane), was.named || p.named, was.lacked || p.lacked})
+	b.move(p.index, place{max(was.lane, p.lane), was.named || p.named, max(was.guess, p.guess)})
 	return p.lane > was.lane
 }
 
@@ -290,7 +289,7 @@ func (u *Uplinks) hearNotices(l *link, sentAt time.Duration, r *wire.Reader) {
 func (u *Uplinks) hearNames(l *link, r *wire.Reader) {
 	for r.More() {
 		if i, known := u.Store.Find(item.Key(r.Fixed(8))); known && u.Store.Entry(i).Version != 0 {
-			u.addDue(l.backlog, l.backlog.toldTo, i, place{lane: dueNews, named: true, lacked: true}) // it keeps its turn
+			u.addDue(l.backlog, l.backlog.toldTo, i, place{lane: dueNews, named: true, guess: lacked}) // it keeps its turn
 		}
 	}
 }

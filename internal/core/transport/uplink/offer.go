@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/model/wire/field"
+	"example.com/cairn/internal/storage/store"
 )
 
 // Much of a long backlog may be no news at the far end: another van has told it, or a courier has brought names of which the base has
@@ -16,8 +17,8 @@ import (
 // An item is owed until then, so an offer never makes a link look level sooner than it is.
 
 const (
-	// The kinds of an offer, of its reply, and of a range that a comparison leaves to offers.
-	kindOffer, kindReply, kindLeft kind = 80, 81, 82
+	// The kinds of an offer, of its reply, of a range that a comparison leaves to offers, and of missed.go.
+	kindOffer, kindReply, kindLeft, kindCensus kind = 80, 81, 82, 83
 	// tagOffers is in the hello of a device that knows them.
 	tagOffers field.Tag = 80
 
@@ -28,6 +29,15 @@ const (
 	probeItems, probeEvery = 16, 256
 	// Younger news is always told, since an offer would delay it by a round trip.
 	offeredAfter = 4 * time.Second
+)
+
+// guess is what is known of whether the far end lacks an item of the backlog.
+type guess uint8
+
+const (
+	asOthers guess = iota // the replies to other offers decide whether it is offered
+	unlikely              // it is always offered
+	lacked                // the far end has said so
 )
 
 // verdict is what a reply says of one item.
@@ -79,19 +89,21 @@ func checkOf(v verdict, key item.Key, version item.Version) uint64 {
 // tellOffer adds one if the next of the news that is due is better offered than told, and reports whether it has.
 func (u *Uplinks) tellOffer(l *link, d *draft, room int) bool {
 	b, o, most := l.backlog, &l.backlog.offers, probeItems
-	if o.spares {
+	if p := b.head(dueNews); o.spares || p != nil && b.placeOf(p.index).guess == unlikely {
 		most = min(1+room/offeredBytes, mostOffered)
 	}
 	var items []offered
 	for len(items) < most && len(o.open) < maxOffers && l.takesOffers() {
 		p := b.head(dueNews)
-		if p == nil || b.placeOf(p.index).lacked || u.now < min(p.since, u.Store.Entry(p.index).SavedAt)+offeredAfter {
+		if p == nil {
 			break
-		} else if !o.spares && o.told < probeEvery {
+		}
+		if p.place = b.placeOf(p.index); p.guess == lacked || u.now < min(p.since, u.Store.Entry(p.index).SavedAt)+offeredAfter {
+			break
+		} else if p.guess == asOthers && !o.spares && o.told < probeEvery {
 			o.told++
 			break
 		}
-		p.place = b.placeOf(p.index)
 		items = append(items, offered{*p, u.Store.Entry(p.index).Version})
 		b.move(p.index, place{})
 	}
@@ -152,15 +164,15 @@ func (u *Uplinks) hearReply(l *link, r *wire.Reader) {
 	for n, v := range items {
 		sum ^= checkOf(verdictOf(n), u.Store.Entry(v.index).Key, v.version)
 	}
-	lacked := 0
+	told := 0
 	for n, v := range items {
 		if verdict := verdictOf(n); verdict >= hasEarlier || sum != 0 {
-			v.lacked, v.named = true, verdict == hasNone || v.named && sum != 0
+			v.guess, v.named = lacked, verdict == hasNone || v.named && sum != 0
 			b.putBack(v.pending)
-			lacked++
+			told++
 		}
 	}
-	o.open, o.items, o.spares = slices.Delete(o.open, 0, 1), o.items-len(items), 4*lacked < 3*len(items)
+	o.open, o.items, o.spares = slices.Delete(o.open, 0, 1), o.items-len(items), 4*told < 3*len(items)
 }
 
 // withdrawOffers follows the end of a connection, on which no reply will come.
@@ -177,7 +189,11 @@ func (b *backlog) withdrawOffers() {
 func (u *Uplinks) leave(l *link, s span) {
 	l.backlog.filling.left = true
 	for i := range l.backlog.compare.rows.in(s, true) {
-		u.owe(l, i, false)
-		l.backlog.offers.spares = true
+		u.oweOffer(l, i)
 	}
+}
+
+// oweOffer adds an item of which it is not known whether the far end lacks it.
+func (u *Uplinks) oweOffer(l *link, i store.Index) {
+	u.addDue(l.backlog, u.now, i, place{lane: dueNews, named: true, guess: unlikely})
 }

@@ -152,6 +152,15 @@ func (r *ranges) rose(i store.Index) {
 	r.byNumber[r.numbers[i]].stale.Put(int(r.store.Entry(i).Key>>(64-summedBits)), true)
 }
 
+// near yields the items that a site always hears of, or all if the link is no feed.
+func (r *ranges) near(yield func(store.Index) bool) {
+	for i, number := range r.numbers {
+		if number == nearNumber && !yield(store.Index(i)) {
+			return
+		}
+	}
+}
+
 // isFar reports whether a span has only items that a site must ask for.
 func (r *ranges) isFar(s span) bool {
 	low, _ := s.bounds()

@@ -79,6 +79,12 @@ var returns = []struct {
 	{"van-off-180s-told-by-others", func(r *region) { r.linked(1); r.outage(180, r.stations...); r.restart(r.vans[0]) }},
 	{"both-restart-after-180s", func(r *region) { r.linked(1); r.outage(180, r.base); r.restart(r.base); r.restart(r.vans[0]) }},
 	{"base-off-180s-8-vans", func(r *region) { r.linked(8); r.outage(180, r.vans...); r.restart(r.base) }},
+	{"van-on-old-disk", func(r *region) {
+		day := r.versionOf(12 * time.Hour)
+		r.addBase()
+		r.addVans(1, slices.DeleteFunc(slices.Clone(r.home), func(l store.Listing) bool { return l.Version > day }))
+	}},
+	{"van-on-empty-disk", func(r *region) { r.addBase(); r.addVans(1) }},
 	{"far-names-few", func(r *region) { r.withFarNames(1, r.east[:50*r.scale], 10) }},
 	{"far-names-site-no-news", func(r *region) { r.withFarNames(1, r.east, 0) }},
 	{"far-names-site-few-edits", func(r *region) { r.withFarNames(1, r.east, 1) }},
@@ -132,10 +138,10 @@ func BenchmarkReturn(b *testing.B) {
 // Bugs 3101 and 3102.
 func TestAReturningLinkCostsLittleMoreThanItHasMissed(t *testing.T) {
 	t.Parallel()
-	// A site has 11,000 names, and writes 5 times a second. A notice takes 20 bytes, or 45 with its name.
+	// A site has 11,000 names, and writes 5 times a second. A notice takes 20 bytes, or 45 with its name, and an offer 6.
 	mostBytes := map[string]int{
-		"both-restart": 200, "out-180s-only-van": 900 * 21, "far-names-few": 500 * 8, "far-names-site-stale": 11_000 * 8, "courier-while-out": 11_000 * 10,
-		"far-names-site-no-news": 300, "van-off-180s": 900 * 24, "base-off-180s-8-vans": 8 * 900 * 24,
+		"both-restart": 400, "out-180s-only-van": 900 * 21, "far-names-few": 500 * 8, "far-names-site-stale": 11_000 * 8, "courier-while-out": 11_000 * 10,
+		"far-names-site-no-news": 400, "van-off-180s": 900 * 30, "both-restart-after-180s": 900 * 30, "base-off-180s-8-vans": 8 * 900 * 32,
 	}
 	for _, way := range returns {
 		if most, ok := mostBytes[way.name]; ok {
@@ -149,7 +155,6 @@ func TestAReturningLinkCostsLittleMoreThanItHasMissed(t *testing.T) {
 	}
 }
 
-// What a far end's last run was owed says nothing of the disk that it has now.
 func TestAnEndThatReturnsOnAnOldOrEmptyDiskGetsEverything(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(16) {
@@ -232,4 +237,19 @@ func TestWhatIsOfferedIsStillOwed(t *testing.T) {
 		}
 		r.run(100 * time.Millisecond)
 	}
+}
+
+// FuzzReturn is FuzzPackets for a conversation that has a census, ranges that are left, and offers.
+func FuzzReturn(f *testing.F) {
+	for number := range 20 {
+		f.Add(uint8(number), uint16(7*number), []byte{0xff, byte(number)})
+	}
+	f.Fuzz(func(t *testing.T, number uint8, at uint16, with []byte) {
+		s := newStar(t, 1)
+		home, east := s.names("north", 100), s.names("east", 100)
+		base, van := s.add("base@all", s.edited(home, 10), s.edited(east, 60)), s.add("van@north", s.edited(home, 10), east)
+		s.change = changeOne(number, at, with)
+		s.connect(van, base)
+		s.run(6 * time.Second)
+	})
 }

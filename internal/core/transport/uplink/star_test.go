@@ -30,6 +30,7 @@ type star struct {
 
 	bitsPerSecond int
 	cost          cost
+	change        func(packet []byte) []byte // nil to leave them as they are, and then no link may be closed
 }
 
 const (
@@ -194,7 +195,11 @@ func (s *star) step(d *station) []core.Packet {
 }
 
 func (s *star) send(from *station, packet core.Packet) {
-	if packet.End != nil {
+	if s.change != nil && packet.End != nil {
+		s.cut(from)
+	} else if s.change != nil {
+		packet.Bytes = s.change(packet.Bytes)
+	} else if packet.End != nil {
 		s.Fatalf("%s has closed a link: %s", from.id.Device, packet.End.Reason)
 	}
 	for _, p := range s.paths {
@@ -216,7 +221,7 @@ func levellingBytes(packet []byte) (bytes int) {
 	}
 	for r.More() {
 		before := r.Len()
-		if kind := r.Message(core.MaxPacketBytes).Kind; kind >= 4 && kind <= 9 || kind >= 80 && kind <= 82 {
+		if kind := r.Message(core.MaxPacketBytes).Kind; kind >= 4 && kind <= 9 || kind >= 80 && kind <= 83 {
 			bytes += before - r.Len()
 		}
 	}

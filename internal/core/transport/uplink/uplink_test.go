@@ -163,6 +163,18 @@ func TestRivalListsOfRevokedDevicesShareNothing(t *testing.T) {
 	}
 }
 
+// changeOne writes over a part of the packet that has a number.
+func changeOne(number uint8, at uint16, with []byte) func([]byte) []byte {
+	seen := 0
+	return func(packet []byte) []byte {
+		if seen++; seen-1 != int(number) {
+			return packet
+		}
+		from := int(at) % (len(packet) + 1)
+		return slices.Concat(packet[:from], with, packet[min(from+len(with), len(packet)):])
+	}
+}
+
 // FuzzPackets changes one packet of a conversation that has every kind of message. An enrolled
 // device can send anything, and the other must never panic, hang, or hold what no author wrote.
 func FuzzPackets(f *testing.F) {
@@ -175,14 +187,7 @@ func FuzzPackets(f *testing.F) {
 			p.give(n%2, fmt.Sprint("note/", n), 5)
 			p.give(n/3%2, fmt.Sprint("note/", n), 4)
 		}
-		seen := 0
-		p.change = func(packet []byte) []byte {
-			if seen++; seen-1 != int(number) {
-				return packet
-			}
-			from := int(at) % (len(packet) + 1)
-			return slices.Concat(packet[:from], with, packet[min(from+len(with), len(packet)):])
-		}
+		p.change = changeOne(number, at, with)
 		p.connect()
 		p.run(3 * time.Second)
 		must(p.nodes[0].Revoke(p.clock(), must(p.incident.Revoke("lost"))))
