@@ -51,10 +51,10 @@ The searches of 10,000 and 3,000 seeds were not played. The seeds are draws of t
 | Search | Failed | Seeds |
 | --- | --- | --- |
 | `--wide --holders` | 1 of 2,100 | 7700369, by `let-go-early`. It passes since the fix of [bug 3425](bugs/3425-third-gives-way-on-one-answer.md) |
-| `--order` | 1 of 500 | Not traced |
+| `--order` | 1 of 500 | Traced since, with the next row: [bug 3620](bugs/3620-search-calls-a-conflict-needless.md) |
 | `--retire --order --sites` | 5 of 300, and 1 of 300 before the fixes | Four are refusals as `no-room` (1048), and one is not traced |
 
-`TestEverybodyInACrowdGetsANoteFromTwoHopsAway` passes on the seed that CI plays. It exceeds its mark on 7 of 12 seeds, and did on 4 of 12 before the fixes, with the same mean.
+`TestEverybodyInACrowdGetsANoteFromTwoHopsAway` passes on the seed that CI plays. It exceeds its mark on 7 of 12 seeds, and did on 4 of 12 before the fixes, with the same mean. [That is mended since](bugs/161-harbor-load-plan.md#what-the-air-went-to).
 `TestDrill`, which was known to fail by chance, passed 12 times of 12. One cause is closed (3320), but the failure that had been seen was not traced to it.
 
 ## Leads

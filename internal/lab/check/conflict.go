@@ -54,8 +54,33 @@ func (j *judge) checkUnnamed() {
 // mayName reports whether a write may have named a version. A base that is no version may stand for that one's write while it waited.
 func (j *judge) mayName(w *attempts, version uint64) bool {
 	return slices.ContainsFunc(j.it.Ops, func(op record.Op) bool {
-		return op.Kind.Writes() && j.writeOf(&op) == w && (op.Min >= version || op.Min != record.OverNothing && j.it.Version(op.Min) == nil)
+		return op.Kind.Writes() && j.writeOf(&op) == w && (op.Min >= version || op.Min != record.OverNothing && j.it.Version(op.Min) == nil) && !j.cannotStandFor(version, &op)
 	})
+}
+
+// cannotStandFor reports whether a write's base is of a time when neither a version's write was waiting, nor any that may have been made over that.
+func (j *judge) cannotStandFor(version uint64, op *record.Op) bool {
+	if op.Min == 0 || op.Min >= version && j.it.Version(op.Min) != nil || !j.cameBackAfter(version, op) {
+		return false
+	}
+	made, sent := j.madeBy(version), j.writeOf(op).firstSent
+	waitedUntil := made.firstSent
+	for grew := true; grew; {
+		grew = false
+		for i := range j.it.Ops {
+			o := &j.it.Ops[i]
+			if !o.Kind.Writes() || o.Sent > sent || j.writeOf(o) == j.writeOf(op) {
+				continue
+			} else if first := j.writeOf(o).firstSent; first < made.firstSent || first > waitedUntil {
+				continue
+			} else if o.Outcome != record.NotSaved {
+				return false
+			} else if o.End > waitedUntil {
+				waitedUntil, grew = o.End, true
+			}
+		}
+	}
+	return waitedUntil < sent
 }
 
 // mayBeSignedAgain reports whether the nth version may have been put back on top under a new number, and so have been named by that.

@@ -73,6 +73,29 @@ func TestAWriteKeepsTheVersionThatItsBaseLacks(t *testing.T) {
 	})
 }
 
+// The write of version 20 is refused, and repeated at 6 s. That of 30 is made over another waiting write, and repeated at 7 s.
+func TestABaseDoesNotStandForAWriteThatStoodRefused(t *testing.T) {
+	writes := func(refusedAt record.Ms, kept bool) func(*script) {
+		return func(s *script) {
+			s.write(refusedAt-100, 20, record.NotSaved)
+			s.write(2950, 25, record.NotSaved)
+			s.write(3000, 30, record.NotSaved).Min = 25
+			s.save(6000, 20)
+			s.save(7000, 30).Min = 25
+			if s.onDisks(30, 30, owner, backup); kept {
+				s.onDisks(20, 20, owner, backup)
+				s.read(9000, backup, 30, 3000).Told = record.OfConflict
+			}
+		}
+	}
+	tell(t, []story{
+		{name: "kept and told of", play: writes(2000, true)},
+		{name: "erased", broken: breaks(erasedUnnamed), play: writes(2000, false)},
+		{name: "erased, since it was still waiting", play: writes(3020, false)},
+		{name: "kept, though it was still waiting", broken: breaks(needlessConflict), play: writes(3020, true)},
+	})
+}
+
 // Version 30 does not name 20, whose number is gone. The owner has signed one of the two again as 40, and then the other as 50.
 func TestAVersionThatWasNotNamedMayBeKeptUnderANewNumber(t *testing.T) {
 	keeps := func(body record.Digest) func(*script) {

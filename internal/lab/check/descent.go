@@ -51,6 +51,8 @@ func (j *judge) wentUnnamed(low, high uint64, at record.Ms) bool {
 func (j *judge) baseLacks(op *record.Op, version uint64) bool {
 	if op.Min < version || j.it.Version(op.Min) != nil {
 		return op.Min != 0 && op.Min < version
+	} else if j.cameBackAfter(version, op) {
+		return true
 	}
 	var last *record.Op
 	for i := range j.it.Ops {
@@ -63,6 +65,15 @@ func (j *judge) baseLacks(op *record.Op, version uint64) bool {
 	}
 	had := j.it.Held(last.Device, last.Sent)
 	return (had == nil || had.Version < version) && j.baseLacks(last, version)
+}
+
+// cameBackAfter reports whether a version's write stood refused when another was first sent, and was saved only by a later repeat.
+// It was not among the waiting writes then, for which that one's base stands.
+func (j *judge) cameBackAfter(version uint64, op *record.Op) bool {
+	made, sent := j.madeBy(version), j.writeOf(op).firstSent
+	return made != nil && made.firstSent < sent && !slices.ContainsFunc(j.it.Ops, func(o record.Op) bool {
+		return o.Kind.Writes() && j.writeOf(&o) == made && o.Sent <= sent && (o.Outcome != record.NotSaved || o.End > sent)
+	})
 }
 
 // passesMiss reports whether a deletion was made over waiting writes, of which one was never saved and had to keep a version. The deletion does so in its place.

@@ -20,6 +20,7 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		{Search{Order: true}, 94001064, 1631, "survives/needless-conflict"},
 		{Search{Order: true}, 94001468, 1631, "(survives/needless-conflict|converged/not-erased)"},
 		{Search{Order: true}, 94001301, 1631, "converged/not-erased"},
+		{Search{Order: true}, 1595, 1631, "survives/needless-conflict"},
 		{Search{Order: true}, 69017769, 1394, "survives/latest-not-on-top"},
 		{Search{Order: true}, 70010705, 1394, "survives/latest-not-on-top"},
 		{Search{Order: true}, 70004809, 1048, "converged/unreadable-at-end .*: answered no-room"},

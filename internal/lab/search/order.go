@@ -20,8 +20,7 @@ func (plan *Plan) withOrder() *Plan {
 	p.Order, p.TableRows = true, pick(p, 0, 1, 2, 3, 8)
 	for range 1 + p.IntN(4) {
 		n := p.IntN(len(p.Items))
-		renamed := slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.Become && f.Device == p.Items[n].Owner })
-		if !renamed && !p.isLarge(n) {
+		if !p.isRenamed(p.Items[n].Owner) && !p.isLarge(n) {
 			pick(p, (*planner).pipeline, (*planner).writeInPause, (*planner).queueAroundFlood, (*planner).editAroundFlood)(p, p.moment(), n)
 		}
 	}
@@ -38,6 +37,10 @@ func (plan *Plan) withOrder() *Plan {
 	slices.SortStableFunc(p.Writes, func(a, b Write) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(p.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 	return &p.Plan
+}
+
+func (p *planner) isRenamed(device int) bool {
+	return slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.Become && f.Device == device })
 }
 
 // edits adds small writes of an item, each a gap after the last, and returns them and the time after.

@@ -37,7 +37,11 @@ func (plan *Plan) withRetirements() *Plan {
 			switch device := pick(p, p.bases[0], p.bases[1], p.IntN(p.devices)); {
 			case soon >= p.Storm:
 			case p.oneIn(3):
-				pick(p, (*planner).wipe, (*planner).rollback)(p, soon, pick(p, unlucky, p.IntN(3)))
+				lose, loser := pick(p, (*planner).wipe, (*planner).rollback), pick(p, unlucky, p.IntN(3))
+				if p.isRenamed(loser) { // an old folder may be of its other name, and it would never start again
+					lose = (*planner).wipe
+				}
+				lose(p, soon, loser)
 			case p.oneIn(3):
 				lasting(scenario.Unlink, scenario.Relink)(p, soon, pick(p, p.Links...).A)
 			default:
