@@ -11,7 +11,6 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 // loneVan has the west van own a note that is not yet written, and drive away from its site.
@@ -194,7 +193,7 @@ func TestRepairsBesideASlowLinkAndAVeryLossyNeighbour(t *testing.T) {
 	t.Parallel()
 	s := vanWithSlowLink(t)
 	if !s.repairsBesideLossyMate(0.55) {
-		knownbug.Expect(t, 3275, "^some repairs are late$").Error("some repairs are late")
+		t.Error("some repairs are late")
 	}
 	s.End()
 }

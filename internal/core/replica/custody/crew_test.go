@@ -421,6 +421,8 @@ func (d *member) Holder(store.Index) item.DeviceID { return 0 }
 
 func (d *member) PulledByRadio(key item.Key) bool { return d.Pulled(key) }
 
+func (d *member) TriesFor(item.DeviceID) int { return 1 }
+
 func (d *member) FarEnds() []holding.Peer { return nil }
 
 func (d *member) Lists(item.DeviceID, store.Index) bool { return false }

@@ -72,6 +72,8 @@ type Host interface {
 	Channel() Channel
 	// Patience is the least time between repeats of a message that the channel can bear at present.
 	Patience() time.Duration
+	// TriesFor returns how many messages to a neighbour draw one answer. It is 1 unless the air has room for them.
+	TriesFor(id item.DeviceID) int
 	// MaySayAt returns now, unless a jam has used up a topic's share. Said counts talk against that.
 	MaySayAt(t wire.Topic) time.Duration
 	Said(t wire.Topic, frames, bytes int)

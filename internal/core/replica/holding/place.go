@@ -133,6 +133,7 @@ type turn struct {
 	Highest    item.Version // that it knows of
 	Clock      int64        // its wall clock, in Unix seconds
 	retries    int          // left before it counts as silent
+	tries      int          // of the present one, see scheduleRepeat
 	collectBy  time.Duration
 	answeredAt time.Duration // when it last said that it is collecting
 	pulledAt   time.Duration // when it accepted, or was last found to have a request here
@@ -228,10 +229,22 @@ func (pl *Placer) Advance(p *Placement) bool {
 	if pl.say(pl.request(p), p.Awaited); firstOffer && p.Motive == ForWrite {
 		pl.Emit(Push{VersionID{p.Key, p.body.Version}, p.peer, slices.Contains(p.Preferred, p.peer)})
 	}
-	p.retries--
-	p.sendAt = pl.repeatAt(p)
-	pl.WakeBy(p.sendAt)
+	pl.scheduleRepeat(p)
 	return true
+}
+
+// scheduleRepeat counts a request, and sets when the next is due. A repair takes about ten round trips, so on a lossy link each of
+// its repeats is split into several. The peer has as long as any to answer, and its reservation outlasts the losses.
+func (pl *Placer) scheduleRepeat(p *Placement) {
+	tries := 1
+	if p.isRepair() && len(pl.active) <= maxRepairsAtOnce {
+		tries = pl.Host.TriesFor(p.peer)
+	}
+	if p.tries++; p.tries >= tries {
+		p.retries, p.tries = p.retries-1, 0
+	}
+	p.sendAt = pl.Now + (pl.repeatAt(p)-pl.Now)/time.Duration(tries)
+	pl.WakeBy(p.sendAt)
 }
 
 // AskIfStored takes the place of Advance once news says that some device has the version. It repeats

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 )
 
@@ -21,4 +22,13 @@ func (x *Exchange) Echo(now time.Duration, kind wire.Kind, message []byte) {
 		x.Out.Flush()
 		x.Out.Add(kind, message)
 	}
+}
+
+// TriesFor returns how many messages to a neighbour draw one answer, while the air has room for more. Otherwise it returns 1.
+func (x *Exchange) TriesFor(now time.Duration, id item.DeviceID) int {
+	quality := min(x.Links.Quality(id), x.Links.Par())
+	if quality == 0 || x.Air.Busy(now) || x.Air.Jam(now) > 0 {
+		return 1
+	}
+	return int(min(1/(quality*quality), 1+mostEchoes))
 }

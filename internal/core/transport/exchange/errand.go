@@ -20,6 +20,8 @@ const (
 	// Links are measured among collisions, and lose less once room has been made for repairs. With spare pieces for
 	// a link of repairLink, most who overhear one still get all of it, and so can become its third holder for no air.
 	repairLink = 0.96
+	// Where even the best links are below lossyPar, half of all rounds are lost on their way.
+	lossyPar = 0.7
 	// writeMemory is the time over which an owner's writes count against its next.
 	writeMemory = 5 * time.Second
 )
@@ -198,7 +200,8 @@ func (x *Exchange) sendErrand(now time.Duration, e *errand, grade, next air.Grad
 			quality = max(quality, repairLink) // the next fills the air while the device says what it lacks
 		}
 		e.stream.Left = piecesFor(needed, quality)
-		if grade >= air.Write && e.missing > 0 { // this link has shown its loss, and a further round takes far longer than a few pieces
+		lossyRepair := grade.Presses() && next.Class() != air.Repair && x.Links.Par() < lossyPar
+		if (grade >= air.Write || lossyRepair) && e.missing > 0 { // this link has shown its loss, and a further round takes far longer than a few pieces
 			e.stream.Left = max(e.stream.Left, routePieces(e.missing, float32(x.Links.Quality(e.to))))
 		}
 	}
