@@ -48,6 +48,7 @@ func (r *readers) follow() {
 
 // noteRead counts a read as demand, here and in the next beacon.
 func (n *Node) noteRead(i store.Index) {
+	n.news.Unstow(n.now, i, true) // or nobody would know what is wanted
 	b := &n.beacons
 	n.observe(i, n.self, demand.Own, n.holdsCurrent(i) || b.readCount >= b.readers.fair())
 	if b.readCount++; len(b.reads) < maxSharedReads {

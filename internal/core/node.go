@@ -206,7 +206,7 @@ func (n *Node) assemble() error {
 	n.news = news.New(news.Config{
 		Store: n.store, Identity: c.Identity, Links: n.links, Air: n.air, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
 		BitsPerSecond: c.BitsPerSecond, NoRadio: c.NoRadio, FindsWithin: c.FindsWithin, Proven: n.presence.Proven, Twinned: n.presence.Twinned, Telling: n.telling, Items: lookedUp{n},
-		Retirement: retireHost{n}, Stating: n.stating, Strays: n.sites.Sites, Run: n.radio.cipher.Session(),
+		Retirement: retireHost{n}, Stating: n.stating, Sites: n.sites.Sites, Run: n.radio.cipher.Session(),
 		Connecting: func(now, since time.Duration) bool { return n.uplinks.Connecting(now, since) },
 	}, n.now)
 	n.assembleExchange(int(scratch))

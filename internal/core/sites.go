@@ -72,6 +72,9 @@ func (n *Node) staysUnsettled(i store.Index) bool {
 func (n *Node) watchAbroad(touched []store.Index) {
 	a := &n.sites
 	for _, i := range touched {
+		if _, holds := n.store.Held(i); holds {
+			n.news.Unstow(n.now, i, true)
+		}
 		if a.NoteHeld(n.now, i); !a.Fed() {
 			continue
 		}
@@ -216,6 +219,27 @@ func (n sitesHost) FeedsChanged() {
 	for b := range n.store.Bodies() {
 		n.holdings.touch(b.Index)
 	}
+}
+
+// Arrived stows nothing on a device with links, whose far ends count on what they have told it.
+func (n sitesHost) Arrived(needless, needed []store.Index) {
+	for _, i := range needed {
+		n.news.Unstow(n.now, i, false)
+	}
+	if links := n.config.Links; len(needless) == 0 || links.Dials > 0 || links.Listens || n.uplinks.Working() {
+		return
+	}
+	var used sparse.Set
+	for b := range n.store.Bodies() {
+		used.Put(int(b.Index), true)
+	}
+	needless = slices.DeleteFunc(needless, func(i store.Index) bool {
+		e := n.store.Entry(i)
+		return used.Has(int(i)) || e.OwnerID == n.self || n.cache.Kept(i) || n.keeper.Displaced(e.Key) != 0 || len(n.reads.waiting[e.Key]) > 0
+	})
+	n.count("names_stowed", len(needless))
+	n.news.Stow(n.now, needless)
+	n.inventory.Renumber()
 }
 
 func (n sitesHost) Answered(key item.Key) {

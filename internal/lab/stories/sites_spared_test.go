@@ -55,10 +55,10 @@ func TestNewsOfManyOwnersThatIsStuckAtOneSiteSparesAnothersOwnItems(t *testing.T
 func TestNewsThatIsStuckAtOneSiteStopsAnothersItemThatMayHaveBeenEditedThere(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
-	const traveller = 6
+	const visitor = 6
 	for name, bring := range map[string]func(s story, edit func()){
 		"by its owner, who is visiting": func(s story, edit func()) {
-			s.Place(traveller, mobility.Point{Y: 5})
+			s.Place(visitor, mobility.Point{Y: 5})
 			s.RunFor(90 * time.Second)
 			s.Play(westVan, scenario.Unlink)
 			s.RunFor(70 * time.Second)
@@ -68,7 +68,7 @@ func TestNewsThatIsStuckAtOneSiteStopsAnothersItemThatMayHaveBeenEditedThere(t *
 		"before a courier brought it": func(s story, edit func()) {
 			s.Play(westVan, scenario.Unlink)
 			s.editMany(0, manyNames)
-			s.Place(traveller, mobility.Point{X: 10_000})
+			s.Place(visitor, mobility.Point{X: 10_000})
 			s.Place(eastMate, mobility.Point{X: 10_005})
 			s.RunFor(70 * time.Second)
 			edit()
@@ -79,7 +79,7 @@ func TestNewsThatIsStuckAtOneSiteStopsAnothersItemThatMayHaveBeenEditedThere(t *
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sc := namedSites(simtest.Together)
-			rosters := withStuckWest(sc, []int{owner}, traveller)
+			rosters := withStuckWest(sc, []int{owner}, visitor)
 			s := beginFed(t, sc)
 			for _, number := range rosters {
 				s.Expect(s.ReadPatiently(eastReader, number), record.OK)
@@ -87,7 +87,7 @@ func TestNewsThatIsStuckAtOneSiteStopsAnothersItemThatMayHaveBeenEditedThere(t *
 			var edits []*sim.Call
 			bring(s, func() {
 				for _, number := range rosters {
-					edits = append(edits, s.Save(traveller, number))
+					edits = append(edits, s.Save(visitor, number))
 				}
 			})
 			s.Play(westVan, scenario.Relink)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/model/wire"
 )
 
@@ -40,8 +41,9 @@ type catalog struct {
 	unlogged  []Index
 	refusal   error
 	scratch   wire.Writer
-	mayErase  bool  // there has been a deletion, whose bytes may still be in a bundle
-	guessed   Guess // at all starts together
+	stowed    sparse.Set // see stowed.go
+	mayErase  bool       // there has been a deletion, whose bytes may still be in a bundle
+	guessed   Guess      // at all starts together
 	// leavingBound is called before an item rises from a version whose age is a lower bound, once the folder is open.
 	leavingBound func(Index)
 
@@ -273,6 +275,7 @@ func (c *catalog) raise(i Index, version item.Version, hallmark item.Hallmark, s
 	if version <= c.Entry(i).Version {
 		return false
 	}
+	c.Stow(i, false)
 	e := c.edit(i)
 	if c.leavingBound != nil && e.Version > 0 && c.Guess(i).AtLeast() {
 		c.leavingBound(i)

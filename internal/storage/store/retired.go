@@ -22,7 +22,7 @@ func (c *catalog) HasRule() bool { return c.rule != nil }
 // IsNews reports whether an entry is one of those that devices compare.
 func (c *catalog) IsNews(i Index) bool {
 	e := c.Entry(i)
-	return e.Version > 0 && !e.is(retired) && !c.IsChunk(i)
+	return e.Version > 0 && !e.is(retired) && !c.IsStowed(i) && !c.IsChunk(i)
 }
 
 // IsRetired reports whether an entry has a version, and that is retired.
@@ -50,6 +50,7 @@ func (c *catalog) Rejudge(i Index) (changed bool) {
 }
 
 func (c *catalog) toggleRetired(i Index) {
+	c.Stow(i, false)
 	e := c.edit(i)
 	e.set(retired, !e.is(retired))
 	by := -1

@@ -66,8 +66,8 @@ type Config struct {
 	Retirement Retirement
 	// Stating, unless nil, adds what must cross wherever this device's state does. That follows it.
 	Stating func(now time.Duration)
-	// Strays, unless nil, lets the claims that cross a base spare other sites.
-	Strays Strays
+	// Sites, unless nil, adds to each state what home sites need.
+	Sites Sites
 }
 
 // change is one rise of the catalog.
@@ -182,9 +182,14 @@ func (n *News) AnnounceGuessed(now time.Duration, l store.Listing, guess store.G
 
 // learn merges a full listing into the catalog.
 func (n *News) learn(now, since time.Duration, l store.Listing, guess store.Guess, with labelHistory) (i store.Index, fresh bool, err error) {
-	i, old := n.find(item.KeyOf(l.Owner, l.Name))
+	key := item.KeyOf(l.Owner, l.Name)
+	i, old := n.find(key)
 	if l.Version <= old {
 		return i, false, nil
+	}
+	if n.stowsAtLeast(i, key, l.Version) {
+		n.unstow(now, since, i)
+		return i, true, nil
 	}
 	if old == 0 {
 		with |= named

@@ -95,7 +95,7 @@ func (n *News) SendLevel(now time.Duration) {
 		owners(n.doubted.Lots()).write(&riders)
 	}
 	told := n.claims.Tell(now, n.roomForClaims())
-	fields := n.withStrays(now, claimsField(now, told), nil)
+	fields := n.withSite(n.withStrays(now, claimsField(now, told), nil))
 	room := riderRoom - len(fields)
 	alike, everywhere := alarmsOf(told)
 	if rides(hasAlarm, alike.lots != 0) {
@@ -223,6 +223,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader, 
 	if !r.OK() {
 		return false
 	}
+	n.hearSite(now, fields)
 	n.hearStrays(now, now, fields, nil)
 	n.noteStarting(now, from, echo.starting)
 	for r.More() {

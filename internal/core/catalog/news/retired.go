@@ -101,15 +101,24 @@ func (n *News) Retract(now time.Duration, covers store.Rule) (retired []store.In
 		if n.Store.IsRetired(i) {
 			n.Restore(now, i)
 		} else if n.Store.Rejudge(i) {
-			n.order.withdraw(i)
-			n.ages.note(i, false)
-			delete(n.flood.waiting, i)
-			delete(n.lateness.arrivals, i)
-			delete(n.pages.atStart, i)
-			delete(n.pedigree.unsourced, i)
+			n.withdraw(i)
 			retired = append(retired, i)
 		}
 	}
+	n.afterWithdrawing(now)
+	return retired
+}
+
+func (n *News) withdraw(i store.Index) {
+	n.order.withdraw(i)
+	n.ages.note(i, false)
+	delete(n.flood.waiting, i)
+	delete(n.lateness.arrivals, i)
+	delete(n.pages.atStart, i)
+	delete(n.pedigree.unsourced, i)
+}
+
+func (n *News) afterWithdrawing(now time.Duration) {
 	n.order.sorted = slices.DeleteFunc(n.order.sorted, func(i store.Index) bool { return n.order.version(i) == 0 })
 	clear(n.bases)
 	n.pages.heads.pastCount = math.MaxUint64
@@ -117,7 +126,6 @@ func (n *News) Retract(now time.Duration, covers store.Rule) (retired []store.In
 		g.lead = 0
 	}
 	n.levelDue = now
-	return retired
 }
 
 // withdraw takes an item's version out of all sums.

@@ -9,27 +9,47 @@ import (
 	"example.com/cairn/internal/model/wire/field"
 )
 
-// Further fields of a state: what its claims spare, the word of strays, and what a van makes of that for its base.
-const tagSpares, tagStrays, tagForBase field.Tag = 42, 43, 44
+// Further fields of a state: what its claims spare, the word of strays, what a van makes of that for its base, and at which site its sender is.
+const tagSpares, tagStrays, tagForBase, tagSite field.Tag = 42, 43, 44, 45
 
-// Strays knows of which sites the island may hold versions that a base lacks. Package sites explains it.
-type Strays interface {
+// Sites knows where the device is, and of which sites the island may hold versions that a base lacks. Package sites explains it.
+type Sites interface {
+	TellSite() wire.Writer
+	HearSite(now time.Duration, word *wire.Reader)
 	TellStrays(now time.Duration) (word wire.Writer, tells bool)
 	HearStrays(now, sentAt time.Duration, word *wire.Reader, told bool)
 	TellBase(now time.Duration, base item.DeviceID) wire.Writer
 	HearVan(*wire.Reader) (spared claims.Sites)
 }
 
+func (n *News) withSite(fields field.List) field.List {
+	if n.Sites == nil {
+		return fields
+	}
+	if word := n.Sites.TellSite(); word != nil {
+		return fields.With(tagSite, string(word))
+	}
+	return fields
+}
+
+func (n *News) hearSite(now time.Duration, fields field.List) {
+	if n.Sites != nil {
+		value, _ := fields.Value(tagSite)
+		word := wire.NewReader([]byte(value))
+		n.Sites.HearSite(now, &word)
+	}
+}
+
 // withStrays adds the word to a state for a far end, or with none for the radio.
 func (n *News) withStrays(now time.Duration, fields field.List, to *FarEnd) field.List {
-	if n.Strays == nil {
+	if n.Sites == nil {
 		return fields
 	}
 	if to != nil && to.site != "" {
-		if word := n.Strays.TellBase(now, to.peer); !to.gives && word != nil {
+		if word := n.Sites.TellBase(now, to.peer); !to.gives && word != nil {
 			return fields.With(tagForBase, string(word))
 		}
-	} else if word, tells := n.Strays.TellStrays(now); tells {
+	} else if word, tells := n.Sites.TellStrays(now); tells {
 		return fields.With(tagStrays, string(word))
 	}
 	return fields
@@ -37,15 +57,15 @@ func (n *News) withStrays(now time.Duration, fields field.List, to *FarEnd) fiel
 
 func (n *News) hearStrays(now, sentAt time.Duration, fields field.List, from *FarEnd) {
 	switch {
-	case n.Strays == nil:
+	case n.Sites == nil:
 	case from == nil || from.site == "":
 		value, told := fields.Value(tagStrays)
 		word := wire.NewReader([]byte(value))
-		n.Strays.HearStrays(now, sentAt, &word, told)
+		n.Sites.HearStrays(now, sentAt, &word, told)
 	case from.gives:
 		value, _ := fields.Value(tagForBase)
 		word := wire.NewReader([]byte(value))
-		from.spared = n.Strays.HearVan(&word)
+		from.spared = n.Sites.HearVan(&word)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/core/peers/link"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
@@ -33,6 +34,8 @@ type Host interface {
 	FeedsChanged()
 	// Answered says that an answer about an item has come.
 	Answered(item.Key)
+	// Arrived says that the device has come to another site, which has no use for some names, and needs some that are stowed.
+	Arrived(needless, needed []store.Index)
 	// Selected yields the items of a Selection, deleted ones too.
 	Selected(Selection) iter.Seq[store.Index]
 }
@@ -67,6 +70,7 @@ type Sites struct {
 	replies   map[Peer][]owed // all of the radio's under the zero Peer
 	distances map[item.DeviceID]distance
 	strays    strays
+	travel    travel
 	wordDue   time.Duration
 	spokeAt   time.Duration // on the radio
 
@@ -79,6 +83,7 @@ func New(c Config, now time.Duration) *Sites {
 		Config: c, self: item.IDOf(c.Device), startedAt: now, wordDue: never, spokeAt: longAgo, withBaseFrom: never,
 		books: map[string]*book{}, replies: map[Peer][]owed{}, distances: map[item.DeviceID]distance{},
 		strays: strays{held: map[string]*held{}, heard: map[topic]renewal{}, asOf: now},
+		travel: travel{site: claims.SiteID(c.Device), heardAt: longAgo, ids: map[string]item.DeviceID{}},
 	}
 }
 
@@ -110,7 +115,7 @@ func (s *Sites) Unanswered(i store.Index) bool {
 }
 
 func (s *Sites) version(key item.Key) item.Version {
-	if i, known := s.Store.Find(key); known && !s.Store.IsRetired(i) {
+	if i, known := s.Store.Find(key); known && !s.Store.IsRetired(i) && !s.Store.IsStowed(i) {
 		return s.Store.Entry(i).Version
 	}
 	return 0

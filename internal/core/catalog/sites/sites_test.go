@@ -30,6 +30,7 @@ func (d *device) HearsBase() bool                     { return false }
 func (d *device) Behind() bool                        { return false }
 func (d *device) FeedsChanged()                       {}
 func (d *device) Answered(item.Key)                   {}
+func (d *device) Arrived(_, _ []store.Index)          {}
 func (d *device) peer() Peer                          { return Peer{d.self, d.Device} }
 
 func (d *device) Selected(Selection) iter.Seq[store.Index] { return slices.Values([]store.Index{0}) }
