@@ -141,6 +141,7 @@ func (n *Node) collectChunk(c holding.CollectChunk) {
 // chunkArrived takes a verified chunk from the air. One that was only overheard gets an entry only if there is room to spare.
 func (n *Node) chunkArrived(s *item.Sealed) {
 	n.exchange.Abandon(s.Key())
+	n.uplinks.Changed(s.Key())
 	n.keeper.OverheardChunk(s)
 	if _, known := n.store.Find(s.Key()); !known && n.chunks.Standing(s.Key()) == chunks.Unlisted && (!n.provident || n.cache.Floor() > 0) {
 		return

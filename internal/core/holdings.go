@@ -34,6 +34,8 @@ func (n *Node) watchHoldings() {
 	n.store.OnChange = func(i store.Index) {
 		if !n.store.IsChunk(i) {
 			n.chunks.ListChanged(i)
+		} else {
+			n.uplinks.Changed(n.store.Entry(i).Key)
 		}
 		h.touch(n.store.ItemOf(i))
 		n.stir(n.store.ItemKey(i))

@@ -51,7 +51,7 @@ func (n *Node) assembleUplinks() {
 		BudgetBytes: n.view.BudgetBytes, Provident: n.provident, Count: n.count,
 	})
 	n.exchange.Afar, n.inventory.Linked, n.keeper.Placer.Far = n.comesFromAfar, n.uplinks.Working, n.isFar
-	n.exchange.Guide = sitesHost{n}
+	n.exchange.Guide, n.exchange.Requested = sitesHost{n}, n.uplinks.Requested
 	n.exchange.Stocked, n.cache.AtCamp = n.uplinks.Stocks, n.uplinks.AtCamp
 }
 

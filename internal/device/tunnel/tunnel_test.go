@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"testing"
+	"time"
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/model/identity"
@@ -73,5 +74,21 @@ func TestACallerMustProveThatItIsEnrolled(t *testing.T) {
 	stranger.config.Certificates = nil
 	if _, _, err := call(t, stranger, base); err == nil {
 		t.Error("a caller with no certificate was taken")
+	}
+}
+
+func TestAConnectionKnowsHowLongWhatWasReadHasWaited(t *testing.T) { // bug 3104
+	t.Parallel()
+	incident := must(identity.NewIncident("flood", rand.Reader))
+	dialled, accepted, err := call(t, endpoint(incident, "van"), endpoint(incident, "base"))
+	must(0, err)
+	defer accepted.Close()
+	time.Sleep(100 * time.Millisecond) // since the handshake, which must not count
+	sentAt := time.Now()
+	must(0, dialled.Write([]byte("hello")))
+	must(accepted.Read())
+	time.Sleep(200 * time.Millisecond)
+	if waited := accepted.Waited(); waited < 100*time.Millisecond || waited > time.Since(sentAt) {
+		t.Errorf("it has waited %v of %v", waited, time.Since(sentAt))
 	}
 }

@@ -64,8 +64,9 @@ func (x *Exchange) lack(now time.Duration, e *entry, pressing bool, far func(sto
 // Seek fetches an item for a far end, whose read waits until the deadline if that has not passed. The reads of whole sites
 // come this way, so they are not held to one device's share. What nobody waits for leaves the prompt frames to them.
 func (x *Exchange) Seek(now time.Duration, i store.Index, deadline time.Duration) {
-	e := x.pursue(now, i)
-	if now < deadline {
+	e := x.table.entry(i)
+	e.relayed = e.relayed || !e.pursued
+	if x.pursue(now, i); now < deadline {
 		x.await(now, e, waitReads/2, deadline)
 		x.guide(now, e, true)
 	} else if x.Host.Urgent(i) {

@@ -63,6 +63,7 @@ type Config struct {
 	Rand      *rand.Rand
 	Out       *wire.Outbox
 	Plain     bool // a transfer counts only for the device that asked
+	NoRadio   bool // the table only lists what is sought over links
 	Count     func(name string, n int)
 }
 
@@ -73,6 +74,8 @@ type Exchange struct {
 	Afar func(store.Index) bool
 	// Stocked reports whether a base on the LAN is counted on for an item, in place of the radio. It may be nil.
 	Stocked func(store.Index) bool
+	// Requested reports whether a far end still asks for an item. Seek needs it.
+	Requested func(store.Index) bool
 	// Guide may be nil too.
 	Guide Guide
 	// HearsPart says that a virtual radio reaches more devices than its neighbours. One that is not heard may stand beside this one.

@@ -24,7 +24,8 @@ const (
 
 // Pursue wants an item's current version until it is here.
 func (x *Exchange) Pursue(now time.Duration, i store.Index) {
-	if e := x.pursue(now, i); x.pressing(now, e) {
+	e := x.pursue(now, i)
+	if e.relayed = false; x.pressing(now, e) {
 		x.prompt(e, now+x.turnToSpeak())
 	}
 }

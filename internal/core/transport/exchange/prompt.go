@@ -83,6 +83,11 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 	if now < e.deadline && x.Transfers.Passing(x.ref(e.index)) {
 		x.Transfers.Retry(now, x.ref(e.index))
 	}
+	if x.NoRadio && now < e.deadline {
+		return now + x.Air.Period()
+	} else if x.NoRadio {
+		return 0
+	}
 	x.handOn(now, e)
 	from := x.source(now, e.index)
 	w := x.ownWant(now, e, from)

@@ -24,6 +24,7 @@ type entry struct {
 	offered  bool      // it is among the offers
 	stale    bool      // its grade must be worked out again
 	pursued  bool      // this device wants it whatever its wishes
+	relayed  bool      // and only for a far end
 	found    bool      // a holder was in reach when it was last asked for
 	inVain   uint8     // times that it has been asked for since anything came of that
 	prompted bool      // it is among the prompts
@@ -131,6 +132,9 @@ func (x *Exchange) sweep(now time.Duration) {
 	kept := t.entries[:0]
 	for e := range t.all {
 		e.wants = slices.DeleteFunc(e.wants, func(w want) bool { return now >= w.until })
+		if e.relayed && !x.Requested(e.index) { // or a link's end would go on seeking all that it has ever been asked for
+			e.pursued, e.relayed = false, false
+		}
 		if len(e.wants) > 0 || e.pursued || e.inVain > 0 && x.Host.Wished(e.index) || e.offered || e.onAir > 0 || e.prompted || now < e.deadline || now < max(e.toldAt+2*wantLife, e.hunger.until, e.airedAt+spreadFor, e.inGroupAt+spreadFor, e.pooledAt+10*wantLife) {
 			if !e.pursued {
 				t.foreign++

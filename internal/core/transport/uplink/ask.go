@@ -48,9 +48,9 @@ const (
 	missedReads = 1
 	// Wants are looked over every lookEvery, and within lookWithin of a change.
 	lookEvery, lookWithin = time.Second, 50 * time.Millisecond
-	// The next look waits so long for each that is pressing, and the others are passed over for so long for each that there is,
-	// up to lookEvery. A base has thousands. A read that has just come does not wait for that.
-	restPerWant = time.Millisecond / 2
+	// The next look waits so long for each that is pressing, up to lookEvery. A read that has just come does not wait for that.
+	// The others are passed over for so long for each that there is, up to allWithin. A base has thousands.
+	restPerWant, allWithin = time.Millisecond / 2, 4 * time.Second
 	// A review goes over all claims, and the next waits so long for each, up to lookEvery. A base has tens of thousands.
 	restPerClaim = 100 * time.Microsecond
 	// sweepEvery is how often the asks that are over are forgotten, while there is room for more.
@@ -215,7 +215,6 @@ func (u *Uplinks) review() {
 		u.reviewRequests(l)
 		claims += len(l.asks.open) + len(l.requests.of)
 	}
-	u.Count("link_claims_reviewed", claims)
 	u.asking.reviewAt = u.now + min(time.Duration(claims)*restPerClaim, lookEvery)
 }
 
@@ -237,7 +236,7 @@ func (u *Uplinks) look() {
 		return true
 	})
 	if all {
-		a.allAt, a.queued = u.now+min(rest, lookEvery), nil
+		a.allAt, a.queued = u.now+min(rest, allWithin), nil
 	}
 	slices.SortFunc(a.wants, func(p, q weighed) int {
 		return cmp.Or(cmp.Compare(q.Class, p.Class), cmp.Compare(q.perByte, p.perByte), cmp.Compare(p.Index, q.Index))
@@ -274,7 +273,7 @@ func (u *Uplinks) reviewAsks(l *link) {
 	clear(as.longShots[:])
 	as.open = slices.DeleteFunc(as.open, func(a *ask) bool {
 		a.passedOver = a.passedOver || l == u.lastToBase && a.until > wire.LongAgo && u.passesOver(l, a)
-		if a.open = a.stands(u.now) && as.of[a.Key] == a; a.open && a.class != Written && (a.met || u.needless(a.Ref)) {
+		if a.open = a.stands(u.now); a.open && a.class != Written && (a.met || u.needless(a.Ref)) {
 			a.open = false
 			u.cancel(l, a.Ref)
 			delete(as.of, a.Key)
@@ -333,6 +332,9 @@ func (u *Uplinks) place(w Want) (placed bool) {
 	for _, l := range u.withMate(w.Index, likely) {
 		if c.longShot = isLongShot(l, home, leaders); !l.works() || c.longShot && l.asks.longShots[c.class] >= maxLongShots {
 			continue
+		} else if c.class >= Wanted && l.asks.standing[c.class] >= maxAsks { // as most are on a busy base, so it is seen first
+			placed = false
+			continue
 		}
 		// A far end that wants it as much is seeking it already, and this may be only the echo of its want.
 		if theirs := u.requestOf(l.id, c.Key); theirs == nil || !theirs.covers(u.now, &c) || theirs.reads < w.Reads {
@@ -388,6 +390,8 @@ func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
 	} else if a == nil {
 		if a = new(ask); as.of == nil {
 			as.of = map[item.Key]*ask{}
+		} else if outdated := as.of[c.Key]; outdated != nil {
+			outdated.until = wire.LongAgo
 		}
 		as.of[c.Key] = a
 	}

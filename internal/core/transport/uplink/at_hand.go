@@ -1,8 +1,10 @@
 package uplink
 
 import (
+	"slices"
 	"time"
 
+	"example.com/cairn/internal/core/transport/transfer"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
@@ -78,8 +80,16 @@ func (u *Uplinks) hearAtHand(l *link, r *wire.Reader) {
 func (u *Uplinks) askAtHand(l *link) {
 	for h := &l.atHand; len(h.items) > 0 && !l.leadsToBase() && !u.swamped(); h.items = h.items[1:] {
 		i := h.items[0]
-		if u.lacks(i) && u.hasRoomFor(i) && !u.askOn(l, claim{Ref: u.refOf(i), class: Filling, reads: oldReads, until: u.now + askLife}) {
+		if u.lacks(i) && u.hasRoomFor(i) && !u.isAskedAtHand(u.refOf(i)) && !u.askOn(l, claim{Ref: u.refOf(i), class: Filling, reads: oldReads, until: u.now + askLife}) {
 			return
 		}
 	}
+}
+
+// isAskedAtHand reports whether another van is about to send a version, since all that have overheard it name it.
+func (u *Uplinks) isAskedAtHand(ref transfer.Ref) bool {
+	return slices.ContainsFunc(u.open, func(l *link) bool {
+		a := l.asks.of[ref.Key]
+		return a != nil && a.Ref == ref && a.class == Filling && a.stands(u.now)
+	})
 }

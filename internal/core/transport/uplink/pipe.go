@@ -93,6 +93,9 @@ type spread struct {
 // spreadGain lets a window that is spread still grow.
 const spreadGain = 1.5
 
+// leastSpread is a window of so few packets that they overshoot it. A slow link acknowledges several at once though nobody is held up.
+const leastSpread = 16 * minFill
+
 // farClock is the best measure of the far end's clock: the one with the quickest round trip, allowing for drift since.
 type farClock struct {
 	offset, roundTrip, at time.Duration
@@ -236,7 +239,7 @@ func (p *pipe) acknowledge(now time.Duration, packets int, held, stamp time.Dura
 	if p.roundTrip <= p.clock.doubt(now) {
 		p.clock = farClock{p.cameAt - p.roundTrip/2 - stamp, p.roundTrip, p.cameAt}
 	}
-	if took := now - firstAt; took > p.roundTrip+ackWithin+queueTarget {
+	if took := now - firstAt; took > p.roundTrip+ackWithin+queueTarget && p.window > leastSpread {
 		p.spread.over, p.spread.until = took, now+2*took
 	}
 	out := stamp - held - last.sentAt

@@ -100,7 +100,7 @@ func (u *Uplinks) hearPiece(l *link, r *wire.Reader) {
 		if u.partials = without(u.partials, p); len(u.partials) == maxPartials {
 			u.giveUp(u.partials[0])
 		}
-		p = &partial{Ref: ref, sum: sum, total: total}
+		p = &partial{Ref: ref, sum: sum, total: total, data: make([]byte, 0, total)}
 		u.partials = append(u.partials, p)
 	case asked: // another link is bringing it, or its beginning has been given up
 		u.cancel(l, ref)

@@ -148,6 +148,9 @@ func (u *Uplinks) Worth(i store.Index) (reads float32) {
 	return reads
 }
 
+// Requested reports whether a far end asks for an item.
+func (u *Uplinks) Requested(i store.Index) bool { return len(u.requested[u.Store.Entry(i).Key]) > 0 }
+
 // Awaits reports whether a read beyond a link waits for an item.
 func (u *Uplinks) Awaits(i store.Index) bool {
 	return slices.ContainsFunc(u.requested[u.Store.Entry(i).Key], func(q *request) bool { return u.now < q.deadline })
@@ -236,6 +239,7 @@ func (u *Uplinks) Pace(id item.DeviceID) (perSecond, waiting int) {
 
 // canSend holds back a version in doubt, unless it is a write or a last copy on its way to a backup.
 func (u *Uplinks) canSend(q *request) bool {
+	u.Count("link_requests_tried", 1)
 	i, known := u.Store.Find(q.Key)
 	if known && u.Store.Entry(i).Version > q.Version {
 		return false

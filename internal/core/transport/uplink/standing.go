@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/core/catalog/claims"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/model/wire/field"
+	"example.com/cairn/internal/storage/store"
 )
 
 const (
@@ -137,12 +138,20 @@ func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader, fi
 	}
 	if theirs.Surer && u.now >= s.surveyAt {
 		s.surveyAt = u.now + surveyEvery
-		for _, i := range u.News.GuessedAges() {
-			if u.Sites.Owes(l.Peer.Device, i) {
+		for _, i := range u.guessedAges() {
+			if u.Store.IsNews(i) && u.Sites.Owes(l.Peer.Device, i) {
 				l.backlog.add(u.now, i, place{lane: ages})
 			}
 		}
 	}
+}
+
+// guessedAges goes over the catalog once for all links.
+func (u *Uplinks) guessedAges() []store.Index {
+	if u.now >= u.guessedUntil {
+		u.guessed, u.guessedUntil = u.News.GuessedAges(), u.now+surveyEvery
+	}
+	return u.guessed
 }
 
 // Behind reports whether a far end has long had names that have not arrived.

@@ -30,7 +30,7 @@ func (u *Uplinks) Statuses(now time.Duration) (links []Status) {
 			ID: l.ID, Device: l.Peer.Device, LAN: l.LAN, Working: l.far != nil, For: now - l.openedAt, BitsPerSecond: l.bitsPerSecond, RoundTrip: l.roundTrip,
 			NewsToCome: l.standing.toCome, WantedThere: len(l.requests.of), SentBytes: l.sentBytes, ReceivedBytes: l.receivedBytes,
 		}
-		for _, a := range l.asks.of {
+		for _, a := range l.asks.open {
 			if a.stands(now) {
 				s.WantedHere++
 			}

@@ -121,6 +121,8 @@ type Uplinks struct {
 	partials     []*partial
 	farLists     []*farList // the latest heard of last
 	twins        twins
+	guessed      []store.Index // see guessedAges
+	guessedUntil time.Duration
 	draft, piece wire.Writer // reused, or each byte of a fill would be allocated twice more
 	packets      []Packet
 
