@@ -36,6 +36,14 @@ A model that had not written the change read each of these.
 | The scripts of restoring, `seen.txtar`, `announce_test.go` | As strict |
 | The overload's known breaches; the marks of 1048, 1507, 3127 and 3130, which are gone; the mixed fleet, which now plays against 68afbae6 | Stricter |
 
+A further model read what had changed after 6ff99b9d in these three files.
+
+| File | Verdict |
+| --- | --- |
+| `stories/link_cut_test.go` | Stricter. Both cases keep their times and assertions, and each is also played with a reset |
+| `stories/retire_rest_test.go` | **Looser, and mended.** `TestWhatIsNotRetiredIsRepairedWhenTheMateIsLost` had come to restart the base in both cases, so a base that gave up its mate only at a start would have passed the silent one. It now plays each with and without a restart, within the old 32 minutes and 1 minute. The other changes add tests |
+| `sim/mesh.go` | No check changed. It gives the overlay the devices that a handover names, as the real driver does |
+
 ## Seeds that fail
 
 The searches of 10,000 and 3,000 seeds were not played. The seeds are draws of the build of their hour, and later builds may draw them otherwise.

@@ -305,6 +305,10 @@ func (n retireHost) Durable(b store.Body) bool { return !n.config.InMemory && n.
 
 func (n retireHost) Behind() bool { return n.behind() || n.lacksOrder() }
 
+func (n retireHost) SignedOver(key item.Key, version item.Version) (item.Version, time.Duration, bool) {
+	return n.keeper.Writer.SignedOver(key, version)
+}
+
 func (n retireHost) Keeps(i store.Index) bool { return n.coveredByKeep(i) }
 
 // Needs leaves out a keep of everything, which an export leaves behind, and the TAK server's of all chat. Those would undo every order.

@@ -29,3 +29,4 @@ We built that, by giving such copies the whole budget. But a device that had lef
 With this and the fixes of bugs 1731, 1750 and 1751, `waypoint --crews 4 --seconds 2700 --measure-from 900 --seed 17801` missed 2.96% where it had missed 2.91%. It saved 363 of 365 writes within 5 s, where it had saved all. That is one run each.
 
 **Tests.** All five cases of `TestLastCopiesOutlastThoseThatAreRead` failed before, as did `TestLastCopiesOfHoldersThatDieOutOfSightAreKept`. `TestAMemberThatComesBackFreesItsPins` and `TestACrewThatDrivesOffAtOnceHasNoCopyPinned` bound the cost. `TestLastCopiesOfAWholePartyThatDiesOutOfSightAreKept` failed until the guess went.
+`TestLastCopiesBeyondTheirPartOfTheBudgetAreKept` is marked.

@@ -19,6 +19,8 @@ A displaced body withdraws the notices of all such ancestors. The top's commit d
 **Cost.** Another disk's version passes for an ancestor as seldom as two draw one number: once in 131,072 times, or 4,096 after a burst. That matters only if its item has a higher displaced version too. Its body is kept even then.
 One changed bit of an old number can now give the next one, which showed [bug 2000](2000-false-news-saves-a-write.md).
 
-**Left.** Versions from the middle of a line that an earlier release has signed, or more than nine lines back, are not told by their numbers.
+**More than nine lines back.** A commit does not name those, so after 24 restarts with an edit each the false notice stayed. A holder now follows its witnesses back to the one that names that line, and asks that one alone, so the chance of a mistake is the same. Four more cases of the test failed before.
+
+**Left.** Versions from the middle of a line that a release before 68afbae6 has signed are not told by their numbers. Nothing in any commit says that they were on it.
 
 **Tests.** `TestAVersionThatNobodyHoldsHidesNoDisplacedOne` failed in 14 of its 16 cases. `TestACommitTellsItsAncestorsByTheirNumbers` also counts the mistakes.

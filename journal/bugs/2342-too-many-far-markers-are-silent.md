@@ -26,8 +26,10 @@ The base takes about 18 ms to pick an instalment from 100,000 items. News goes a
 
 With three selections at 9,600 bit/s, seeds 1 to 6 of the story missed 4 to 9 of 24 reads, and seed 1 missed all 24 without the rule for slow links.
 
+**Later.** Where a selection changed faster than its instalments for good, some versions never came. A quarter of each instalment now goes round the lacking items in the catalog's order, so the newest get 48 places, or 6. `TestAVersionAmongTooManyComesThoughNewerOnesNeverEnd` failed before. Giving that quarter to the oldest was rejected on paper: an item that is edited now and then may never be the oldest or the newest.
+
 **Left.**
-- A selection gets 3 to 6 notices a second, and as many successors at most. Where it changes faster than that for good, some versions never come. A marker also waits for all that are newer.
+- A selection gets 3 to 6 notices a second, and as many successors at most, and says `too-many` meanwhile. A version that newer ones keep out waits for its turn, which comes once in 45 to 90 minutes among 4,200 that are all lacking, or eight times that on a slow link.
 - A watch or keep of everything costs its site that much news for as long as it runs, and the site's catalog grows by those names. The cost in miss was not measured. From the rig's 17 points at 90 notices a second, it is 1 or 2 for each selection.
 - The flag stays when all have come. A watch that is already running, or one over HTTP, is not told that it is cut off.
 - After a base restarts, it sends the old ones again.

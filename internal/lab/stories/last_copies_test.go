@@ -11,6 +11,7 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 	"example.com/cairn/internal/testing/noise"
 )
@@ -123,6 +124,15 @@ func TestALargeLastCopyLeavesSmallOnesTheirRoom(t *testing.T) {
 }
 
 // Bug 1349. They take far more of the budget than is guarded, and their holders may as well be alive.
+// They fill 42% of the budget. A device that kept them all could read little in any long split.
+func TestLastCopiesBeyondTheirPartOfTheBudgetAreKept(t *testing.T) {
+	t.Parallel()
+	s, readOthers, check := beginWithLastCopies(t, 28, false, 0)
+	s.RunFor(3 * time.Minute)
+	readOthers()
+	check(knownbug.Always(t, 1349, "^a last copy is gone$"))
+}
+
 func TestStatusTellsOfLastCopiesThatHadNoRoom(t *testing.T) {
 	t.Parallel()
 	for count, evicts := range map[int]bool{3: false, 28: true} {

@@ -13,6 +13,7 @@ import (
 	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/model/retirement"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 // Bug 3341.
@@ -135,7 +136,7 @@ func TestAnOrderLeavesAloneWhatNoCourierHasBrought(t *testing.T) {
 // Bug 3243.
 func TestWhatIsWrittenBeforeAnOrderArrivesIsNotRetired(t *testing.T) {
 	t.Parallel()
-	for _, why := range []string{"a clock was fast", "it is undated"} {
+	for _, why := range []string{"a clock was fast", "it is undated", "another is edited twice", "it is undated and its owner is off"} {
 		t.Run(why, func(t *testing.T) {
 			t.Parallel()
 			const old, fresh, messenger = 0, 1, 2
@@ -159,11 +160,17 @@ func TestWhatIsWrittenBeforeAnOrderArrivesIsNotRetired(t *testing.T) {
 			s.RunFor(time.Minute)
 			write := s.resent(owner, fresh, 0)
 			write.WriteRequest.First = why == "a clock was fast"
-			if s.Expect(write, record.Saved); write.WriteRequest.First {
+			if s.Expect(write, record.Saved); why == "another is edited twice" {
+				s.Save(owner, old)
+				s.RunFor(time.Second)
+				s.Save(owner, old)
+			} else if why != "it is undated" {
 				s.Play(owner, scenario.Kill) // so that only the order can spare it
 			}
 			s.walk(simtest.Away, messenger)
-			s.RunFor(time.Minute)
+			if s.RunFor(time.Minute); why == "it is undated and its owner is off" {
+				s.T = knownbug.Always(t, 3243, "ended archived")
+			}
 			s.expectLatest(write, backup, messenger)
 			s.Close()
 		})

@@ -246,8 +246,8 @@ func TestAnOwnerWithNoWordOfTheBasesHandsOverWhatRests(t *testing.T) {
 // Bugs 3340 and 3277.
 func TestWhatIsNotRetiredIsRepairedWhenTheMateIsLost(t *testing.T) {
 	t.Parallel()
-	for name, within := range map[string]time.Duration{"revoked": time.Minute, "silent": 17 * time.Minute} {
-		t.Run(name, func(t *testing.T) {
+	for _, c := range []struct{ revoked, restarts bool }{{true, false}, {true, true}, {false, false}, {false, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
 			const count = 5
 			s := beginWithBases(t, crewAndBases(simtest.Together, notes(count, 2000)...))
@@ -257,11 +257,16 @@ func TestWhatIsNotRetiredIsRepairedWhenTheMateIsLost(t *testing.T) {
 			if s.RunFor(30 * time.Second); s.atRest(firstBase).Items != count {
 				t.Fatalf("%+v are at rest", s.atRest(firstBase))
 			}
-			if name == "silent" {
+			within := time.Minute
+			if !c.revoked {
 				s.RunFor(15 * time.Minute)
+				within = 17 * time.Minute
 			}
-			s.Flush(firstBase)
-			if s.Play(firstBase, scenario.Kill, scenario.Start); name == "revoked" {
+			if c.restarts {
+				s.Flush(firstBase)
+				s.Play(firstBase, scenario.Kill, scenario.Start)
+			}
+			if c.revoked {
 				s.withBase().revoke(secondBase, firstBase)
 			}
 			s.RunFor(within)

@@ -158,3 +158,21 @@ func TestInstalmentsLeaveMostOfASlowLinkToTheReads(t *testing.T) {
 	}
 	s.End()
 }
+
+// Bug 2342. Eight other items are edited each second, which is more than the instalments bring.
+func TestAVersionAmongTooManyComesThoughNewerOnesNeverEnd(t *testing.T) {
+	t.Parallel()
+	s := beginFed(t, manyMaps())
+	hazard := s.Save(owner, 40)
+	s.awaitNews(20*time.Second, theBase, s.editMany(100, 100))
+	for round := range 5 {
+		s.Node(eastVan).AskSites(s.Clock(eastVan), core.Query{})
+		until := s.Now() + 11*time.Second
+		s.editMany(200+88*round, 88)
+		s.RunFor(max(until-s.Now(), 0))
+	}
+	if s.listedAt(eastVan, 40) != hazard.Version {
+		t.Error("it has not come")
+	}
+	s.Close()
+}

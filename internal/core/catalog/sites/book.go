@@ -1,8 +1,6 @@
 package sites
 
 import (
-	"time"
-
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/sparse"
 	"example.com/cairn/internal/storage/store"
@@ -22,8 +20,8 @@ type book struct {
 	// ahead has the answers that were above the catalog, and 1 for those that there is no such item.
 	// The asker's news may never come here, if another base lies between.
 	ahead map[item.Key]item.Version
-	// instalments has the selections that have lately had one, and when.
-	instalments map[item.Key]time.Duration
+	// instalments has the selections that have lately had one.
+	instalments map[item.Key]lastInstalment
 }
 
 // bookOf returns that of a far end's site, or nil if the far end is told everything.
@@ -34,7 +32,7 @@ func (s *Sites) bookOf(farEnd string) *book {
 	}
 	if s.books[site] == nil {
 		src := source{s.self, s.Run, site}
-		s.books[site] = &book{source: src, id: src.id(), ahead: map[item.Key]item.Version{}, instalments: map[item.Key]time.Duration{}}
+		s.books[site] = &book{source: src, id: src.id(), ahead: map[item.Key]item.Version{}, instalments: map[item.Key]lastInstalment{}}
 	}
 	return s.books[site]
 }

@@ -41,6 +41,8 @@ type Host interface {
 	Keeps(i store.Index) bool
 	// Needs reports whether a person has asked this device to keep an item that it holds, though that is retired.
 	Needs(i store.Index) bool
+	// SignedOver returns the version over which this disk has signed an own one, and when that write came.
+	SignedOver(item.Key, item.Version) (over item.Version, at time.Duration, known bool)
 	// Like lists a few of the items that a Likeness means.
 	Like(Likeness) []store.Index
 	// TellMate sends a message by the link, even to a base that is in radio range too.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 func (d *member) snapshot() {
@@ -59,4 +60,50 @@ func TestTextThatOverrulesFalseNewsIsFlaggedWhileItsBackupIsUnheard(t *testing.T
 			t.Errorf("backup away: %v. Version %d is on top of %d, with the notices %v", away, owner.Highest(key), lie.Version, owner.Notices.States)
 		}
 	}
+}
+
+// An image that is put back looks like a restart, and no news has come to show more.
+func TestAWriteThatAnImageStillQueuesMayHaveBeenSavedBeforeAnyNewsComes(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, edit := c.devices[0], firstTry("2 trapped", "key")
+	edit.Ticket, _ = owner.writer().Accept(edit)
+	owner.snapshot()
+	owner.writer().Queue(1000, edit)
+	if c.run(10 * time.Second); c.results[1000].Outcome != writing.Saved {
+		t.Fatal(c.results[1000])
+	}
+	owner.island = 1
+	owner.rollBack()
+	c.run(10 * time.Second)
+	if judge := knownbug.Always(t, 1310, "^it has never left$"); !owner.writer().Withdraw("key", true).MayBeSaved {
+		judge.Error("it has never left")
+	}
+}
+
+// The backup that the image knows of is there, and has missed the edit too.
+func TestTextThatOverrulesFalseNewsIsFlaggedThoughAnEditHasGoneToAnotherBackup(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	owner.save("note", "empty")
+	c.run(10 * time.Second)
+	owner.snapshot()
+	c.join("other")
+	backup.island = 1
+	c.run(10 * time.Second)
+	owner.save("note", "2 trapped")
+	owner.island = 1
+	owner.rollBack()
+	c.run(time.Minute)
+	lie := store.ListingOf(owner.head(0), owner.clock())
+	lie.Version, lie.Hallmark = lie.Version+1<<30, 0
+	owner.Announce(lie, store.Measured)
+	if c.run(time.Minute); owner.Highest(owner.KeyOf(0)) <= lie.Version {
+		t.Fatal("the false news stands")
+	}
+	if judge := knownbug.Always(t, 1308, "^the older text is on top with no flag$"); !backup.Notices.Conflict(owner.KeyOf(0)) {
+		judge.Error("the older text is on top with no flag")
+	}
+	c.devices[2].island = 1
+	c.run(time.Minute)
+	c.expectOnTop("2 trapped")
 }

@@ -7,6 +7,7 @@ import (
 
 	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/model/history"
+	"example.com/cairn/internal/model/item"
 )
 
 func TestReadersAreToldOfNoVersionThatOnlyAnOldImageHeld(t *testing.T) {
@@ -68,7 +69,8 @@ func TestABodyThatAStartFindsSetAsideAndUntoldIsNoConflictYet(t *testing.T) {
 
 // Bug 1990. The wiped owner's only neighbour has news of a version that has long been replaced, and that nobody holds.
 func TestAVersionThatNobodyHoldsHidesNoDisplacedOne(t *testing.T) {
-	for _, edits := range []int{0, 1, 3, 40} {
+	const manyRuns = 3 * item.MaxAncestors // of one edit each, which are more than a commit names
+	for _, edits := range []int{0, 1, 3, 40, manyRuns} {
 		for _, restarts := range []bool{false, true} {
 			for _, lastIsLate := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%d edits, restart %t, late %t", edits, restarts, lastIsLate), func(t *testing.T) {
@@ -84,7 +86,10 @@ func TestAVersionThatNobodyHoldsHidesNoDisplacedOne(t *testing.T) {
 					last, sent := owner.overTip(firstTry("2 trapped", "last")), c.now
 					c.run(10 * time.Second)
 					for n := range edits {
-						owner.save("note", fmt.Sprint(n))
+						if owner.save("note", fmt.Sprint(n)); edits == manyRuns {
+							c.run(2 * time.Second)
+							owner.restart()
+						}
 					}
 					if restarts {
 						owner.restart()

@@ -186,7 +186,7 @@ func (s *Shelf) clearAncestors(b store.Body) {
 		told = told[:len(told)-1]
 	}
 	for _, v := range told {
-		if history.DescendsFrom(c, v) {
+		if history.DescendsFrom(s.witnesses.nearestAbove(v, c), v) {
 			s.Notices.Clear(VersionID{key, v})
 		}
 	}

@@ -36,6 +36,23 @@ func (ws *witnesses) link(key item.Key, mark item.Mark) (oldest *item.Commit) {
 	return oldest
 }
 
+// nearestAbove returns a commit, or else the witness in its past that is nearest above a version, if the commit's own lines do not reach so far back.
+func (ws *witnesses) nearestAbove(v item.Version, c *item.Commit) *item.Commit {
+	for len(c.Ancestry) == item.MaxAncestors && !slices.ContainsFunc(c.Ancestry, func(a item.Ancestor) bool { return a.Last <= v }) {
+		earlier := c
+		for _, w := range ws.of[c.Key()] {
+			if v < w.Version && w.Version < earlier.Version && c.Follows(w) && !ws.revoked(w) {
+				earlier = w
+			}
+		}
+		if earlier == c {
+			break
+		}
+		c = earlier
+	}
+	return c
+}
+
 // MissingLink returns the low bits of the oldest write that the chain of the held version names, or 0 if none came before that.
 // It is 0 too for a chain that is as long as any is fetched.
 func (s *Shelf) MissingLink(key item.Key) item.Mark {

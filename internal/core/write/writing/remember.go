@@ -2,6 +2,7 @@ package writing
 
 import (
 	"slices"
+	"time"
 
 	"example.com/cairn/internal/core/replica/holding"
 	"example.com/cairn/internal/model/item"
@@ -25,6 +26,15 @@ func (wr *Writer) needsReceipt(r *receipt) bool {
 	same := item.SameAsOf(wr.Store.Type(i))
 	signedAgain := same.Version != 0 && !same.Restored && r.version >= same.Version
 	return here || signedAgain || r.version >= wr.Store.Entry(i).Version
+}
+
+// SignedOver returns the version over which this disk has signed an own one, and when that write came, for as long as it has its receipt.
+func (wr *Writer) SignedOver(key item.Key, version item.Version) (over item.Version, at time.Duration, known bool) {
+	r := wr.receipts.byVersion[holding.VersionID{Key: key, Version: version}]
+	if r == nil || r.over >= version {
+		return 0, 0, false
+	}
+	return r.over, r.at, true
 }
 
 // mendEndings is for a start. A write is answered once its version is pinned, and its receipt may have said so only later.

@@ -70,30 +70,39 @@ func TestAnEditAndARevocationReachEverybodyOnAnyConnectedGraph(t *testing.T) { /
 	}
 }
 
-// Two large crews of which only two followers hear each other show no sign of that, and all announcing often would jam a mesh that floods.
-func TestLargeIslandsMeetWhereOnlyTwoFollowersReachEachOther(t *testing.T) {
-	judge := knownbug.Always(t, 3420, "lack an edit$")
-	for seed := range uint64(5) {
-		const crew = 16
-		n := newNetwork(seed, 2*crew)
-		for i, d := range n.devices {
-			d.island = i / crew
+// touchAtFollowers returns two islands of which only two followers hear each other. They show no sign of that.
+func touchAtFollowers(seed uint64, each int) *network {
+	n := newNetwork(seed, 2*each)
+	for i, d := range n.devices {
+		d.island = i / each
+	}
+	n.run(2 * joinWithin)
+	follower := func(crew []*device) *device {
+		return crew[slices.IndexFunc(crew, func(d *device) bool { return !d.chooses() })]
+	}
+	west, east := follower(n.devices[:each]), follower(n.devices[each:])
+	n.reaches = func(a, b *device) bool {
+		return a.island == b.island || a == west && b == east || a == east && b == west
+	}
+	return n
+}
+
+func TestLargeIslandsMeetWhereOnlyTwoFollowersReachEachOther(t *testing.T) { // bug 3420
+	for seed, each := range []int{16, 16, 16, 16, 16, 24, 2*crowd - 1} {
+		if lacking := touchAtFollowers(uint64(seed), each).tells(time.Minute); lacking > 0 {
+			t.Errorf("seed %d: %d of %d lack an edit", seed, lacking, 2*each)
 		}
-		n.run(2 * joinWithin)
-		follower := func(crew []*device) *device {
-			return crew[slices.IndexFunc(crew, func(d *device) bool { return !d.chooses() })]
-		}
-		west, east := follower(n.devices[:crew]), follower(n.devices[crew:])
-		n.reaches = func(a, b *device) bool {
-			return a.island == b.island || a == west && b == east || a == east && b == west
-		}
-		lacking := n.tells(time.Minute)
-		if lacking > 0 {
-			judge.Errorf("seed %d: %d lack an edit", seed, lacking)
-		}
-		if n.tells(2*time.Minute) > 0 {
-			t.Errorf("seed %d: they never meet", seed)
-		}
+	}
+}
+
+// All of these announcing within the minute would jam a mesh that floods.
+func TestCrowdsMeetWhereOnlyTwoFollowersReachEachOther(t *testing.T) {
+	judge, n := knownbug.Always(t, 3420, "lack an edit$"), touchAtFollowers(0, 2*crowd)
+	if lacking := n.tells(time.Minute); lacking > 0 {
+		judge.Errorf("%d lack an edit", lacking)
+	}
+	if n.tells(8*time.Minute) > 0 {
+		t.Error("they never meet")
 	}
 }
 

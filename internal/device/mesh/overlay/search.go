@@ -13,6 +13,9 @@ import (
 const (
 	// All the followers together announce in one round of followersPart.
 	followersPart = 3
+	// But each of a calm island's announces once in turnWithinRounds, since it may be the only one that another island hears, and news has a minute.
+	// An island of two crowds cannot afford so many floods (journal/bugs/3420).
+	turnWithinRounds = 16
 	// followerKnocks is about the most that one of them sends in a round.
 	followerKnocks = 4
 	// Every device repeats a flood, so an island announces itself less often for each crowd in it. A device that starts,
@@ -82,10 +85,15 @@ func (o *Overlay) announce() {
 // hasTurnToAnnounce shares the rounds out among the followers. By chance alone, the only follower that another island hears could wait far longer.
 func (o *Overlay) hasTurnToAnnounce() bool {
 	size := o.known()
-	if o.now > o.followedAt+FindsWithin && !o.jammed() { // all who will have joined by now
+	isCalm := o.now > o.followedAt+FindsWithin && !o.jammed()
+	if isCalm { // all who will have joined by now
 		size = max(o.islanders, 2)
 	}
-	if o.announceDue += 1 / float64(followersPart*size*o.roundsApart(size)); o.announceDue < 1 {
+	rounds := followersPart * size * o.roundsApart(size)
+	if isCalm && size < 2*crowd {
+		rounds = min(rounds, turnWithinRounds)
+	}
+	if o.announceDue += 1 / float64(rounds); o.announceDue < 1 {
 		return false
 	}
 	o.announceDue--
