@@ -40,6 +40,11 @@ The rows were not the trouble. Each takes 28 bytes, and the collector was set to
 Starting devices gradually was not built either. Air before time 0 would warm the devices for free, and late starts would be faults that the scenario does not have.
 Processes already start a few at a time before time 0. Their first frames all leave then, which the hub now plays in under a third of a tick.
 
+## Busy devices
+
+Devices that are all busy at once made their part late. With 192 of them on two cores, the lab was 406 and 524 ms late at the 99th percentile while they had a niceness of 5, and 22 and 13 ms with 19. They missed no more: 76 and 75%, against 83 and 79%.
+Beside a bare hub they now have 19. Elsewhere they keep 5, since any other program would starve them. The price is that such a run can be valid on machines that are too small, and then overstates the miss. Compare the report's CPU of a device with the cores that it had.
+
 ## What else was wrong
 
 - **Every device began with all sites' names,** in the simulator too, though a base never tells a site those. A `region` now sets `site_catalogs`. With 10 crews and 60 s, miss went from 10.3 to 10.5%, and questions to the base from 1,153 to 3,725.

@@ -38,6 +38,7 @@
 //	  - Part 0 is the hub. It plays the air, keeps the time and writes the report. Only its port must be reachable, and
 //	    the run dies with it. With --bare-hub it has no devices, as a run of thousands needs. Each base, which is a
 //	    device with no radio and a larger budget, then gets a part and its machine's cores, if there are parts enough.
+//	    The nodes then run at the lowest priority, so run nothing else on those machines.
 //	  - A part that cannot start tells the hub why. Before time 0 that ends the run.
 //	  - A link between two parts carries the nodes' own TLS over TCP, through the hub's port. The scenario's rate and
 //	    delay come on top of the network's.

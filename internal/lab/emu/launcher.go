@@ -98,7 +98,12 @@ func (l *launcher) parent() {
 	// with the others' frames, nor hundreds of them crowd out the hub.
 	scheduling, err := unix.SchedGetAttr(0, 0)
 	if err == nil {
-		err = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: min(scheduling.Nice+nodeNiceness, maxNiceness)}, 0)
+		niceness := min(scheduling.Nice+nodeNiceness, maxNiceness)
+		// A run of thousands has its machines to itself, so the nodes give way only to the lab. When they are all busy, ticks still come on time.
+		if l.part.BareHub {
+			niceness = maxNiceness
+		}
+		err = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: niceness}, 0)
 	}
 	if err != nil {
 		l.part.outbox.note("ticks may be late on a busy machine: %v", err)
