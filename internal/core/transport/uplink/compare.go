@@ -213,7 +213,7 @@ func (u *Uplinks) hearLacked(l *link, r *wire.Reader) {
 // A name that is new there has the deadline too, since a device beyond it may hold an older version.
 func (u *Uplinks) owe(l *link, i store.Index, listed bool) {
 	if u.Sites.Owes(l.Peer.Device, i) {
-		u.addDue(l.backlog, u.now, i, place{lane: dueNews, named: !listed})
+		u.addDue(l.backlog, u.now, i, place{lane: dueNews, named: !listed, guess: lacked})
 	}
 }
 

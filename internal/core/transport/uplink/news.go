@@ -242,7 +242,9 @@ func (u *Uplinks) Learned(now, since time.Duration, i store.Index, urgent bool) 
 func (u *Uplinks) tellNews(l *link, d *draft, from lane) {
 	var notices news.Notices
 	for b := l.backlog; len(notices.Writer) < d.room(); {
-		if from == dueNews && u.tellOffer(l, d, d.room()-len(notices.Writer)) {
+		if from == dueNews && u.gathersOffer(b) {
+			break
+		} else if from == dueNews && u.tellOffer(l, d, d.room()-len(notices.Writer)) {
 			continue
 		}
 		p := b.head(from)

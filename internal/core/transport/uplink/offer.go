@@ -25,8 +25,9 @@ const (
 	offeredKeyBytes, offeredBytes = 4, 6
 	// An offer has at most mostOffered items, so that one wrong guess costs little. Its replies are errands, of which a link takes only so many.
 	mostOffered, maxOffers = 128, maxErrands / 8
-	// While the far end lacks what it is offered, notices go at once. An offer of probeItems after each probeEvery shows when that has changed.
-	probeItems, probeEvery = 16, 256
+	// While the far end lacks what it is offered, notices go at once. An offer of probeItems after each probeEvery bytes of them shows when that has changed.
+	probeItems, probeEvery = 8, 2500
+	noticeBytes            = 20 // without a name
 	// Younger news is always told, since an offer would delay it by a round trip.
 	offeredAfter = 4 * time.Second
 )
@@ -37,7 +38,7 @@ type guess uint8
 const (
 	asOthers guess = iota // the replies to other offers decide whether it is offered
 	unlikely              // it is always offered
-	lacked                // the far end has said so
+	lacked                // a reply or a comparison has shown it, and it is never offered
 )
 
 // verdict is what a reply says of one item.
@@ -68,7 +69,7 @@ type offers struct {
 	open   []offer // the earliest first
 	items  int     // in them
 	spares bool    // the last reply has spared enough notices to pay for its offer
-	told   int     // notices that could have been offered, since the last offer
+	told   int     // bytes of notices that could have been offered, since the last offer
 }
 
 func (l *link) takesOffers() bool { return l.greeting.fields.Has(tagOffers) }
@@ -86,6 +87,17 @@ func checkOf(v verdict, key item.Key, version item.Version) uint64 {
 	return 0
 }
 
+func (u *Uplinks) mayOffer(b *backlog, p pending) bool {
+	return b.placeOf(p.index).guess != lacked && u.now >= min(p.since, u.Store.Entry(p.index).SavedAt)+offeredAfter
+}
+
+// gathersOffer reports whether the news that is due waits for a reply, since it is a short offer's worth and nothing else.
+// Old news that trickles in would otherwise take a packet each way for each item, and their headers would fill a slow link.
+func (u *Uplinks) gathersOffer(b *backlog) bool {
+	due := b.queues[dueNews]
+	return b.offers.spares && len(b.offers.open) > 0 && len(due) < mostOffered/4 && !slices.ContainsFunc(due, func(p pending) bool { return !u.mayOffer(b, p) })
+}
+
 // tellOffer adds one if the next of the news that is due is better offered than told, and reports whether it has.
 func (u *Uplinks) tellOffer(l *link, d *draft, room int) bool {
 	b, o, most := l.backlog, &l.backlog.offers, probeItems
@@ -98,10 +110,12 @@ func (u *Uplinks) tellOffer(l *link, d *draft, room int) bool {
 		if p == nil {
 			break
 		}
-		if p.place = b.placeOf(p.index); p.guess == lacked || u.now < min(p.since, u.Store.Entry(p.index).SavedAt)+offeredAfter {
+		if p.place = b.placeOf(p.index); !u.mayOffer(b, *p) {
 			break
 		} else if p.guess == asOthers && !o.spares && o.told < probeEvery {
-			o.told++
+			if o.told += noticeBytes; p.named {
+				o.told += len(u.Store.Name(p.index))
+			}
 			break
 		}
 		items = append(items, offered{*p, u.Store.Entry(p.index).Version})
