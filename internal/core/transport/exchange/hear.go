@@ -157,9 +157,12 @@ func (x *Exchange) Arrived(now time.Duration, i store.Index) {
 	}
 	x.answerPlea(now, e)
 	x.handOnSoon(now, e)
-	if x.offer(e); x.owesWord(now, e) || now < x.fresh[i] {
+	// Word that a short body has come waits for the next list. Those come by the dozen a second, and a frame
+	// for each took the whole allowance, so that nobody could ask for the next (journal/region-miss.md).
+	wordNow := transfer.Pieces(x.wholeBytes(i)) > pushedPieces || !x.upToDate(i) && !x.Transfers.Passing(x.ref(i)) || e.told.waits(now) && x.Air.Spare(now)
+	if x.offer(e); wordNow && x.owesWord(now, e) || now < x.fresh[i] {
 		x.prompt(e, now+x.turnToSpeak())
-	} else if e.told.stands(now) {
+	} else if wordNow && e.told.stands(now) {
 		x.prompt(e, now+x.Air.Period())
 	}
 }
