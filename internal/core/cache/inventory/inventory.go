@@ -18,8 +18,11 @@ import (
 const (
 	// Once every neighbour has had the pages, they only make up for lost changes, and take this part of their usual room.
 	calmPart = 4
-	// maxChanges bounds those that wait to be told. The pages bring the rest.
-	maxChanges = 32
+	// maxChanges bounds those from one beacon to the next, and fits a frame. The pages bring the rest, but take minutes over a large catalog,
+	// and among notes a device gains hundreds in that time (journal/region-miss.md).
+	maxChanges = 300
+	// A beacon repeats the latest of them. With all, beacons overran the quiet windows.
+	repeatedChanges = 32
 	// Beyond maxEdited of a neighbour's items, their whole pages count as untold.
 	maxEdited = 32
 	// The neighbours' inventories are limited in number, and for a large catalog in bytes.
@@ -161,10 +164,10 @@ func (t *Table) SendChanges() {
 	}
 }
 
-// SendPages adds the next few pages to a beacon, and repeats the changes since the last one.
+// SendPages adds the next few pages to a beacon, and repeats the latest changes since the last one.
 // floor is the rank below which this device's cache takes nothing.
 func (t *Table) SendPages(floor float32) {
-	t.told = 0
+	t.told = min(t.told, max(len(t.changes)-repeatedChanges, 0))
 	t.SendChanges()
 	t.changes, t.told = t.changes[:0], 0
 	if t.message, t.credit = t.message[:0], min(t.credit, 0)+beaconBytes/calmPart; t.fresh > 0 {

@@ -131,6 +131,23 @@ func TestALossIsToldAtOnceAndAgainInTheBeacon(t *testing.T) {
 	}
 }
 
+func TestAllThatComesBetweenTwoBeaconsIsToldWithoutThePages(t *testing.T) {
+	const items, gained = 1000, 200 // as many notes as a channel's share carries in that time
+	a, b := newDevice(1, items), newDevice(2, items)
+	a.tell(b, 0)
+	for n := range gained {
+		if a.hold(n).change(a.index(n)); n%20 == 19 {
+			a.SendChanges()
+		}
+	}
+	a.deliver(b)
+	for n := range items {
+		if b.Of(a.id).holds.has(b.index(n)) != (n < gained) {
+			t.Fatalf("item %d is wrong", n)
+		}
+	}
+}
+
 func TestNeighboursAreLimitedAndForgotten(t *testing.T) {
 	d := newDevice(1, 10)
 	for id := range item.DeviceID(2 * maxNeighbours) {
