@@ -126,6 +126,7 @@ func (n *Node) learned(now, since time.Duration, i store.Index) {
 	e := n.store.Entry(i)
 	n.noteNewItems()
 	n.noteVersion(i)
+	n.noteFarNews(i)
 	delete(n.doubted, i) // that was of the version before
 	n.overheardUntil.Delete(int(i))
 	n.output.News = true

@@ -47,6 +47,7 @@ type waiter struct {
 	servedBy *fetch // of those that it had, or nil
 
 	fetchedEarly, flushedEarly bool // see echoes.go
+	looksAbroad                bool // see far_names.go
 }
 
 // reads are those that could not be answered at once.
@@ -144,6 +145,10 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 		return
 	}
 	if !known && n.awaitsRecall(w) {
+		return
+	}
+	if !known && !n.mayLookAbroad(w) {
+		n.refuseWith(w, ChannelBusy, noAirForName)
 		return
 	}
 	awaitsBase := n.askAbroad(w, i, known, passing)

@@ -24,6 +24,7 @@ type load struct {
 	// When the floors of large writes will have made up for those sent beside endangered repairs.
 	newWritesPaid, signedPaid time.Duration
 	urgentPaid                time.Duration // when the share of urgent items will have made up for those sent
+	farPaid                   time.Duration // the same, for other sites' news
 }
 
 func (l *load) active(now, period time.Duration) {
