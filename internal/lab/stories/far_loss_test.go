@@ -7,7 +7,6 @@ import (
 
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
-	"example.com/cairn/internal/testing/knownbug"
 )
 
 // Bug 1943. The survivor counts on three holders, so only word of their loss can start a repair, and all who knew their disks have restarted.
@@ -48,9 +47,6 @@ func loseDisksAtAnotherSite(t *testing.T, loss scenario.FaultKind, noted bool) {
 	}
 	for device := range sc.Devices() {
 		s.Play(device, scenario.Start)
-	}
-	if !noted {
-		s.T = knownbug.Expect(t, 1943, "it is still not true that it has a second holder")
 	}
 	s.Within(time.Minute, "it has a second holder", func() bool { return len(s.pinnedOn(note)) >= 2 })
 	s.End()

@@ -270,7 +270,15 @@ func (s *spread) settleLosses(b store.Body) {
 	lapsed := func(f fellow) bool {
 		return s.Owns(b.Index) && s.ranSince(max(f.at, s.StartedAt)) > presumedLost && (findPeer(s.peers, f.id).Quality >= GoodLink || s.neighbours.isUnheard(f.id))
 	}
+	untold := s.mayAllBeLostUntold(b)
 	fs.forget(b, func(f fellow) bool {
-		return f.id == b.Partner || f.lostAt != 0 && (last >= f.lostAt || b.Partner == 0) || lapsed(f)
+		return f.id == b.Partner || f.lostAt != 0 && (last >= f.lostAt || b.Partner == 0) || lapsed(f) || untold && f.lostAt == 0
 	})
+}
+
+// mayAllBeLostUntold reports whether a body's other holders are all known only from before this run, and may be at a linked site.
+// It then counts on its partner alone, and is topped up as any such is.
+func (s *spread) mayAllBeLostUntold(b store.Body) bool {
+	return s.Now > s.StartedAt+claimsWithin+answersIn && b.Partner != 0 && s.mayBeBeyondLink(b.Partner) &&
+		!s.shelf.fellows.any(b, func(f fellow) bool { return f.at > s.StartedAt || !s.mayBeBeyondLink(f.id) })
 }
