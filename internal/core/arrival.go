@@ -127,7 +127,7 @@ func (n *Node) learned(now, since time.Duration, i store.Index) {
 	n.noteNewItems()
 	n.noteVersion(i)
 	n.noteFarNews(i)
-	delete(n.doubted, i) // that was of the version before
+	n.doubted.forget(i) // that was of the version before
 	n.overheardUntil.Delete(int(i))
 	n.output.News = true
 	n.uplinks.Learned(now, since, i, n.urgent(i))

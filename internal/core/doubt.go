@@ -25,13 +25,21 @@ func (n *Node) lacksNews(i store.Index) bool {
 		return false
 	}
 	// The answer stands until the next tick, so that a device serves just what it has reported.
-	doubted, asked := n.doubted[i]
-	if !asked {
+	if n.doubted.asked.set(i, true) {
 		e := n.store.Entry(i)
-		doubted = n.news.DoubtsVersion(e.OwnerID, e.Version) && n.now > n.latestAt(i, n.vouchedByItsRunAt(i))+vouchedFor && !n.news.Confirmed(n.now, i)
-		n.doubted[i] = doubted
+		n.doubted.are.set(i, n.news.DoubtsVersion(e.OwnerID, e.Version) && n.now > n.latestAt(i, n.vouchedByItsRunAt(i))+vouchedFor && !n.news.Confirmed(n.now, i))
 	}
-	return doubted
+	return n.doubted.are.has(i)
+}
+
+// verdicts are those of lacksNews since the last tick.
+type verdicts struct{ asked, are flags }
+
+func (v *verdicts) forget(i store.Index) {
+	if v != nil {
+		v.asked.set(i, false)
+		v.are.set(i, false)
+	}
 }
 
 // vouchedByItsRunAt is the only word that spares a version from doubt, since only the run that wrote it knows all its successors.
@@ -86,29 +94,47 @@ func (n *Node) withholdsBackup(ref transfer.Ref, of item.Key) bool {
 	return holds && held.Version == ref.Version && n.keeper.Withholds(held)
 }
 
-// followDoubt withdraws the copies that come into doubt, and offers them again afterwards.
+// followDoubt has the items judged anew.
 func (n *Node) followDoubt() {
 	was, is := n.doubted != nil, n.news.InDoubt()
 	if n.doubted = nil; is {
-		n.doubted = map[store.Index]bool{}
+		n.doubted = &verdicts{}
 	} else if !was {
 		return
 	}
 	if !was {
-		if n.count("doubts", 1); n.counters["doubts"] == 1 {
+		if n.count("doubts", 1); n.counters["doubts"] == 1 && !n.config.Unwatched {
 			n.dropTornCopies()
 		}
 	}
-	n.holdings.touchDeletions()
 	n.signedAt = map[store.Index]time.Duration{}
 	for b := range n.store.Bodies() {
-		if n.holdings.touch(b.Index); b.Role == store.Pending && b.Version > n.store.Entry(b.Index).Version {
+		if b.Role == store.Pending && b.Version > n.store.Entry(b.Index).Version {
 			n.signedAt[b.Index] = b.SavedAt
 		}
 	}
+	if !n.config.Unwatched { // or only what is read or asked for is judged
+		n.reportDoubt()
+	}
 }
 
-// dropTornCopies reads the copies from before the start, so that none that a power loss has torn is later offered anew.
+// reportDoubt withdraws the copies that come into doubt, and offers them again afterwards.
+func (n *Node) reportDoubt() {
+	h := &n.holdings
+	follow := func(i store.Index) {
+		if n.lacksNews(i) != h.doubted.has(i) {
+			h.touch(i)
+		}
+	}
+	for _, i := range h.deletions {
+		follow(i)
+	}
+	for b := range n.store.Bodies() {
+		follow(b.Index)
+	}
+}
+
+// dropTornCopies reads the copies from before the start, so that none that a power loss has torn is later reported anew.
 func (n *Node) dropTornCopies() {
 	for _, b := range slices.Collect(n.store.Bodies()) {
 		if b.Role == store.Copy && b.Since <= n.startedAt {

@@ -11,6 +11,7 @@ import (
 type holdings struct {
 	reported  map[store.Index]Holding
 	touched   []store.Index
+	doubted   flags // by lacksNews, when they were last looked at
 	fetched   []transfer.Ref
 	evicted   []store.Index
 	unwritten []store.Index // to be looked at again in the next step
@@ -21,7 +22,7 @@ type holdings struct {
 
 func (h *holdings) touch(i store.Index) { h.touched = append(h.touched, i) }
 
-// touchDeletions is for a change of doubt. Most deletions have no body, by which they would be found.
+// touchDeletions is for a change of what may be withheld. Most deletions have no body, by which they would be found.
 func (h *holdings) touchDeletions() { h.touched = append(h.touched, h.deletions...) }
 
 func (n *Node) watchHoldings() {
@@ -82,6 +83,7 @@ func (n *Node) reportHoldings() {
 		if n.inventory.Update(i); n.config.Unwatched {
 			continue
 		}
+		h.doubted.set(i, n.lacksNews(i))
 		was, is := h.reported[i], n.asOnDisk(i, h.reported[i], n.holding(i))
 		switch {
 		case is == was:

@@ -30,8 +30,8 @@ func (n lookedUp) Holds(i store.Index) bool { return n.inventory.Holds(i) && !n.
 
 // Checked has doubt judged anew, without waiting for the next tick.
 func (n lookedUp) Checked(i store.Index) {
-	if n.doubted[i] {
-		delete(n.doubted, i)
+	if n.doubted != nil && n.doubted.are.has(i) {
+		n.doubted.forget(i)
 		n.holdings.touch(i)
 	}
 	n.stir(n.store.Entry(i).Key)

@@ -107,7 +107,7 @@ type Node struct {
 	observer             policy.Observer // nil for most policies
 	ungrouped, provident bool
 	overheardUntil       sparse.Table[time.Duration]   // see overheard.go
-	doubted              map[store.Index]bool          // nil while the news raises no doubt
+	doubted              *verdicts                     // nil while the news raises no doubt
 	signedAt             map[store.Index]time.Duration // in doubt, the times of the versions that are signed but not known to be saved
 	remounts             int                           // of the disk, as of the last tick
 

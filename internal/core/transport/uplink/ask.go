@@ -51,6 +51,8 @@ const (
 	// The next look waits so long for each that is pressing, up to lookEvery. A read that has just come does not wait for that.
 	// The others are passed over for so long for each that there is, up to allWithin. A base has thousands.
 	restPerWant, allWithin = time.Millisecond / 2, 4 * time.Second
+	// It is longer for each link, since a want is held against those.
+	restPerWantAndLink = 50 * time.Microsecond
 	// A review goes over all claims, and the next waits so long for each, up to lookEvery. A base has tens of thousands.
 	restPerClaim = 100 * time.Microsecond
 	// sweepEvery is how often the asks that are over are forgotten, while there is room for more.
@@ -120,7 +122,7 @@ type asks struct {
 type asking struct {
 	lookedAt time.Duration
 	stirred  bool
-	pressing int           // wants, at that look
+	pressing time.Duration // the rest that the pressing wants of that look have earned
 	allAt    time.Duration // when a look takes in all wants again
 	reviewAt time.Duration // and when it reviews the claims again
 	restAt   time.Duration // until when the device has no time for bodies that nobody waits for
@@ -177,7 +179,7 @@ func (u *Uplinks) swamped() bool { return u.now < u.asking.restAt || u.Store.Bac
 
 func (a *asking) dueAt() time.Duration {
 	if a.stirred {
-		return a.lookedAt + min(max(time.Duration(a.pressing)*restPerWant, lookWithin), lookEvery)
+		return a.lookedAt + min(max(a.pressing, lookWithin), lookEvery)
 	}
 	return a.lookedAt + lookEvery
 }
@@ -225,13 +227,13 @@ func (u *Uplinks) look() {
 	}
 	all := u.now >= a.allAt
 	a.wants, a.pressing = a.wants[:0], 0
-	var rest time.Duration
+	rest, perWant := time.Duration(0), restPerWant+time.Duration(len(u.open))*restPerWantAndLink
 	u.Host.Wants(!all, func(w Want) bool {
-		if rest += restPerWant; w.Reads >= leastReads || u.now < w.Deadline {
+		if rest += perWant; w.Reads >= leastReads || u.now < w.Deadline {
 			a.wants = append(a.wants, weighed{w, u.perByte(w.Index, w.Reads)})
 		}
 		if w.Class >= Awaited {
-			a.pressing++
+			a.pressing += perWant
 		}
 		return true
 	})
