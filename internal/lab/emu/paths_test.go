@@ -8,7 +8,13 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 )
 
-func TestRunJoinsTwoSitesAndABaseByLinks(t *testing.T) {
+// The first site is a part of its own, so one link joins two parts, and the other lies within one.
+func TestRunJoinsTwoSitesAndABaseByLinks(t *testing.T) { joinByLinks(t, 2) }
+
+// The base is a part of its own, so both links pass a hub that has neither end.
+func TestRunJoinsTwoSitesAndABaseBesideABareHub(t *testing.T) { joinByLinks(t, 3, "--bare-hub") }
+
+func joinByLinks(t *testing.T, parts int, flags ...string) {
 	long(t)
 	s := inLine(25, 0, 10, 5000, 5010, 9000)
 	s.Items = s.Items[:4]
@@ -20,11 +26,11 @@ func TestRunJoinsTwoSitesAndABaseByLinks(t *testing.T) {
 		reads = append(reads, scenario.Op{At: time.Duration(second) * time.Second, Client: 3, Device: 3})
 	}
 	s.Source = scenario.OpList(reads...)
-	// The first site is a part of its own, so one link joins two parts, and the other lies within one.
-	m := newMachines(t, s, 3)
-	m.start(t, 1, "--bare-hub")
-	m.start(t, 2, "--bare-hub")
-	run, _ := m.start(t, 0, "--bare-hub").finished(t, m.outs[0])
+	m := newMachines(t, s, parts)
+	for part := 1; part < parts; part++ {
+		m.start(t, part, flags...)
+	}
+	run, _ := m.start(t, 0, flags...).finished(t, m.outs[0])
 	if faultsOf(run, 2) != "unlink relink" || countOps(run, func(op *record.Op) bool { return op.Device == 3 && op.Outcome == record.OK && op.Kind == record.Read }) == 0 {
 		t.Errorf("no read has crossed the links, whose faults were %q", faultsOf(run, 2))
 	}
