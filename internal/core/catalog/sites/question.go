@@ -81,8 +81,9 @@ func (s *Sites) ask(now time.Duration, f *feed, key item.Key, awaited bool) {
 }
 
 // Answer returns a message of kind wire.Abroad that answers for an item's version, or nil. It goes with the body, so that no hearer has to ask.
+// That holds while the feed is out of reach too, or the hearer's copy would be a stray.
 func (s *Sites) Answer(i store.Index) (w wire.Writer) {
-	for _, f := range s.feeds {
+	for _, f := range s.strays.goesBy {
 		if e := s.Store.Entry(i); !item.AtHome(s.Store.Owner(i), f.site) && f.answers[e.Key].version == e.Version {
 			beginTalk(&w, f.id, 0)
 			writeEntry(&w, answerForm, e.Key, e.Version)
@@ -145,17 +146,29 @@ func (s *Sites) sweep(now time.Duration, f *feed) {
 	if now > f.sweptAt+keptFor {
 		f.sweptAt = now
 		maps.DeleteFunc(f.answers, func(key item.Key, a answer) bool {
-			return now > a.at+keptFor && (a.version == 0 || a.version != s.version(key))
+			return now > a.at+keptFor && (a.version == 0 || a.version != s.version(key) && !s.holdsUpTo(key, a.version))
 		})
 	}
+}
+
+// holdsUpTo reports whether an answer keeps an outdated copy from being a stray.
+func (s *Sites) holdsUpTo(key item.Key, version item.Version) bool {
+	i, known := s.Store.Find(key)
+	if !known {
+		return false
+	}
+	body, holds := s.Store.Held(i)
+	return holds && body.Version <= version
 }
 
 // Hear takes a message of kind wire.Abroad.
 func (s *Sites) Hear(now time.Duration, from Peer, r *wire.Reader) {
 	id, to := uint32(r.Fixed(4)), item.DeviceID(r.Fixed(4))
 	var f *feed
-	if at := slices.IndexFunc(s.feeds, func(f *feed) bool { return f.id == id }); at >= 0 {
-		f = s.feeds[at]
+	for _, feeds := range [...][]*feed{s.strays.goesBy, s.feeds} {
+		if at := slices.IndexFunc(feeds, func(f *feed) bool { return f.id == id }); at >= 0 {
+			f = feeds[at]
+		}
 	}
 	for b := s.bookOf(from.Name); r.More(); {
 		form, about, version := r.Uint(listingForm), subject{key: item.Key(r.Fixed(8))}, item.Version(r.Version())
@@ -170,19 +183,22 @@ func (s *Sites) Hear(now time.Duration, from Peer, r *wire.Reader) {
 		case b != nil && b.id == id && about.selection != nil:
 			s.reply(from, owed{id, about.key, s.list(now, b, about, version)})
 		case b != nil && b.id == id:
-			s.Wanted(from, about.key, version)
+			s.answer(from, b, about.key, version)
 		case f != nil:
 			s.hearQuestion(now, f, from, about, version)
 		}
 	}
 }
 
-// Wanted answers a far end that has a version of an item, if it is told only its share. A want for a body counts as such a question.
+// Wanted takes a far end's want for a body as a question, if it is told only its share.
+// One that has overtaken its notice is mostly for that site's own item, and an answer would make that a version which the base lacks.
 func (s *Sites) Wanted(from Peer, key item.Key, theirs item.Version) {
-	b := s.bookOf(from.Name)
-	if b == nil {
-		return
+	if b := s.bookOf(from.Name); b != nil && theirs <= s.version(key) {
+		s.answer(from, b, key, theirs)
 	}
+}
+
+func (s *Sites) answer(from Peer, b *book, key item.Key, theirs item.Version) {
 	i, _ := s.Store.Find(key)
 	switch mine := s.version(key); {
 	case theirs > mine || mine == 0:
@@ -263,7 +279,7 @@ func (s *Sites) Talk(now time.Duration, to Peer, room int) (w wire.Writer) {
 		if f.way.isFar() && f.way != to || !f.way.isFar() && to.isFar() || f.dueAt(now) > now {
 			continue
 		}
-		beginTalk(&w, f.id, f.way.ID)
+		beginTalk(&w, f.id, s.nextHop(now, f))
 		for _, q := range f.open {
 			if q.due <= now && now <= q.until && len(w) <= max(room, 8) {
 				s.tellQuestion(now, &w, f, q)

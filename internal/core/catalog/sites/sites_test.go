@@ -11,6 +11,7 @@ import (
 	"example.com/cairn/internal/model/identity"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
+	"example.com/cairn/internal/model/wire/field"
 	"example.com/cairn/internal/storage/disk/fake"
 	"example.com/cairn/internal/storage/store"
 )
@@ -20,10 +21,11 @@ const farOwner, farName = "ada@west", "note"
 // device is joined to others only by the messages that a test carries, as over links.
 type device struct {
 	*Sites
-	owed []store.Index
+	owed      []store.Index
+	hasNoLink bool
 }
 
-func (d *device) Reaches(item.DeviceID) bool          { return true }
+func (d *device) Reaches(item.DeviceID) bool          { return !d.hasNoLink }
 func (d *device) Owe(_ string, i store.Index, _ bool) { d.owed = append(d.owed, i) }
 func (d *device) Lags(string) bool                    { return false }
 func (d *device) HearsBase() bool                     { return false }
@@ -223,4 +225,22 @@ func FuzzHear(f *testing.F) {
 			pair[0].Tick(2 * time.Second)
 		}
 	})
+}
+
+func TestAQuestionTakesTheNearestWayAndNotTheFreshest(t *testing.T) {
+	const near, fresh item.DeviceID = 1, 2
+	base, reader := start("base@all", 1, 0, 1), start("reader@east", 1, 0, 1)
+	reader.hasNoLink = true
+	for at, from := range []item.DeviceID{near, fresh} {
+		now := time.Duration(at) * 4 * time.Second
+		words := wire.NewReader(base.Words(now, reader.peer()))
+		reader.Links.Heard(now, from, 1)
+		reader.HearWords(now, Peer{ID: from}, &words)
+		reader.HearDistance(now, from, field.List("").With(tagDistance, string([]byte{byte(5 * at * hopParts)})))
+	}
+	reader.Ask(4*time.Second, 0, true)
+	talk := wire.NewReader(reader.Talk(4*time.Second, Peer{}, 1000))
+	if _, to := talk.Fixed(4), item.DeviceID(talk.Fixed(4)); to != near || reader.feeds[0].way.ID != fresh {
+		t.Errorf("it asks device %d, and the freshest word is from %d", to, reader.feeds[0].way.ID)
+	}
 }

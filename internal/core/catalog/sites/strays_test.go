@@ -126,3 +126,24 @@ func FuzzWordOfStrays(f *testing.F) {
 		d.HearVan(&r)
 	})
 }
+
+func TestAWantThatHasOvertakenItsNoticeKeepsNoSiteFromBeingSpared(t *testing.T) {
+	e := newEast()
+	e.run(time.Second, e.relay, e.holder)
+	if e.base.Wanted(e.van.peer(), item.KeyOf("van@east", "new"), 7); !e.run(time.Second, e.relay, e.holder) {
+		t.Error("the west is not spared")
+	}
+}
+
+func TestAnAnswerGoesWithItsBodyAfterTheFeedHasLapsed(t *testing.T) {
+	e := newEast()
+	e.run(time.Second, e.relay, e.holder)
+	e.holder.hold(e.now, 2)
+	ask(e.now, e.base, e.van, e.holder)
+	e.run(2 * wordLasts)
+	answer := wire.NewReader(e.holder.Answer(0))
+	e.relay.Hear(e.now, Peer{ID: e.holder.self}, &answer)
+	if e.relay.hold(e.now, 2); e.relay.Fed() || e.relay.IsStray(0) {
+		t.Errorf("the feed still counts: %t, and the new copy is a stray: %t", e.relay.Fed(), e.relay.IsStray(0))
+	}
+}

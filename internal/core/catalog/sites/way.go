@@ -1,14 +1,16 @@
 package sites
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire/field"
 )
 
-// A feed's own way follows the freshest beat, which never leads round in a ring, but wanders. A body needs the way that takes least air.
+// A feed's own way follows the freshest beat, which never leads round in a ring, but wanders. A body or a question needs the way that takes least air.
 // So word of a feed also says how far its teller is from a link. That may be wrong for some beacons, which costs only a read.
 
 // tagDistance is a further field of wire.Feeds on the radio: one byte, in hopParts of a hop that loses nothing.
@@ -71,4 +73,13 @@ func (s *Sites) Way(now time.Duration, passOver item.DeviceID) (next item.Device
 		}
 	}
 	return next, hops, found
+}
+
+// nextHop returns whom to ask about a feed. The nearest link may be another feed's, unless this is the only one that is heard.
+func (s *Sites) nextHop(now time.Duration, f *feed) item.DeviceID {
+	if f.way.isFar() || slices.ContainsFunc(s.feeds, func(other *feed) bool { return other != f && !other.silent(now) }) {
+		return f.way.ID
+	}
+	nearest, _, _ := s.Way(now, 0)
+	return cmp.Or(nearest, f.way.ID)
 }
