@@ -38,7 +38,10 @@ func TestNewsOfManyOwnersThatIsStuckAtOneSiteSparesAnothersOwnItems(t *testing.T
 	rosters := withStuckWest(sc, owners, upTo(eastReader, theBase)...)
 	s := beginFed(t, sc)
 	s.Play(westVan, scenario.Unlink)
-	last := s.editMany(0, manyNames)
+	var last *sim.Call
+	for first := 0; first < manyNames; first += 4 { // so many owners at once would be a jam
+		last = s.editMany(first, 4)
+	}
 	s.Play(westVan, scenario.Relink)
 	for end := s.Now() + 70*time.Second; s.Now() < end; s.RunFor(time.Second) {
 		for _, number := range rosters {

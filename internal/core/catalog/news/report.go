@@ -95,7 +95,7 @@ func (n *News) SendLevel(now time.Duration) {
 		owners(n.doubted.Lots()).write(&riders)
 	}
 	told := n.claims.Tell(now, n.roomForClaims())
-	fields := n.withSite(n.withStrays(now, claimsField(now, told), nil))
+	fields := n.withSite(now, n.withStrays(now, claimsField(now, told), nil))
 	room := riderRoom - len(fields)
 	alike, everywhere := alarmsOf(told)
 	if rides(hasAlarm, alike.lots != 0) {

@@ -14,19 +14,19 @@ const tagSpares, tagStrays, tagForBase, tagSite field.Tag = 42, 43, 44, 45
 
 // Sites knows where the device is, and of which sites the island may hold versions that a base lacks. Package sites explains it.
 type Sites interface {
-	TellSite() wire.Writer
-	HearSite(now time.Duration, word *wire.Reader)
+	TellSite(now time.Duration) wire.Writer
+	HearSite(now time.Duration, word *wire.Reader) (arrives bool)
 	TellStrays(now time.Duration) (word wire.Writer, tells bool)
 	HearStrays(now, sentAt time.Duration, word *wire.Reader, told bool)
 	TellBase(now time.Duration, base item.DeviceID) wire.Writer
 	HearVan(*wire.Reader) (spared claims.Sites)
 }
 
-func (n *News) withSite(fields field.List) field.List {
+func (n *News) withSite(now time.Duration, fields field.List) field.List {
 	if n.Sites == nil {
 		return fields
 	}
-	if word := n.Sites.TellSite(); word != nil {
+	if word := n.Sites.TellSite(now); word != nil {
 		return fields.With(tagSite, string(word))
 	}
 	return fields
@@ -36,7 +36,9 @@ func (n *News) hearSite(now time.Duration, fields field.List) {
 	if n.Sites != nil {
 		value, _ := fields.Value(tagSite)
 		word := wire.NewReader([]byte(value))
-		n.Sites.HearSite(now, &word)
+		if n.Sites.HearSite(now, &word) && !n.Links.Crowded() { // or some beacon is about to go
+			n.levelDue = min(n.levelDue, now+n.turn(0, 0.3))
+		}
 	}
 }
 

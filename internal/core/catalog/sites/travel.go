@@ -23,6 +23,9 @@ const (
 	namesUnit = 256
 )
 
+// The flags below that count.
+const hasBeenFed, isAlone, flagBits = 1, 2, 2
+
 // travel is where a device with a home takes itself to be.
 type travel struct {
 	site    item.DeviceID
@@ -42,7 +45,7 @@ func (s *Sites) isForeign(i store.Index) bool {
 }
 
 // TellSite returns where the device is, and how many other sites' names are known there, or nil if it has no home.
-func (s *Sites) TellSite() (w wire.Writer) {
+func (s *Sites) TellSite(now time.Duration) (w wire.Writer) {
 	t := &s.travel
 	if item.HomeOf(s.Device) == "" {
 		return nil
@@ -53,21 +56,36 @@ func (s *Sites) TellSite() (w wire.Writer) {
 		}
 	}
 	w.Fixed(uint64(t.site), 4)
-	w.Uint(uint64(t.foreign/namesUnit)<<1 | uint64(min(len(s.strays.goesBy), 1)))
+	head := uint64(t.foreign/namesUnit) << flagBits
+	if len(s.strays.goesBy) > 0 {
+		head |= hasBeenFed
+	}
+	if now > t.heardAt+aloneFor {
+		head |= isAlone
+	}
+	w.Uint(head)
 	return w
 }
 
 // HearSite takes that from a neighbour's state, which may have none. Names with a site alone change nothing, so one of the two must have been fed.
-func (s *Sites) HearSite(now time.Duration, r *wire.Reader) {
+// It reports whether the neighbour is arriving. That must hear a state before anybody asks it for its news.
+func (s *Sites) HearSite(now time.Duration, r *wire.Reader) (arrives bool) {
 	t := &s.travel
 	wasAlone := now > t.heardAt+aloneFor
-	if t.heardAt = now; !wasAlone || item.HomeOf(s.Device) == "" {
-		return
+	t.heardAt = now
+	site, head := item.DeviceID(r.Fixed(4)), r.Uint(math.MaxInt32/namesUnit)
+	if !r.OK() || item.HomeOf(s.Device) == "" || site == t.site || head&hasBeenFed == 0 && len(s.strays.goesBy) == 0 {
+		return false
 	}
-	site, both := item.DeviceID(r.Fixed(4)), r.Uint(math.MaxInt32/namesUnit)
-	if !r.OK() || site == t.site || both&1 == 0 && len(s.strays.goesBy) == 0 {
-		return
+	if wasAlone {
+		s.arrive(site, int(head>>flagBits)*namesUnit)
 	}
+	return !wasAlone && head&isAlone != 0
+}
+
+// arrive follows the first state from a site at which so many names of other sites are known.
+func (s *Sites) arrive(site item.DeviceID, foreignThere int) {
+	t := &s.travel
 	t.site, t.counted, t.foreign = site, 0, 0
 	var needless, needed []store.Index
 	for i := range store.Index(s.Store.Len()) {
@@ -79,7 +97,7 @@ func (s *Sites) HearSite(now time.Duration, r *wire.Reader) {
 		}
 	}
 	// Those that the site has after all would have to come again.
-	if len(needless) < max(stowFrom, 2*namesUnit*int(both>>1)) {
+	if len(needless) < max(stowFrom, 2*foreignThere) {
 		needless = nil
 	}
 	s.Host.Arrived(needless, needed)
