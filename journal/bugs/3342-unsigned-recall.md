@@ -4,7 +4,9 @@
 
 **Cause.** A notice says by an unsigned field that its version is news in spite of the order. A device that has dropped the name cannot know that a later version is retired, and serves the old one until a base tells it. A client that sends its floor still never goes back.
 
-**No fix was built.** These were weighed on paper.
+**Tried.** Take a recall only while a base is in reach, since that soon corrects a false one. The stories of retirement and 100 seeds of `lab search --retire` hold with it. But a true recall is refused too. In a story, an item was recalled while one device was away, and the link then went down. That device came back, and four minutes later it was still behind, and called the item `archived` beside a neighbour that served it. Without the trial it read the item. So a device needs a proof that its neighbours can pass on, and the trial is not in.
+
+These were weighed on paper.
 
 | Option | Trouble |
 | --- | --- |

@@ -104,9 +104,12 @@ func (o *Overlay) hearOtherKey(m *message) {
 	if m.kind == announce {
 		o.noteIsland(m.chooser.id)
 	}
-	if m.kind != knock && !o.chooses() && len(o.standing.Seeds) == 0 && !o.isGuest(m.from.id) {
+	switch isNew := m.kind != knock && len(o.standing.Seeds) == 0 && !o.isGuest(m.from.id); {
+	case isNew && !o.chooses():
 		o.planVisit(m, o.now+rivalAfter)
-	} else if o.entertainHinted(m) && m.kind == knock {
+	case isNew && m.from != m.chooser: // a follower leaves this island to its chooser, which may not be heard here
+		o.planVisit(m, o.now)
+	case o.entertainHinted(m) && m.kind == knock:
 		o.reply(talk, m, message{kind: announce})
 	}
 }

@@ -105,3 +105,18 @@ func TestMadeUpDevicesKeepNobodyFromARevocation(t *testing.T) {
 		judge.Error("in a minute it gets no place")
 	}
 }
+
+// Bug 3640. The chooser tells its followers that it hears the other island, so none of them visits that.
+func TestARevocationReachesAnIslandWhoseChooserIsNotHeard(t *testing.T) {
+	for seed := range *seeds / 2 {
+		n := newNetwork(seed, 5)
+		sound := n.devices[0]
+		sound.Key, sound.island = [32]byte{3}, 1
+		n.run(2 * joinWithin)
+		chooser := n.devices[1+slices.IndexFunc(n.devices[1:], (*device).chooses)]
+		n.reaches = func(from, to *device) bool { return from != chooser || to != sound }
+		if lacking := n.tells(time.Minute); lacking > 0 {
+			t.Errorf("seed %d: %d lack it", seed, lacking)
+		}
+	}
+}
