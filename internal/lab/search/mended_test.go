@@ -31,6 +31,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{First: 54402820, Chain: true},                          // bug 1426
 		{First: 65007288, Order: true},                          // bug 1427
 		{First: 54409125, Chain: true},                          // bug 1428
+		{First: 71003273, Order: true},                          // bug 1504
+		{First: 71006093, Order: true},                          // bug 1504
 		{First: 69012687, Order: true},                          // bug 1473
 		{First: 65004572, Order: true},                          // a device answers a greeting, and is wiped
 		{First: 65012572, Order: true},                          // or put back

@@ -25,8 +25,6 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		{Search{Order: true}, 70010705, 1394, "survives/latest-not-on-top"},
 		{Search{Order: true}, 70004809, 1048, "converged/unreadable-at-end .*: answered no-room"},
 		{Search{Order: true}, 70013470, 1048, "converged/unreadable-at-end .*: answered no-room"},
-		{Search{Order: true}, 71003273, 1504, "survives/needless-conflict"},
-		{Search{Order: true}, 71006093, 1504, "survives/needless-conflict"},
 		{Search{Wide: true, Holders: true}, 74200341, 1506, "survives/unsafe-handover"},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {

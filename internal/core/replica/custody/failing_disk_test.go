@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ type hiccups struct {
 	disk.FS
 	reads, renames int
 	bodies         int // unless 0, how many the disk has room for
+	refusesPins    bool
 }
 
 func (h *hiccups) WriteFile(name string, data []byte) error {
@@ -33,7 +35,7 @@ func (h *hiccups) ReadFile(name string) ([]byte, error) {
 }
 
 func (h *hiccups) Rename(from, to string) error {
-	if h.renames--; h.renames >= 0 {
+	if h.renames--; h.renames >= 0 || h.refusesPins && strings.HasSuffix(to, store.Pinned.String()) {
 		return syscall.ENOSPC
 	}
 	return h.FS.Rename(from, to)

@@ -122,3 +122,22 @@ func TestACorrectionThatIsQueuedAfterTheLossOfTheLogOutlastsARestart(t *testing.
 		}
 	}
 }
+
+// Bug 1504. Its card fails to pin a write, so it refuses that. Another saves it, and this one gets only the news of the next edit.
+func TestAWriteThatWasRefusedIsNotToldOfOnNewsAlone(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner, failing, keeper := c.devices[0], c.devices[1], c.devices[2]
+	keeper.island, failing.hiccups.refusesPins = 1, true
+	owner.expect(writing.Unconfirmed, firstTry("empty", "a"))
+	c.expectHolders(store.Pending, "empty", 0, 1)
+	failing.island, keeper.island = 1, 0
+	owner.expect(writing.Saved, keyed("empty", "a"))
+	owner.save("note", "2 trapped")
+	failing.hearNews(owner)
+	failing.hiccups.refusesPins = false
+	c.expectNoNoticeForAMinute(failing)
+	c.expectHolders(store.Displaced, "empty", 1)
+	failing.island = 0
+	c.run(time.Minute)
+	c.expectAnyRole("empty")
+}

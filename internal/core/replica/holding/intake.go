@@ -316,8 +316,10 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 	in.shelf.noteExtra(b, v.motive == forCopy)
 	isNew := v.motive == ForWrite && s.Version > in.Highest(v.key)
 	if isNew {
+		_, wasHere := in.Store.Body(i, s.Version)
 		err = in.shelf.Move(b, life.Receive, s)
 		in.shelf.Date(b, v.timing)
+		in.shelf.record(b).unconfirmed = in.shelf.record(b).unconfirmed || !wasHere
 	} else {
 		was, _ := in.Store.Body(i, s.Version)
 		if err = in.keep(b, s, v.timing); err == nil && v.terms&termUnjudged != 0 && !isKept(was) && !in.Owns(i) {
@@ -387,7 +389,11 @@ func (in *intake) resume(b store.Body) {
 	keep := func(err error) {
 		if b, _ := in.Store.Body(b.Index, b.Version); err == nil && b.Role == store.Pending {
 			if s := in.shelf.Read(b); s != nil {
-				_ = in.keep(b, s, in.shelf.Timing(b)) // the next recheck tries again
+				err = in.keep(b, s, in.shelf.Timing(b)) // the next recheck tries again
+				// If one that was refused here has been saved, it has a keeper to tell of it.
+				if err == nil && in.shelf.record(b).unconfirmed {
+					in.shelf.awaitJudgement(in.shelf.afresh(b))
+				}
 			}
 		}
 	}
@@ -399,6 +405,9 @@ func (in *intake) resume(b store.Body) {
 }
 
 func (in *intake) confirm(v *reservation) {
+	if b := in.shelf.Find(VersionID{v.key, v.version}); b.Role != store.Copy {
+		in.shelf.record(b).unconfirmed = false
+	}
 	w := Message(OpStored, v.from, v.token)
 	WriteVersion(&w, v.version)
 	in.Incarnation().Write(&w)

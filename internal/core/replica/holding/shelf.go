@@ -61,6 +61,8 @@ type record struct {
 	descent descent
 	atStart bool // it was on the disk when this run began
 
+	unconfirmed bool // it is a write that this run has taken, and has given no receipt for
+
 	confirmed []fellow        // see reliance.go
 	checking  time.Duration   // since when, see checkForLowPartners; wire.Never once it is found sound
 	heldBack  []item.DeviceID // see memory.go
