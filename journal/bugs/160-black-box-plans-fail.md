@@ -239,3 +239,16 @@ Repairs share the step that [answers could hold back for ever](3081-answers-sile
 
 Three further plays of seed 2, on a machine with a load of about 90, took 87, 69 and 87 s. So we played that plan six times each in the simulator, at 6ee898b6 and at f60c3446. The last repair after device 33's loss ended at 135 to 178 s, and at 135 to 180 s. That shows no change.
 The tail is a few of device 39's largest items. From 140 s on, most repairs that we counted around it were those of device 42, which had just been off for 23 s with a heavier debt. Grades stop rising 22 s after a deadline, so the two may be tied. That was not traced further.
+
+## Requests that outlast their placements
+
+**No gain, so not kept.** A placement that ends for lack of air leaves its request standing for 8 s, at the lowest grade. In [a crowd](161-harbor-load-plan.md#what-the-air-went-to) that took much of the air, so we stopped such transfers everywhere. We also priced the quicker repeats of bug 3275.
+The plans are 1, 2, 3, 8 and 19 in the simulator, two draws each. Times are by the lab's rule, from when a survivor could know.
+
+| Build | Mean of the slowest repairs, s | Mean of all, s | Repairs over 60 s, of about 2,980 |
+| --- | --- | --- | --- |
+| Before the fix of bug 3275 | 69.0 | 18.4 | 151 |
+| With it (kept) | 68.4 | 17.9 | 118 |
+| And ended placements send nothing | 69.2 | 18.1 | 117 |
+
+In every run the last repair is of a body of 174 to 200 KB, since the smallest go first. Plans 3 and 19 have most of the late ones.

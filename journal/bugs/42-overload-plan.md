@@ -129,3 +129,12 @@ The marks passed any number of lost versions, lost displaced bodies and outdated
 
 The checker excused 1,934 further cases. In the last minute 98% of reads still missed, so that fix does not end this bug. The bounds are about twice one draw, so another may exceed them by chance.
 On real processes the plan has never had a verdict, and its mark now passes only late repairs. `TestAJamEndsWithItsLoad` still passes any count. It had 159 devices behind, and 1,307 versions on one holder.
+
+## Requests that outlast their placements
+
+**Tried, and not kept.** [Bug 160](160-black-box-plans-fail.md#requests-that-outlast-their-placements) describes the change. The quarter plan to 300 s, on three draws:
+
+| Change | Lost without excuse | Repairs over 60 s |
+| --- | --- | --- |
+| none | 27, 28, 26 | 132, 116, 116 |
+| ended placements send nothing | 26, 30, 33 | 105, 123, 139 |
