@@ -242,7 +242,7 @@ func (u *Uplinks) Learned(now, since time.Duration, i store.Index, urgent bool) 
 func (u *Uplinks) tellNews(l *link, d *draft, from lane) {
 	var notices news.Notices
 	for b := l.backlog; len(notices.Writer) < d.room(); {
-		if from == dueNews && u.gathersOffer(b) {
+		if from == dueNews && u.awaitsReply(b) {
 			break
 		} else if from == dueNews && u.tellOffer(l, d, d.room()-len(notices.Writer)) {
 			continue

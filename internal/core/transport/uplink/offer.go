@@ -91,11 +91,17 @@ func (u *Uplinks) mayOffer(b *backlog, p pending) bool {
 	return b.placeOf(p.index).guess != lacked && u.now >= min(p.since, u.Store.Entry(p.index).SavedAt)+offeredAfter
 }
 
-// gathersOffer reports whether the news that is due waits for a reply, since it is a short offer's worth and nothing else.
-// Old news that trickles in would otherwise take a packet each way for each item, and their headers would fill a slow link.
-func (u *Uplinks) gathersOffer(b *backlog) bool {
+// awaitsReply reports whether the news that is due waits for one. What is known to be lacked does not pass older news that has been offered.
+// And a short offer is gathered meanwhile: old news that trickles in would take a packet each way for each item, whose headers fill a slow link.
+func (u *Uplinks) awaitsReply(b *backlog) bool {
+	p := b.head(dueNews)
+	if p == nil || len(b.offers.open) == 0 {
+		return false
+	} else if b.placeOf(p.index).guess == lacked {
+		return p.since > b.offers.open[0].oldest.since
+	}
 	due := b.queues[dueNews]
-	return b.offers.spares && len(b.offers.open) > 0 && len(due) < mostOffered/4 && !slices.ContainsFunc(due, func(p pending) bool { return !u.mayOffer(b, p) })
+	return b.offers.spares && len(due) < mostOffered/4 && !slices.ContainsFunc(due, func(p pending) bool { return !u.mayOffer(b, p) })
 }
 
 // tellOffer adds one if the next of the news that is due is better offered than told, and reports whether it has.
