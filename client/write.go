@@ -30,7 +30,7 @@ type WriteOptions struct {
 	Type           string                      // the body's content type
 	Urgent         bool                        // sends it to every device ahead of other items; for bodies of up to 10,240 bytes
 	Preview        []byte                      // a JPEG of up to 8,000 bytes that goes ahead of a body of over 262,144
-	DatabaseClosed bool                        // the body is no SQLite database with edits in a -wal file beside it. One in that mode is refused without this
+	DatabaseClosed bool                        // the body is no SQLite database with edits in a file beside it. One in WAL mode, or of another size than its header gives, is refused without this
 	IfVersion      uint64                      // writes only over this version; 0 sets no condition, so use IfAbsent for an item that was not found
 	IfAbsent       bool                        // writes only if the item does not exist
 	After          string                      // writes only over the write that has this IdempotencyKey, such as one in the outbox

@@ -48,7 +48,7 @@ func (s *Server) takeBody(w http.ResponseWriter, r request, write *core.WriteReq
 		if release != nil {
 			release()
 		}
-		return nil, badRequest("This SQLite database may not be whole without a -wal or -journal file beside it. Close it, and save it with cairn put, which checks that. "+
+		return nil, badRequest("This SQLite database may not be whole without a -wal file or a -journal file beside it. Close it, and save it with cairn put, which checks that. "+
 			"A program that has checked sends %s: true.", schema.HeaderDatabaseClosed).because(schema.ReasonDatabaseLog)
 	}
 	if write.LargeBytes > 0 && !r.query.Has("wait") {
