@@ -6,3 +6,5 @@
 - **Item 16818.** Its wiped owner wrote over it unseen at 613 s. At the audit one holder had it as displaced, and the other still as an ordinary backup. So it was on two disks, but only one listed it.
 
 Readers were told in both cases. The cause was not traced, since the record has no frames.
+
+**Tried to show it again.** The lab judges only versions that an owner had forgotten, and the first here was not one. So a trial build flagged every displaced body that was on one disk after the calm, where budgets were roomy. None was, in 1,200 seeds of `lab search` from 36,500. That points to the crowd's busy air, as in [bug 160](160-black-box-plans-fail.md), but does not show it.

@@ -12,6 +12,7 @@
 
 **Second fix** (`writing/turn.go`). If that keeper left the island, or was of 68afbae6 and two hops away, the item still waited for a neighbour with room.
 A signed write that finds no room already lets a smaller one pass, but not once the news had it on top. Now it does. The later write names it as its parent, so the keeper lets go of it, and nothing is displaced.
+On three real nodes whose keeper left the island, the edit had been refused as `no-room`. It is now saved at once, and all three read it after they meet.
 
 **Left.** Until the keeper is back, a neighbour has room, or the item is written again, its owner refuses to read it, but for `older=ok`.
 Serving the pending body on the news alone was weighed. The owner hears just the same where the news is false and the version is on one disk, and the first promise says that such a version is not served.
