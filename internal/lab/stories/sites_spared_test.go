@@ -27,30 +27,75 @@ func withStuckWest(sc *scenario.Scenario, owners []int, eastOwners ...int) (rost
 	return upTo(manyNames, len(sc.Items))
 }
 
-func TestNewsOfManyOwnersThatIsStuckAtOneSiteSparesAnothersOwnItems(t *testing.T) { // bug 3103
-	longtest.Slow(t)
-	t.Parallel()
-	sc, owners := namedSites(simtest.Together), upTo(theBase+1, theBase+claims.MaxListed+9)
+// withManyOwners adds more to the west than a claim can name.
+func withManyOwners(sc *scenario.Scenario) (owners []int) {
+	owners = upTo(theBase+1, theBase+claims.MaxListed+9)
 	for at := range owners {
 		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: float64(at), Y: 10})...)
 	}
 	sc.SetSite("west", owners[0], len(owners))
-	rosters := withStuckWest(sc, owners, upTo(eastReader, theBase)...)
-	s := beginFed(t, sc)
-	s.Play(westVan, scenario.Unlink)
-	var last *sim.Call
-	for first := 0; first < manyNames; first += 4 { // so many owners at once would be a jam
+	return owners
+}
+
+// editInTurn saves the new names a few at a time, since so many owners at once would be a jam.
+func (s story) editInTurn() (last *sim.Call) {
+	for first := 0; first < manyNames; first += 4 {
 		last = s.editMany(first, 4)
 	}
-	s.Play(westVan, scenario.Relink)
-	for end := s.Now() + 70*time.Second; s.Now() < end; s.RunFor(time.Second) {
-		for _, number := range rosters {
+	return last
+}
+
+// expectServedInDoubt reads for over a minute, by when the east must have a claim.
+func (s story) expectServedInDoubt(items []int) {
+	s.T.Helper()
+	for end := s.Now() + 65*time.Second; s.Now() < end; s.RunFor(time.Second) {
+		for _, number := range items {
 			s.Get(eastReader, number)
 		}
 	}
-	if s.expectUnheard(theBase, last); !s.Status(eastReader).Behind {
-		t.Fatal("the east has had no claim, so this shows nothing")
+	if !s.Status(eastReader).Behind {
+		s.T.Fatal("the east has had no claim, so this shows nothing")
 	}
+}
+
+func TestNewsOfManyOwnersThatIsStuckAtOneSiteSparesAnothersOwnItems(t *testing.T) { // bug 3103
+	longtest.Slow(t)
+	t.Parallel()
+	sc := namedSites(simtest.Together)
+	rosters := withStuckWest(sc, withManyOwners(sc), upTo(eastReader, theBase)...)
+	s := beginFed(t, sc)
+	s.Play(westVan, scenario.Unlink)
+	last := s.editInTurn()
+	s.Play(westVan, scenario.Relink)
+	s.expectServedInDoubt(rosters)
+	s.expectUnheard(theBase, last)
+	s.End()
+}
+
+// The west's chat goes to every site. Behind it waits an edit of one of the east's owners, who is visiting.
+func TestALinkThatOwesASiteTheNewsOfManyOthersSparesItsOwnItemsButForThoseThatAreOwed(t *testing.T) { // bug 3561
+	longtest.Slow(t)
+	t.Parallel()
+	const visitor = 6
+	sc := namedSites(simtest.Together)
+	rosters := withStuckWest(sc, withManyOwners(sc), visitor, eastReader, eastMate, eastVan)
+	for n := range manyNames {
+		sc.Items[n].Name = "tak-chat/" + sc.Items[n].Name[:240]
+	}
+	sc.Links[0], sc.Links[1] = satellite(westVan, theBase), slowest(eastVan, theBase)
+	s := beginFed(t, sc)
+	s.Get(eastReader, rosters[0])
+	s.Play(eastVan, scenario.Unlink)
+	s.Place(visitor, mobility.Point{X: 10_000})
+	s.RunFor(time.Minute)
+	s.Place(visitor, mobility.Point{Y: 5})
+	s.editInTurn()
+	edit := s.Save(visitor, rosters[0])
+	s.RunFor(10 * time.Second)
+	s.Play(eastVan, scenario.Relink)
+	s.expectServedInDoubt(rosters[1:4])
+	s.expectUnheard(eastVan, edit)
+	s.Expect(s.Read(eastReader, eastReader, rosters[0]), record.CatchingUp)
 	s.End()
 }
 

@@ -24,6 +24,8 @@ type Gap struct {
 	Late    []Late
 	// Below, for a peer that hears no question, returns the highest version that it can have had at a time.
 	Below func(at time.Duration) item.Version
+	// Divide, unless nil, returns some sites of which the peer had at a time no news of these owners, but for a few.
+	Divide func(at time.Duration, owners Owners) (spares Sites, but Owners)
 }
 
 // Late says that a catalog had news at a time, which had been in the island since an earlier one.
@@ -114,6 +116,17 @@ func (t *Table) make(now time.Duration, g Gap, first, asOf time.Duration) *entry
 	if c.ID, c.OneWay = ID(t.Rand.Uint32())&^renamedBit, g.Below != nil; c.OneWay {
 		c.Below, c.Renewed = g.Below(asOf), min(c.Renewed, g.HeardAt)
 	}
+	if g.Divide != nil {
+		few := c
+		if c.Spares, few.Lacking = g.Divide(asOf, c.Lacking); !few.Lacking.IsEmpty() {
+			few.ID = ID(t.Rand.Uint32()) &^ renamedBit
+			t.addOwn(now, few)
+		}
+	}
+	return t.addOwn(now, c)
+}
+
+func (t *Table) addOwn(now time.Duration, c Claim) *entry {
 	e := t.add(now, c, c.lapsesAt(now))
 	if e.pressed = true; !c.OneWay {
 		e.untilPressed = now + pressLasts

@@ -45,18 +45,24 @@ func (n *News) weighFarEnds(now time.Duration, v *verdict) {
 		if behind == 0 {
 			continue
 		}
-		g := claims.Gap{Peer: f.subject(), From: max(f.levelAt, f.metAt) + now - f.clock(now), HeardAt: heardAt}
+		g := claims.Gap{Peer: f.subject(), From: max(f.levelAt, f.metAt) + now - f.clock(now), HeardAt: heardAt, Divide: f.divide}
 		if heardAt < f.statedAt+farSlack { // a claim that reached further would be of all owners until the next state
 			g.HeardAt = min(heardAt, f.statedAt)
 		}
 		if f.late.version > 0 {
 			g.Late = []claims.Late{{Since: now - behind, At: f.late.namedAt}}
 		}
-		if f.spared.IsEmpty() {
-			v.add(now, g.From, func(at time.Duration) claims.Owners { return n.beyond(f.subject(), at) })
-		} else if now > g.From+doubtAfter {
-			v.bySite = append(v.bySite, claims.Claim{Lacking: n.beyond(f.subject(), now-doubtAfter), Spares: f.spared})
-		}
+		v.add(now, g.From, func(at time.Duration) claims.Owners {
+			owners := n.beyond(f.subject(), at)
+			spares, but := f.divide(at, owners)
+			if spares = spares.Or(f.spared); spares.IsEmpty() {
+				return owners
+			}
+			if at <= now-doubtAfter && !owners.IsEmpty() {
+				v.bySite = append(v.bySite, claims.Claim{Lacking: owners, Spares: spares})
+			}
+			return but
+		})
 		// The clock of one that has parted stands still, unless its news is nearly due.
 		if v.behindFor = max(v.behindFor, behind); behind > doubtAfter || now < f.clock(now)+claims.RenewEvery {
 			n.claims.Press(now, g)

@@ -21,6 +21,8 @@ type share struct {
 	knows map[claimKey]claims.Claim // as the van has last told them. Its site judges those better than the base can
 	// spared has the sites of which, by the van's last word, its island holds nothing that the base lacks.
 	spared claims.Sites
+	// owedOfSite has the owners at home at the site whose news the base has said that it owes.
+	owedOfSite claims.Bounds
 }
 
 type claimKey struct {
@@ -39,6 +41,19 @@ func (f *FarEnd) Share(site string, fromHere bool) {
 	if site != "" {
 		f.share = share{site: site, gives: fromHere, knows: map[claimKey]claims.Claim{}}
 	}
+}
+
+// OwesOfSite takes such word from a base.
+func (f *FarEnd) OwesOfSite(sentAt time.Duration, owners claims.Owners) {
+	f.owedOfSite.Add(sentAt, owners)
+}
+
+// divide is claims.Gap.Divide. A site's own owners go apart if its base has named fewer of those.
+func (f *FarEnd) divide(at time.Duration, owners claims.Owners) (spares claims.Sites, but claims.Owners) {
+	if ofSite := f.owedOfSite.At(at); f.site != "" && !f.gives && !ofSite.Covers(owners) {
+		return claims.Of(item.IDOf(f.site)), owners.And(ofSite)
+	}
+	return spares, but
 }
 
 // nameFor returns the name by which a site knows a base.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core/catalog/claims"
+	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/model/wire/field"
 	"example.com/cairn/internal/storage/store"
@@ -92,19 +93,30 @@ func (u *Uplinks) tellStanding(l *link, d *draft) {
 	}
 	fields := u.News.AppendState(u.now, &w, l.far)
 	if l.backlog.compared && owed > standingEvery {
-		var owners wire.Writer
-		u.ownersOwed(l.backlog).Write(&owners)
-		fields = fields.With(tagOwed, string(owners))
+		fields += u.tellOwed(l)
 	}
 	d.Message(wire.Message{Kind: wire.Kind(kindStanding), Payload: w, Fields: fields})
 }
 
-// tagOwed is a further field of a standing, with the owners of the news that is owed.
-const tagOwed field.Tag = 41
+// Further fields of a standing have the owners of the news that is owed, and from a base those of them whose home is the van's.
+const tagOwed, tagOwedOfSite field.Tag = 41, 46
 
-func (u *Uplinks) ownersOwed(b *backlog) (owners claims.Owners) {
+func (u *Uplinks) tellOwed(l *link) (fields field.List) {
+	var all, ofSite wire.Writer
+	owners := u.ownersOwed(l.backlog, "")
+	owners.Write(&all)
+	fields = fields.With(tagOwed, string(all))
+	if _, named := owners.List(); !named && item.IsBase(u.Identity.Device) && item.HomeOf(l.Peer.Device) != "" {
+		u.ownersOwed(l.backlog, item.HomeOf(l.Peer.Device)).Write(&ofSite)
+		fields = fields.With(tagOwedOfSite, string(ofSite))
+	}
+	return fields
+}
+
+// ownersOwed returns those with a home, or all if that is empty.
+func (u *Uplinks) ownersOwed(b *backlog, home string) (owners claims.Owners) {
 	for p := range b.owed {
-		if owner := u.Store.Entry(p.index).OwnerID; !owners.Has(owner) {
+		if owner := u.Store.Entry(p.index).OwnerID; !owners.Has(owner) && (home == "" || item.HomeOf(u.Store.Owner(p.index)) == home) {
 			if owners = owners.Or(claims.Of(owner)).Within(claims.MaxListed); owners.IsAll() {
 				return owners
 			}
@@ -125,6 +137,10 @@ func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader, fi
 	if value, found := fields.Value(tagOwed); found {
 		owners := wire.NewReader([]byte(value))
 		l.far.Owes(sentAt, claims.ReadOwners(&owners))
+	}
+	if value, found := fields.Value(tagOwedOfSite); found {
+		owners := wire.NewReader([]byte(value))
+		l.far.OwesOfSite(sentAt, claims.ReadOwners(&owners))
 	}
 	theirs := u.News.HearState(u.now, sentAt, l.far, r, fields, owed, u.now >= s.heedFrom)
 	if !r.OK() {
