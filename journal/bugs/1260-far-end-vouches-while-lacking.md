@@ -11,6 +11,6 @@
 **Later.** After those 42 s, a device with a radio still passed an outdated `If-Match`, if none of its neighbours knew its latest version either. Now only its reads go on then, under doubt. Its writes wait until the far end has that news and has told it of its own items, and queued ones stay in the outbox meanwhile.
 Holding every conditional write during any doubt was rejected on paper, since no new victim could then be recorded in a jam.
 
-**Left.** That covers the link's own end. Its neighbours rely on the spans that put forgotten versions ahead of a backlog.
+**Left.** That covers the link's own end. Its neighbours relied on the spans that put forgotten versions ahead of a backlog, and those went with bug 1321. By reading, a handheld on an old image can pass an outdated condition while its later version waits on its van's link, as it can after a split. That version is kept as displaced.
 
 **Tests.** `TestAStartWaitsForNewsThatItsFarEndStillLacks` and `TestAVanAmongNeighboursWritesOnlyOnceItsFarEndHasItsNews`.

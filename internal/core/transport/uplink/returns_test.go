@@ -253,3 +253,16 @@ func FuzzReturn(f *testing.F) {
 		s.run(6 * time.Second)
 	})
 }
+
+// Bug 3101. Each end has a long backlog, all of which another van has delivered.
+func TestAResumedLinkComparesNothing(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1, 10)
+	r.bitsPerSecond = 32_000
+	r.linked(1)
+	r.outage(400, r.stations...)
+	c := r.meet()
+	if comparisons := r.base.node.Status(r.clock()).Counters["link_comparisons"]; comparisons != 1 || c.bytes > 2*2000*10 {
+		t.Errorf("the link has compared %d times, and its return took %d bytes for 2,000 edits each way", comparisons, c.bytes)
+	}
+}
