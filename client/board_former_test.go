@@ -12,6 +12,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/testing/crewtest"
+	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
@@ -84,6 +85,7 @@ func TestADeletedRecordKeepsItsLastPlaceOnceItsIDIsTaken(t *testing.T) {
 	v := newFoundVictim(t, wrong, wrong)
 	v.put(client.WriteOptions{Place: &client.Place{Lat: 53.625, Lon: 9.9}})
 	remove := func() { must(v.ada.Delete(t.Context(), foundName, client.WriteOptions{Wait: time.Minute})) }
+	var judge testing.TB = t
 	expect := func(when string, want map[string]float64) {
 		t.Helper()
 		got := map[string]float64{}
@@ -91,7 +93,7 @@ func TestADeletedRecordKeepsItsLastPlaceOnceItsIDIsTaken(t *testing.T) {
 			got[row.Present.Status] = row.Place.Lat
 		}
 		if !maps.Equal(got, want) {
-			t.Errorf("%s the rows are at %v", when, got)
+			judge.Errorf("%s the rows are at %v", when, got)
 		}
 	}
 	remove()
@@ -104,6 +106,12 @@ func TestADeletedRecordKeepsItsLastPlaceOnceItsIDIsTaken(t *testing.T) {
 	expect("after its deletion", map[string]float64{"found": 53.625, "extricated": 53.875})
 	v.put(client.WriteOptions{Place: &client.Place{Lat: 54, Lon: 9.9}})
 	expect("with a third", map[string]float64{"found": 53.625, "extricated": 53.875, "reported": 54})
+	for range 4 {
+		remove()
+		v.put(client.WriteOptions{Place: &client.Place{Lat: 54, Lon: 9.9}})
+	}
+	judge = knownbug.Always(t, 3304, `^with a seventh the rows are at map\[extricated:53.(5|875) found:53.5 reported:54\]$`)
+	expect("with a seventh", map[string]float64{"found": 53.625, "extricated": 53.875, "reported": 54})
 }
 
 // Bug 3304.

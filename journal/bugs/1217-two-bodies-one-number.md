@@ -15,7 +15,7 @@ Once the owner had given one body a new number, a holder that let that body go a
 | Put bits of the line in the catalog's digest | Two catalogs would differ for good, and no sketch of versions could say where. |
 | Answer every conditional range whole | Resuming any photo would fetch all of it. |
 
-**Left.** Two disks can still draw one number, since they cannot talk. A version that a right clock has numbered is trusted in ranges: another disk's draw would have to fall in the same quarter of a second, and then tie. A holder recites 12 versions at a time, so one with more takes longer.
+**Left.** Two disks can still draw one number, since they cannot talk. A version that a right clock has numbered is trusted in ranges: another disk's draw would have to fall in the same quarter of a second, and then tie. A holder recites 12 versions at a time, so one with more takes longer, which `TestHoldersThatMeetTellOfManyTiesWithinAMinute` is marked for. Reciting all within the minute would put no bound on that air.
 
 **Cost.** Two bytes in such a commit, a note on each of its holders, and at most one frame in 20 s from a holder whose owner is away. A conditional range of a large repeat or restore fetches the whole body.
 

@@ -21,6 +21,6 @@ One changed bit of an old number can now give the next one, which showed [bug 20
 
 **More than nine lines back.** A commit does not name those, so after 24 restarts with an edit each the false notice stayed. A holder now follows its witnesses back to the one that names that line, and asks that one alone, so the chance of a mistake is the same. Four more cases of the test failed before.
 
-**Left.** Versions from the middle of a line that a release before 68afbae6 has signed are not told by their numbers. Nothing in any commit says that they were on it.
+**Left.** Versions from the middle of a line that a release before 68afbae6 has signed are not told by their numbers. No commit but their child's says that they were on it. `TestACommitTellsAnAncestorInTheMiddleOfAnEarlierReleasesLine` is marked.
 
 **Tests.** `TestAVersionThatNobodyHoldsHidesNoDisplacedOne` failed in 14 of its 16 cases. `TestACommitTellsItsAncestorsByTheirNumbers` also counts the mistakes.

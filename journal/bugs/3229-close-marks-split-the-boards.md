@@ -13,6 +13,6 @@
 
 **Cost.** Marks within 2 s are a dispute. Boards could still differ at the edge if ages were over half a second out, or the clocks could not tell. The same margins now apply to [the times that the writers have signed](3230-restarts-split-the-boards.md), which ends that.
 
-**Left.** The edge remains for the marks that bug 3230 leaves, and for a program's statuses that have no `saw=`.
+**Left.** The edge remains for the marks that bug 3230 leaves, and for a program's statuses that have no `saw=`. Any margin on ages that differ has an edge, and with none, no unseen step onward would ever close such a record. `TestBoardsAgreeOnCloseMarksOfAnOldRecord` is marked.
 
 **Test.** `TestAllDevicesAgreeOnTwoMarksHoweverCloseTheyWere`.

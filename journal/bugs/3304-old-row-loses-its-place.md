@@ -1,6 +1,6 @@
 # 3304. A deleted victim's row lost its corrected place once a new record took its ID
 
-**Fixed.** **Found** by the model that fixed [3062](3062-deleted-record-jumps-back.md), as what that leaves.
+**Fixed, for the last two records of an ID.** **Found** by the model that fixed [3062](3062-deleted-record-jumps-back.md), as what that leaves.
 
 **Showed** when a record was marked by another device, moved, deleted, and its ID was used again. The old row was then where the record had been when it was marked. So it was while the new record waited in the outbox.
 
@@ -12,6 +12,6 @@ Having the owner write a follow-up with that place was rejected on paper. It wou
 
 **Cost.** About 18 bytes for the first earlier record of an ID, and 27 for each further one. The place of a deleted record now stays in the catalog after its ID is taken, too.
 
-**Left.** A type of `application/json` has room for the last two, and a restore carries none. Older rows have their follow-up's place.
+**Left.** A type of `application/json` has room for the last two or three, and a restore carries none. Older rows have their follow-up's place.
 
-**Tests.** `TestADeletedRecordKeepsItsLastPlaceOnceItsIDIsTaken` in `client` failed at each of its four steps. `TestADeletedRecordKeepsItsLastPlaceWhileTheNextWaits` has the outbox.
+**Tests.** `TestADeletedRecordKeepsItsLastPlaceOnceItsIDIsTaken` in `client` failed at each of its first four steps. Its fifth, with a seventh record, is marked. `TestADeletedRecordKeepsItsLastPlaceWhileTheNextWaits` has the outbox.

@@ -2,8 +2,10 @@ package board
 
 import (
 	"testing"
+	"time"
 
 	"example.com/cairn/internal/device/api/schema"
+	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/testing/knownbug"
 )
 
@@ -22,5 +24,21 @@ func TestBoardsAgreeOnAnOldRecordAfterAllDevicesHaveBeenOff(t *testing.T) {
 	}
 	if judge := knownbug.Always(t, 3230, "^one shows evacuated, and another found evacuated$"); shownWith(0) != shownWith(60_000) {
 		judge.Errorf("one shows %s, and another %s", shownWith(0), shownWith(60_000))
+	}
+}
+
+// The marks do not say when they were given, and one clock is an hour out, so each device has only its own ages.
+func TestBoardsAgreeOnCloseMarksOfAnOldRecord(t *testing.T) {
+	k := newTalk("ada", "bo")
+	k.say("bo", "found", false).version += 3600 << item.VersionRandomBits
+	k.now -= 7500 * time.Millisecond
+	k.say("ada", "evacuated", false)
+	k.meet("ada", "bo")
+	shownWith := func(offMs int64) string {
+		k.age = func(s *spoken, it *schema.Item) { it.AgeMs += ms(s.by == "bo", offMs) }
+		return k.shown("ada")
+	}
+	if judge := knownbug.Always(t, 3229, "^one shows evacuated, and another found evacuated$"); shownWith(100) != shownWith(-100) {
+		judge.Errorf("one shows %s, and another %s", shownWith(100), shownWith(-100))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 func TestACommitTellsItsAncestorsByTheirNumbers(t *testing.T) {
@@ -42,5 +43,13 @@ func TestACommitTellsItsAncestorsByTheirNumbers(t *testing.T) {
 		if ties := histories * 2 / int(StepAbove(parity)); mistaken > 2*ties+3 {
 			t.Errorf("%d of %d others' numbers pass for ancestors, where %d would be ties", mistaken, histories, ties)
 		}
+	}
+}
+
+// Those drew each number afresh.
+func TestACommitTellsAnAncestorInTheMiddleOfAnEarlierReleasesLine(t *testing.T) {
+	const line, ancestor = 12344, 1<<50 + 5678
+	if judge := knownbug.Always(t, 1990, "^it cannot tell$"); !DescendsFrom(&item.Commit{Line: line, Version: ancestor + 1<<30}, ancestor) {
+		judge.Error("it cannot tell")
 	}
 }

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"example.com/cairn/internal/core/write/writing"
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/knownbug"
 )
 
 func TestHoldersThatMeetTellOfTwoBodiesUnderOneNumber(t *testing.T) {
@@ -80,5 +82,42 @@ func TestAHolderThatHasMissedATieLeavesTheOtherBodysNotice(t *testing.T) {
 		if d.Displaced(key) != number {
 			t.Errorf("device %d no longer tells of the other body", n)
 		}
+	}
+}
+
+// Holders recite only so many lines at a time.
+func TestHoldersThatMeetTellOfManyTiesWithinAMinute(t *testing.T) {
+	const count = 100
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	var ties []*item.Sealed
+	for n := range count {
+		name := fmt.Sprint("note ", n)
+		ties = append(ties, owner.id.Seal(item.Commit{Name: name, Version: owner.save(name, "empty"), Line: 1, Mark: 1, Extra: item.Extra("").With(item.TagDrawn, "")}, []byte("2 trapped")))
+	}
+	owner.wipeApart(0)
+	for _, tied := range ties {
+		owner.Announce(store.ListingOf(tied, owner.clock()), store.Measured)
+		i, _ := owner.Store.Find(tied.Key())
+		c.must(owner.Admit(owner.clock(), i, tied))
+	}
+	c.run(time.Minute)
+	owner.kill()
+	c.run(3 * time.Minute)
+	untold := func() (n int) {
+		for _, tied := range ties {
+			if !backup.Notices.Conflict(tied.Key()) {
+				n++
+			}
+		}
+		return n
+	}
+	backup.island = 0
+	judge := knownbug.Always(t, 1217, "are untold$")
+	if c.run(time.Minute); untold() > 0 {
+		judge.Errorf("%d are untold", untold())
+	}
+	if c.run(3 * time.Minute); untold() > 0 {
+		t.Errorf("%d are never told", untold())
 	}
 }
