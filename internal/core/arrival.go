@@ -124,9 +124,9 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 // learned follows up a rise in the catalog.
 func (n *Node) learned(now, since time.Duration, i store.Index) {
 	e := n.store.Entry(i)
+	n.noteFarName(i)
 	n.noteNewItems()
 	n.noteVersion(i)
-	n.noteFarNews(i)
 	n.doubted.forget(i) // that was of the version before
 	n.overheardUntil.Delete(int(i))
 	n.output.News = true

@@ -8,7 +8,7 @@
 //   - Copies nearby leave a need that is behind as many frames as it asks for (tell.go).
 //   - Everything leaves news that is behind one period in four (hush.go), and a place in the radio (queue.go).
 //   - Lists have a fixed share of the channel, in equal parts for a device and its neighbours (allowance.go).
-//   - Names that are looked up at other sites have a small share of a busy channel (far_names.go).
+//   - Names that are looked up at other sites have a small share (far_names.go).
 //   - Where a crowd's talk jams the channel, each kind of it is held to a share in the same way (jam.go).
 package air
 
