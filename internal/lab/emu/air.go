@@ -2,6 +2,8 @@ package emu
 
 import (
 	"net/netip"
+	"sync"
+	"sync/atomic"
 
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
@@ -15,6 +17,36 @@ type air struct {
 	mesh     *medium.Mesh // nil unless the radios are one
 	movement *mobility.Cursor
 	pids     []int // by device; 0 while it is stopped
+}
+
+// still is the air as one step left it. Each part's sender works out its own deliveries from it, so that neither
+// the air nor another part waits for a processor that the host has withheld.
+type still struct {
+	*air
+	readers atomic.Int32
+	pool    *sync.Pool
+}
+
+// newStills returns a pool of them.
+func newStills(s *scenario.Scenario) *sync.Pool {
+	pool := new(sync.Pool)
+	pool.New = func() any { return &still{air: newAir(s), pool: pool} }
+	return pool
+}
+
+// keep returns a still that goes back to its pool when so many readers have released it.
+func (a *air) keep(pool *sync.Pool, readers int) *still {
+	s := pool.Get().(*still)
+	a.CopyTo(s.Medium)
+	copy(s.pids, a.pids)
+	s.readers.Store(int32(readers))
+	return s
+}
+
+func (s *still) release() {
+	if s.readers.Add(-1) == 0 {
+		s.pool.Put(s)
+	}
 }
 
 // sorter is the working memory for one part's ticks.
@@ -71,7 +103,7 @@ func (a *air) apply(f record.Fault, pid int) {
 }
 
 // fill adds the last step's deliveries for a range of devices. A device to which
-// nothing happened gets none, so its process sleeps on. It only reads the air, so sorters may work at once.
+// nothing happened gets none, so its process sleeps on.
 func (s *sorter) fill(t *tick, a *air, devices share) {
 	if clear(s.numbers); s.numbers == nil {
 		s.numbers = map[*byte]int32{}

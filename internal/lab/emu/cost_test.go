@@ -11,7 +11,7 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 )
 
-// BenchmarkTick plays the hub's ticks for a region of 5,009 devices on 51 parts, with made-up frames at measured rates.
+// BenchmarkTick times the hub's own goroutine, without the parts' senders, for a region of 5,009 devices on 51 parts, with made-up frames at measured rates.
 func BenchmarkTick(b *testing.B) {
 	crews, seconds, items := 313, 900, 20_000
 	s, err := scenario.Overrides{Crews: &crews, Seconds: &seconds, Items: &items}.Load("region")

@@ -9,13 +9,13 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"example.com/cairn/internal/device/radio"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/lab/timeline"
 )
 
 const (
@@ -23,10 +23,8 @@ const (
 	notice = 200 * time.Millisecond
 	// floorsPerTick lets a part that rejoins catch up at a million floors a second.
 	floorsPerTick = 20_000
-	// fillWork is what a device's deliveries weigh in timeline.Spread: a goroutine is worth its start for about 800.
-	fillWork    = 64
-	inboxLength = 256
-	forever     = time.Duration(math.MaxInt64 / 2)
+	inboxLength   = 256
+	forever       = time.Duration(math.MaxInt64 / 2)
 )
 
 // hub is the goroutine that plays the air and takes in the parts' news. It leaves the records to their clerk.
@@ -46,6 +44,7 @@ type hub struct {
 	schedule schedule
 	over     bool
 	air      *air
+	stills   *sync.Pool
 	played   []int   // by device
 	floors   []floor // all that have been raised, if there are other parts to tell
 
@@ -60,7 +59,7 @@ func newHub(c *Config, d *district.District, t terms, flip Switch) (h *hub, err 
 	h = &hub{
 		Config: c, district: d, terms: t, run: rand.Text(), born: radio.Uptime(), flip: flip,
 		calls: make(chan call), inbox: make(chan message, inboxLength),
-		schedule: schedule{End: forever}, air: newAir(d.Scenario), played: make([]int, d.Devices()),
+		schedule: schedule{End: forever}, air: newAir(d.Scenario), stills: newStills(d.Scenario), played: make([]int, d.Devices()),
 		cluster: Cluster{Devices: make([]Device, d.Devices())},
 	}
 	for number, devices := range c.shares() {
@@ -145,21 +144,23 @@ func (h *hub) tick() time.Duration {
 	if stepped {
 		probes = h.step()
 	}
-	ticks := make([]tick, len(h.seats))
-	if stepped {
-		timeline.Spread(len(h.seats), h.district.Devices()*fillWork, func() func(int) {
-			return func(n int) {
-				ticks[n].Due, ticks[n].Probes = due, probes
-				h.seats[n].sorter.fill(&ticks[n], h.air, h.seats[n].share)
-			}
-		})
+	var outcome *still
+	if stepped && h.air.mesh == nil {
+		outcome = h.air.keep(h.stills, len(h.seats))
 	}
-	for n, s := range h.seats {
+	for _, s := range h.seats {
 		if s.link == nil {
+			if outcome != nil {
+				outcome.release()
+			}
 			continue
 		}
-		t := &ticks[n]
-		t.Schedule, t.Over, t.Released = h.schedule, h.over, s.done
+		t := &tick{Schedule: h.schedule, Over: h.over, Released: s.done, air: outcome}
+		if stepped {
+			if t.Due, t.Probes = due, probes; outcome == nil { // a mesh cannot be copied
+				new(sorter).fill(t, h.air, s.share)
+			}
+		}
 		t.Floors = h.floors[s.floorsSent:min(s.floorsSent+floorsPerTick, len(h.floors))]
 		s.floorsSent += len(t.Floors)
 		t.Level, t.Sent = s.floorsSent == len(h.floors), h.clock()
@@ -169,6 +170,9 @@ func (h *hub) tick() time.Duration {
 		} else {
 			s.ticks <- t
 		}
+	}
+	if stepped && h.records != nil {
+		h.records.airLate.add(h.clock() - due)
 	}
 	h.showProgress()
 	if !h.begun() || h.over {

@@ -39,7 +39,7 @@ func (h *hub) take(m message) {
 		h.say("%s", failure)
 		h.failures = append(h.failures, errors.New(failure))
 	}
-	h.takeRecords(n)
+	h.takeRecords(s, n)
 	s.startsIn, s.done = max(s.startsIn, n.StartsIn), s.done || n.Done
 	if n.Ready != nil {
 		s.ready, s.from = true, record.MsOf(n.Ready.From)
@@ -65,7 +65,7 @@ func (h *hub) sent(frames []event) {
 	}
 }
 
-func (h *hub) takeRecords(n *news) {
+func (h *hub) takeRecords(s *seat, n *news) {
 	if h.Watcher != nil {
 		for _, c := range n.Claims {
 			for i, holding := range c.holdings(len(h.district.Items)) {
@@ -79,7 +79,9 @@ func (h *hub) takeRecords(n *news) {
 	// A part's clock lags by the way there, so this is the whole round trip.
 	transit := h.clock() - n.Sent
 	for _, late := range n.Late {
-		h.records.ticksLate.add(late + transit)
+		if h.records.ticksLate.add(late + transit); late+transit > lateLimit {
+			s.lateTicks++
+		}
 	}
 	// An answer can be quicker than the tick that would have opened its operation.
 	opened := min(h.now()+notice, h.schedule.End-1)

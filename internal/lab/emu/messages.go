@@ -51,6 +51,8 @@ type tick struct {
 	Level      bool        // the part has now been sent every floor
 	Over       bool        // no operation is open, and the devices may stop
 	Released   bool        // the hub has the part's last records
+
+	air *still // if set, the frames and deliveries have yet to be filled in from it
 }
 
 // schedule places the scenario on the hub's clock. A zero time is not yet fixed.

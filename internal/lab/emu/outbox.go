@@ -9,7 +9,9 @@ import (
 
 const (
 	// flushEvery is well under a tick, so that a node's reply makes the next one.
-	flushEvery     = 4 * time.Millisecond
+	flushEvery = 4 * time.Millisecond
+	// A bare hub hears from dozens of parts, and waking it for each message was a third of its work.
+	bareFlushEvery = 8 * time.Millisecond
 	heartbeatEvery = 100 * time.Millisecond
 )
 
@@ -47,8 +49,8 @@ func (o *outbox) take() (n news, dirty bool) {
 }
 
 // flush sends the news until ctx ends or the link fails.
-func (o *outbox) flush(ctx context.Context, l *link, c *clock) error {
-	ticker := time.NewTicker(flushEvery)
+func (o *outbox) flush(ctx context.Context, l *link, c *clock, every time.Duration) error {
+	ticker := time.NewTicker(every)
 	defer ticker.Stop()
 	var last time.Time
 	for ; ctx.Err() == nil; <-ticker.C {

@@ -108,8 +108,12 @@ func (p *part) play(ctx context.Context, l *link, w welcome) error {
 	var talking sync.WaitGroup
 	talking.Go(func() { p.stop(fmt.Errorf("lost the hub: %w", p.listen(ctx, l))) })
 	talking.Go(func() {
+		every := flushEvery
+		if p.BareHub {
+			every = bareFlushEvery
+		}
 		if await(ctx, p.timed) == nil {
-			p.stop(fmt.Errorf("lost the hub: %w", p.outbox.flush(ctx, l, &p.clock)))
+			p.stop(fmt.Errorf("lost the hub: %w", p.outbox.flush(ctx, l, &p.clock, every)))
 		}
 	})
 	err := p.takePart(ctx, w)

@@ -2,13 +2,18 @@ package emu
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/report"
 )
 
-const progressEvery = 10 * time.Second
+const (
+	progressEvery  = 10 * time.Second
+	latePartsShown = 5
+	lateLimit      = report.VoidAboveMs * time.Millisecond
+)
 
 // progress counts what has happened since the last line.
 type progress struct {
@@ -42,11 +47,25 @@ func (h *hub) showProgress() {
 		}
 	} else if h.records != nil && !h.over {
 		h.say("%s", h.progressLine())
+		h.showWhoIsLate()
 	}
 	if h.begun() && h.hopelesslyLate() {
 		h.say("this machine cannot keep up, and the lab is %.0f s behind: stop it, and close other programs or play fewer --crews", h.behind().Seconds())
 	}
 	h.shownAt = h.clock()
+}
+
+// showWhoIsLate tells which machines to replace, if a run of several is on its way to being void.
+func (h *hub) showWhoIsLate() {
+	if h.Parts == 1 || h.records.ticksLate.p99() <= lateLimit/2 {
+		return
+	}
+	worst := slices.SortedFunc(slices.Values(h.seats), func(a, b *seat) int { return b.lateTicks - a.lateTicks })
+	var line string
+	for _, s := range worst[:min(len(worst), latePartsShown)] {
+		line += fmt.Sprintf(", %d at part %d", s.lateTicks, s.number)
+	}
+	h.say("     the air itself is %v late at p99; ticks over %v late: %d at the usual part%s", h.records.airLate.p99(), lateLimit, worst[len(worst)/2].lateTicks, line)
 }
 
 func (h *hub) progressLine() string {

@@ -21,6 +21,7 @@ const probeBacklog = 8
 type records struct {
 	clerk
 	ticksLate           lateness
+	airLate             lateness // the share of that which had passed when the hub had played a tick
 	cpuAtZero, cpuAtEnd time.Duration
 	end                 time.Duration
 

@@ -22,8 +22,8 @@ const (
 type seat struct {
 	number int
 	share
-	sorter sorter
-	lostAt record.Ms // when it was last heard before its latest death
+	lateTicks int       // those over the limit of a valid run
+	lostAt    record.Ms // when it was last heard before its latest death
 	visit
 }
 
@@ -109,7 +109,7 @@ func (h *hub) admit(ctx context.Context, c call) error {
 	}
 	s := h.seats[c.hello.Part]
 	s.visit = visit{link: c.link, ticks: make(chan *tick, tickBacklog), heardAt: h.clock()}
-	go writeTicks(c.link, w, s.ticks)
+	go writeTicks(c.link, w, s.share, s.ticks)
 	go h.readNews(ctx, s, c.link)
 	if c.link.remote {
 		h.say("part %d has joined with devices %d to %d, which are %s to %s", s.number, s.first, s.end-1, h.district.NameOf(s.first), h.district.NameOf(s.end-1))
@@ -132,9 +132,14 @@ func (h *hub) welcome(hi hello) welcome {
 }
 
 // writeTicks keeps a slow connection from holding up the air.
-func writeTicks(l *link, w welcome, ticks <-chan *tick) {
+func writeTicks(l *link, w welcome, devices share, ticks <-chan *tick) {
+	var s sorter
 	err := l.send(w)
 	for t := range ticks {
+		if t.air != nil {
+			s.fill(t, t.air.air, devices)
+			t.air.release()
+		}
 		if err == nil {
 			err = l.send(t)
 		}

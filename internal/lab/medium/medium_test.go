@@ -310,3 +310,30 @@ func TestIdleAirIsWhatTheUsualDeviceDoesNotSense(t *testing.T) {
 	// Two devices sense nothing, and two only the gaps between frames.
 	near(t, "idle share", m.Idle().Seconds()/m.Now().Seconds(), 0.525, 0.01)
 }
+
+func TestACopyAnswersAsItsStepDidWhileTheAirPlaysOn(t *testing.T) {
+	const devices = 40
+	radio := scenario.DefaultSettings("", 1).Radio
+	m, kept := New(radio, devices, 1), New(radio, devices, 1)
+	outcome := func(of *Medium) (text string) {
+		for device := range devices {
+			text += fmt.Sprintln(of.Heard(device, nil), of.Left(device), of.FixDue(device), of.Fix(device))
+		}
+		return text
+	}
+	var was string
+	for step := range 100 {
+		var positions []mobility.Point
+		for device := range devices {
+			positions = append(positions, mobility.Point{X: float64(device*30 + step), Y: float64(device * step % 100)})
+			m.Send(device, []byte{byte(step), byte(device)}, "test")
+		}
+		m.Move(positions)
+		m.Deafen(step%devices, step < devices)
+		if m.Step(); step > 0 && outcome(kept) != was {
+			t.Fatalf("the copy of step %d answers differently", step-1)
+		}
+		m.CopyTo(kept)
+		was = outcome(m)
+	}
+}

@@ -43,6 +43,24 @@ func (m *Medium) Heard(device int, frames []Delivery) []Delivery {
 	return frames
 }
 
+// CopyTo keeps the outcome of the last step in a medium that New made alike, whose memory it reuses.
+// The copy answers Heard, Left, FixDue and Fix while this one plays on, and is good for nothing else.
+func (m *Medium) CopyTo(to *Medium) {
+	to.now = m.now
+	copy(to.stations, m.stations)
+	to.audible.clear()
+	for n, t := range m.ended {
+		if n == len(to.spare) {
+			to.spare = append(to.spare, new(transmission))
+		}
+		kept := to.spare[n]
+		overlaps := append(kept.overlaps[:0], t.overlaps...)
+		*kept = *t
+		kept.overlaps = overlaps
+		to.audible.add(kept.at, kept)
+	}
+}
+
 func (m *Medium) longestLink() float64 { return m.radio.RangeM * (1 + fadeClip*m.radio.Fade) }
 
 func (m *Medium) collided(device int, t *transmission, squaredToSender float64) bool {

@@ -73,8 +73,8 @@ func measure(t *timeline.Timeline) *Report {
 
 // WhyVoid says why a run's figures do not count, or returns "".
 func WhyVoid(e record.Ending) string {
-	if e.Void == "" && e.LateP99Ms > voidAboveMs {
-		return fmt.Sprintf("the lab ran %.0f ms late at the 99th percentile; the limit is %d ms", e.LateP99Ms, voidAboveMs)
+	if e.Void == "" && e.LateP99Ms > VoidAboveMs {
+		return fmt.Sprintf("the lab ran %.0f ms late at the 99th percentile; the limit is %d ms", e.LateP99Ms, VoidAboveMs)
 	}
 	return e.Void
 }

@@ -5,8 +5,8 @@ import (
 	"example.com/cairn/internal/lab/record"
 )
 
-// voidAboveMs is how late the lab may be, at the 99th percentile, in a run that counts.
-const voidAboveMs = 100
+// VoidAboveMs is how late the lab may be, at the 99th percentile, in a run that counts.
+const VoidAboveMs = 100
 
 // Report is the content of report.json. Figures cover the operations scheduled
 // from the scenario's measure_from_s on, and shares run from 0 to 1.
