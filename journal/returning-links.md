@@ -51,7 +51,7 @@ Nothing is kept on disk, and nothing is remembered across a restart. So an old, 
 
 | Change | Alone, in this order |
 | --- | --- |
-| **No sorted copy** (`ranges.go`). One pass sums up 4,096 ranges, and the store's hash table, which is in the order of keys, lists a narrow one | 12.5 MB for each link becomes under 1. 39 links took 6,356 ms |
+| **No sorted copy** (`ranges.go`). One pass sums up ranges of about 100 items, and the store's hash table, which is in the order of keys, lists a narrow one | 12.5 MB for each link becomes under 1. 39 links took 6,356 ms |
 | The pass also marks what the site is owed. Asking for each far item in the order of keys had missed the processor's cache 200,000 times | 6,356 to 1,988 ms |
 | **Offers** (`offer.go`). An item is 4 bytes of its key and its version's second. The reply has two bits for each, and a sum that proves its guesses | The courier: 4,960 to 711 KB, and 84 to 13 s. Another van has told: 329 to 115 KB. Far names with 80% edited: 3,057 to 718 KB |
 | **A section for each far site,** and counts in its sums | No edit since: 718 KB to 0.1. With 1%: 718 to 150. With 10% or more it costs 110 KB. All names: 1,296 to 828 |

@@ -3,6 +3,7 @@ package uplink
 import (
 	"iter"
 	"math"
+	"math/bits"
 
 	"example.com/cairn/internal/core/catalog/sites"
 	"example.com/cairn/internal/core/peers/presence"
@@ -21,8 +22,8 @@ const (
 	sumBytes = 6
 	// deepest leaves a range 16 keys, so it can always be listed.
 	deepest = 64/partBits - 1
-	// summedBits of the key leave a range about 30 items of the largest site.
-	summedBits = 12
+	// A range that is summed beforehand has about 2^itemBits of the catalog's items. Only a large catalog gets many, since a camp has hundreds of links.
+	itemBits = 7
 	// farHalf is the bit of the places of the items that a site hears of only if it has asked.
 	farHalf = 1 << 63
 	// The first siteBits of such a place, with that one, follow from its owner's site. They are also its section's number.
@@ -74,8 +75,8 @@ func tallyOf(e *store.Entry) tally { return tally{1, item.VersionHash(e.Key, e.V
 type section struct {
 	number uint8 // 0 stands for none
 	first  uint64
-	bits   int // that its places begin with
-	summed [1 << summedBits]tally
+	bits   int        // that its places begin with
+	summed []tally    // by the key, less its last ranges.shift bits
 	stale  sparse.Set // of the sums
 }
 
@@ -92,6 +93,7 @@ type ranges struct {
 	place    func(store.Index) (number uint8, unasked bool)
 	halved   bool
 	farBits  int
+	shift    int
 	sections []*section
 	byNumber [256]*section
 	numbers  []uint8    // by item
@@ -101,7 +103,7 @@ type ranges struct {
 // rangesFor must place as the far end does. One that takes no offers has all far items in one section, and release 8 all but the site's own.
 func (u *Uplinks) rangesFor(l *link) *ranges {
 	site, hasPicture := sites.Between(u.Identity.Device, l.Peer.Device), presence.ReleaseIn(l.greeting.fields) >= wire.PictureRelease
-	r := &ranges{store: u.Store, halved: site != "", farBits: 1, numbers: make([]uint8, u.Store.Len())}
+	r := &ranges{store: u.Store, halved: site != "", farBits: 1, shift: 64 - bits.Len(uint(u.Store.Len())>>itemBits), numbers: make([]uint8, u.Store.Len())}
 	if l.takesOffers() {
 		r.farBits = siteBits
 	}
@@ -122,7 +124,7 @@ func (u *Uplinks) rangesFor(l *link) *ranges {
 		if u.Store.IsNews(i) {
 			c, unasked := r.enter(i)
 			r.owed.Put(int(i), unasked || !filtered || promised.Has(int(i)))
-			c.summed[u.Store.Entry(i).Key>>(64-summedBits)].add(tallyOf(u.Store.Entry(i)))
+			c.summed[u.Store.Entry(i).Key>>r.shift].add(tallyOf(u.Store.Entry(i)))
 		}
 	}
 	return r
@@ -131,7 +133,7 @@ func (u *Uplinks) rangesFor(l *link) *ranges {
 func (r *ranges) enter(i store.Index) (c *section, unasked bool) {
 	number, unasked := r.place(i)
 	if r.numbers[i], c = number, r.byNumber[number]; c == nil {
-		if c = (&section{number: number}); number != nearNumber {
+		if c = (&section{number: number, summed: make([]tally, 1<<(64-r.shift))}); number != nearNumber {
 			c.first, c.bits = uint64(number)<<56, r.farBits
 		} else if r.halved {
 			c.bits = 1
@@ -149,7 +151,7 @@ func (r *ranges) rose(i store.Index) {
 	if r.numbers = append(r.numbers, make([]uint8, max(int(i)+1-len(r.numbers), 0))...); r.numbers[i] == 0 {
 		r.enter(i)
 	}
-	r.byNumber[r.numbers[i]].stale.Put(int(r.store.Entry(i).Key>>(64-summedBits)), true)
+	r.byNumber[r.numbers[i]].stale.Put(int(r.store.Entry(i).Key>>r.shift), true)
 }
 
 // near yields the items that a site always hears of, or all if the link is no feed.
@@ -204,7 +206,7 @@ func (r *ranges) tallyBetween(c *section, low, high item.Key) (t tally) {
 
 // tally returns that of a span, with as much of the sum as travels.
 func (r *ranges) tally(s span) (t tally) {
-	const shift, within = 64 - summedBits, 1<<(64-summedBits) - 1
+	shift, within := r.shift, item.Key(1)<<r.shift-1
 	for _, c := range r.sections {
 		switch low, high, some := c.keysIn(s); {
 		case !some:
