@@ -176,9 +176,9 @@ func (n *News) lacksTheSame(now time.Duration, theirs *state) bool {
 	return includes && !slices.ContainsFunc(missed, func(c change) bool { return now > n.Store.Entry(c.index).SavedAt+freshFor })
 }
 
-// owesClaims reports whether a doubt or its end has yet to be passed on. In a crowd, some beacon is always about to do so.
+// owesClaims reports whether a doubt or its end has yet to be passed on by radio. In a crowd, some beacon is always about to do so.
 func (n *News) owesClaims(now time.Duration) bool {
-	return (n.retellings > 0 || n.claims.Pressing(now)) && !n.Links.Crowded()
+	return !n.NoRadio && (n.retellings > 0 || n.claims.Pressing(now)) && !n.Links.Crowded()
 }
 
 // planTelling has the state told ahead of the next beacon if so.
