@@ -130,8 +130,10 @@ func bothWays(ctx context.Context, a, b net.Conn, carry func(ctx context.Context
 	ways.Wait()
 }
 
+// awaitWorking also waits for time 0, as the air does. Before it the seeded items have yet to be saved: a link
+// would pass them on as new, and their ages would be too high for good.
 func (p *path) awaitWorking(ctx context.Context) bool {
-	for p.a != nil && p.a.unlinked.Load() || p.b != nil && p.b.unlinked.Load() {
+	for p.part.clock.now() < 0 || p.a != nil && p.a.unlinked.Load() || p.b != nil && p.b.unlinked.Load() {
 		if !nap.For(ctx, outagePoll) {
 			return false
 		}

@@ -1,9 +1,11 @@
 package emu
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/device/radio"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 )
@@ -33,5 +35,18 @@ func joinByLinks(t *testing.T, parts int, flags ...string) {
 	run, _ := m.start(t, 0, flags...).finished(t, m.outs[0])
 	if faultsOf(run, 2) != "unlink relink" || countOps(run, func(op *record.Op) bool { return op.Device == 3 && op.Outcome == record.OK && op.Kind == record.Read }) == 0 {
 		t.Errorf("no read has crossed the links, whose faults were %q", faultsOf(run, 2))
+	}
+}
+
+// A base that fetched the seeded items while the other devices were starting gave them ages that were too high by that time.
+func TestNothingCrossesALinkBeforeTimeZero(t *testing.T) {
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	for zero, works := range map[time.Duration]bool{0: false, 2 * time.Hour: false, time.Minute: true} {
+		link := &path{part: new(part)}
+		link.part.clock.follow(&tick{Sent: time.Hour, Schedule: schedule{Zero: zero}}, radio.Uptime())
+		if link.awaitWorking(impatient) != works {
+			t.Errorf("an hour in, with time 0 at %v, the link works: %t", zero, !works)
+		}
 	}
 }
