@@ -93,7 +93,6 @@ type hearsay struct {
 	run       presence.Start
 	id        item.DeviceID
 	dismissed uint32
-	owners    int32 // in the catalog, of which a new one may bring its name
 	alarms    presence.Signs
 	silence   presence.Silence
 
@@ -108,8 +107,9 @@ func (n *Node) NoteDevices(clock Clock, last bool) {
 	for id, at := range n.presence.Heard() {
 		vitals := n.presence.Vitals(id)
 		is := hearsay{
-			at: at, guessed: n.store.Guessed(), run: n.presence.LastStart(id), id: id, dismissed: vitals.Dismissed, owners: int32(n.store.OwnerCount()),
-			alarms: vitals.Alarms(), silence: n.presence.Silence(now, id), exactly: last || now > at+silentAfter, named: n.presence.Name(id) != "", hasVitals: vitals.Known(),
+			at: at, guessed: n.store.Guessed(), run: n.presence.LastStart(id), id: id, dismissed: vitals.Dismissed,
+			alarms: vitals.Alarms(), silence: n.presence.Silence(now, id), exactly: last || now > at+silentAfter,
+			named: n.presence.Name(id) != "" || n.store.OwnerNamed(id) != "", hasVitals: vitals.Known(),
 		}
 		if place == len(n.beacons.hearsay) {
 			n.beacons.hearsay = append(n.beacons.hearsay, hearsay{})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/sparse"
 )
 
 // Nobody can tell how a link's round trip is split between its directions, so an age that crosses it can be out by half of it.
@@ -20,10 +21,16 @@ const (
 	MaxBlur = time.Hour
 )
 
-// blurs has the listed and held versions that have one.
+// blurs has the listed and held versions that have one. That can be the whole catalog, for which a map takes twice the memory.
 type blurs struct {
-	of      map[versionID]blur
+	last    sparse.Table[versionBlur] // by item, the one that was last noted
+	others  map[versionID]blur
 	sweptAt time.Duration
+}
+
+type versionBlur struct {
+	version item.Version
+	blur
 }
 
 type blur struct{ by, savedAt time.Duration }
@@ -35,32 +42,56 @@ func TooBlurred(blur, age time.Duration) bool { return blur > allowedBlur+max(ag
 
 // Blur returns how far the age of a version may be out, though running clocks have measured it.
 func (s *Store) Blur(i Index, v item.Version) time.Duration {
-	return s.blurs.of[versionID{s.Entry(i).Key, v}].by
+	if last := s.blurs.last.Find(int(i)); last != nil && last.version == v {
+		return last.by
+	}
+	return s.blurs.others[versionID{s.Entry(i).Key, v}].by
 }
 
 // NoteBlur follows an age that has been taken from another device.
 func (s *Store) NoteBlur(now time.Duration, key item.Key, v item.Version, savedAt, by time.Duration) {
 	all, id := &s.blurs, versionID{key, v}
-	if b := (blur{max(all.of[id].by, by), savedAt}); b.matters(now) {
-		if all.of == nil {
-			all.of, all.sweptAt = map[versionID]blur{}, now
-		}
-		s.sweepBlurs(now)
-		all.of[id] = b
+	i, known := s.Find(key)
+	b := blur{max(all.others[id].by, by), savedAt}
+	if known {
+		b.by = max(s.Blur(i, v), by)
 	}
+	if !b.matters(now) {
+		return
+	} else if all.others == nil {
+		all.others, all.sweptAt = map[versionID]blur{}, now
+	}
+	if s.sweepBlurs(now); !known {
+		all.others[id] = b
+		return
+	}
+	if was := all.last.Find(int(i)); was != nil && was.version != v {
+		all.others[versionID{key, was.version}] = was.blur
+	}
+	*all.last.At(int(i)) = versionBlur{v, b}
+	delete(all.others, id)
 }
 
 func (s *Store) sweepBlurs(now time.Duration) {
-	if now < s.blurs.sweptAt+time.Minute {
+	all := &s.blurs
+	if now < all.sweptAt+time.Minute {
 		return
 	}
-	s.blurs.sweptAt = now
-	maps.DeleteFunc(s.blurs.of, func(id versionID, b blur) bool {
-		i, known := s.Find(id.key)
-		if !known || !b.matters(now) {
-			return true
+	all.sweptAt = now
+	isOver := func(i Index, v item.Version, b blur) bool {
+		if !b.matters(now) || s.Entry(i).Version == v {
+			return !b.matters(now)
 		}
-		_, held := s.Body(i, id.version)
-		return !held && s.Entry(i).Version != id.version
+		_, held := s.Body(i, v)
+		return !held
+	}
+	maps.DeleteFunc(all.others, func(id versionID, b blur) bool {
+		i, known := s.Find(id.key)
+		return !known || isOver(i, id.version, b)
 	})
+	for i := range Index(s.count) {
+		if last := all.last.Find(int(i)); last != nil && isOver(i, last.version, last.blur) {
+			all.last.Delete(int(i))
+		}
+	}
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/cairn/internal/model/item"
@@ -29,6 +28,7 @@ type catalog struct {
 	names     namePages
 	owners    stringTable
 	ownerIDs  []item.DeviceID
+	ownerOf   map[item.DeviceID]uint32 // the first number with that ID
 	sums      map[item.DeviceID]uint64
 	types     typeTable
 	rareTypes map[Index]string
@@ -53,7 +53,7 @@ type catalog struct {
 
 func newCatalog() catalog {
 	c := catalog{
-		limits: limitsAfter(0), tables: []table{newTable(0)}, sums: map[item.DeviceID]uint64{},
+		limits: limitsAfter(0), tables: []table{newTable(0)}, sums: map[item.DeviceID]uint64{}, ownerOf: map[item.DeviceID]uint32{},
 		types: newTypeTable(), proofs: proofs{of: map[Index]string{}}, rareTypes: map[Index]string{}, extents: map[Index]item.Extent{},
 		chunkOf: map[Index]item.Key{}, chunked: map[item.Key]bool{}, measures: measures{common: []Guess{0}},
 	}
@@ -84,12 +84,9 @@ func (c *catalog) Owners(yield func(item.DeviceID, string) bool) {
 	}
 }
 
-// OwnerCount returns how many it yields.
-func (c *catalog) OwnerCount() int { return len(c.ownerIDs) }
-
 // OwnerNamed returns the name of the owner with this ID, or "" if it owns nothing.
 func (c *catalog) OwnerNamed(id item.DeviceID) string {
-	if at := slices.Index(c.ownerIDs, id); at >= 0 {
+	if at, owns := c.ownerOf[id]; owns {
 		return c.owners.strings[at]
 	}
 	return ""
@@ -308,7 +305,10 @@ func (c *catalog) add(r *row, most limits) (Index, error) {
 		return 0, ErrCatalogFull
 	}
 	if int(owner) == len(c.ownerIDs) {
-		c.ownerIDs = append(c.ownerIDs, item.IDOf(c.owners.strings[owner]))
+		id := item.IDOf(c.owners.strings[owner])
+		if c.ownerIDs = append(c.ownerIDs, id); c.OwnerNamed(id) == "" {
+			c.ownerOf[id] = owner
+		}
 	}
 	i := Index(c.count)
 	c.count++

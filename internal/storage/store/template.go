@@ -76,7 +76,7 @@ func (c catalog) fork() catalog {
 	c.names.pages, c.names.last = slices.Clone(c.names.pages), nil
 	c.owners, c.types, c.proofs.commons = c.owners.clone(), c.types.clone(), c.proofs.commons.clone()
 	c.ownerIDs, c.chunks, c.scratch = slices.Clone(c.ownerIDs), slices.Clone(c.chunks), nil
-	c.measures = c.measures.clone()
+	c.measures, c.ownerOf = c.measures.clone(), maps.Clone(c.ownerOf)
 	c.sums, c.rareTypes, c.proofs.of = maps.Clone(c.sums), maps.Clone(c.rareTypes), maps.Clone(c.proofs.of)
 	c.extents, c.chunkOf, c.chunked = maps.Clone(c.extents), maps.Clone(c.chunkOf), maps.Clone(c.chunked)
 	return c
