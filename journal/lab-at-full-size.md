@@ -17,6 +17,7 @@ Making the one air local does as well, also inside a large site, and changes no 
 | A grid finds the frames near a receiver, and four goroutines sort them for the parts | 4.1, 8.4 | 14.6, 22.7 | 25.1, 39.1 |
 | And a slot visits only the contenders that are due, or near a new frame | 2.8, 7.3 | 8.6, 14.2 | 10.3, 18.0 |
 | And seven goroutines; the worst of three runs | 2.1, 4.5 | 5.6, 10.9 | 7.1, 13.3 |
+| And no sorting on the hub's goroutine (see below), on a busier machine | 1.0, 2.5 | 3.4, 7.9 | 6.4, 14.0 |
 
 The study took contention for a fifth of the tick. That holds only while few devices wait for the air: over the three loads of the second row it was nearly all of the hub's own goroutine.
 Of the rest, half is judging frames at the receivers that are near them, and a third of that is the fade's inverse error function. A cheaper one would change the draws.
@@ -44,6 +45,17 @@ Processes already start a few at a time before time 0. Their first frames all le
 
 Devices that are all busy at once made their part late. With 192 of them on two cores, the lab was 406 and 524 ms late at the 99th percentile while they had a niceness of 5, and 22 and 13 ms with 19. They missed no more: 76 and 75%, against 83 and 79%.
 Beside a bare hub they now have 19. Elsewhere they keep 5, since any other program would starve them. The price is that such a run can be valid on machines that are too small, and then overstates the miss. Compare the report's CPU of a device with the cores that it had.
+
+## The next run of 5,009
+
+It was void again, at 110 ms, though the hub did only 1.5 cores of work. Its host withheld 18 to 24% of its time, and that of one sampled part over half.
+
+**Sorting in parallel was the wrong design for such a host,** since each tick waited for the slowest of seven processors. The air now leaves a copy of its outcome, and each part's sender works out its own deliveries. Parts of a bare hub also send every 8 ms in place of 4, since reading and waking were a third of the hub's work.
+A withheld processor could not be imitated on one machine. Side by side on cores that other work had saturated, the old hub was 2.1, 0.6 and 2.5 s late, and the new one 1.9, 0.5 and 0.8 s. Runs one after the other differed more by the machine's load than by the build.
+A hub that is over 50 ms late now says how much of that is its air's, and which parts are latest.
+
+**The run also showed 673,713 wrong ages, which were the lab's.** The seeded items are dated time 0, but links worked while the devices were starting. The base fetched items from the future, took them for new, and passed on ages that were up to 36 s too high.
+Earlier rehearsals began within a second, which is inside the 2 s that an age may be off. With 65 processes and a start of 23 s there were 241, and there are none now that links wait for time 0.
 
 ## What else was wrong
 
