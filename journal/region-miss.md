@@ -47,6 +47,19 @@ Nine misses in ten are of an item that no neighbour is known to have. So it is w
 From 300 to 480 s, which has the peak, the far rig then missed 16.1% of its own items, and 80 to 87% of the far ones.
 `harbor --crews 12 --seconds 900 --seed 9411` missed 19.3% before the first two changes and 18.8 after. The third acts only with home sites.
 
+## The largest site, whole
+
+The small rigs never fell into doubt, and so hid a leak in the share of far names. A run of 5,009 processes did fall, from 120 s on. So we played the site of 109 crews by itself, with its own far reads. That takes 17 GB, and about 15 s of processor time a second.
+
+| % of own reads, by the end of each 30 s | 60 s | 90 | 120 | 150 | 180 |
+| --- | --- | --- | --- | --- | --- |
+| Miss, with the share in its first form | 46.3 | 37.0 | 31.8 | 33.0 | |
+| Of it, `catching-up` | 0.5 | 0 | 2.7 | 5.7 | |
+| Miss, with the share as it is now | 46.1 | 36.8 | 30.5 | 28.4 | 30.2 |
+| Of it, `catching-up` | 0.4 | 0 | 0.5 | 0.5 | **4.9** |
+
+The crews' catalogs then differed by at most 130 names, for thousands among the processes. So the doubt that came after 150 s has another cause. Neither run reached the scored time.
+
 ## Dead ends
 
 | Tried | Result |
