@@ -39,18 +39,19 @@ func (c Claim) Sparing(sites Sites) Claim {
 	return c
 }
 
-// Spare has the chosen claims spare these sites, once they are ripe. Until then, word against a site may still be on its way.
-// If that comes later, others may have been told that the site is spared, so an alarm casts the claim's doubt on it.
+// Spare has the chosen claims spare these sites. Word against a site may still be on its way, for as long as the newest of a claim's news
+// is not overdue. If it comes, others have been told that the site is spared, so an alarm casts the claim's doubt on it.
 func (t *Table) Spare(now time.Duration, sites Sites, chosen func(*Claim) bool) {
 	var alarms []Claim
 	for _, e := range t.entries {
-		if !e.Ripe || e.Subject == Nobody || !e.stands(now) || !chosen(&e.Claim) {
+		if e.Subject == Nobody || !e.stands(now) || !chosen(&e.Claim) {
 			continue
 		}
-		if t.spare(now, e, sites); e.leads(now) && !sites.Covers(e.Spares) {
+		t.spare(now, e, sites)
+		if e.sparedTooSoon = !sites.Covers(e.Spares) && (e.sparedTooSoon || now < e.AsOf+DoubtAfter-span); e.sparedTooSoon && e.Ripe && e.leads(now) {
 			alarm := Alarm(e.Renewed, e.Lacking.Lots(), e.Below)
 			alarm.ID, alarm.Lacking = alarm.ID^e.ID, e.Lacking
-			alarms = append(alarms, alarm.Sparing(sites))
+			alarms = append(alarms, alarm.Sparing(sites.Or(e.Spares.Not())))
 		}
 	}
 	for _, alarm := range alarms {

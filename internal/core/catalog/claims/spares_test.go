@@ -47,6 +47,19 @@ func TestWordThatComesAfterASiteWasSparedPutsItInDoubt(t *testing.T) {
 	if table.Spare(now, Of(west, east).Not(), all); !doubts(east) {
 		t.Fatal("the east is still spared")
 	}
+	if open := table.Open(now); !open[1].Spares.Has(west) {
+		t.Error("the west, which can answer the claim, has an alarm too")
+	}
+}
+
+func TestWordOfAStrayThatIsNewerThanAClaimDoesNotWidenIt(t *testing.T) {
+	const west, east, now = 1, 2, time.Minute
+	table, all := Table{Beyond: func(item.DeviceID, time.Duration) Owners { return All() }}, func(*Claim) bool { return true }
+	table.Raise(now, Claim{Subject: 9, First: now - DoubtAfter, AsOf: now - DoubtAfter + span, Lacking: All(), Below: item.MaxVersion, Renewed: now, Ripe: true})
+	table.Spare(now, Of(west).Not(), all)
+	if table.Spare(now+time.Second, Of(west, east).Not(), all); len(table.Open(now)) != 1 {
+		t.Errorf("the claims are %v", table.Open(now))
+	}
 }
 
 func FuzzSpares(f *testing.F) {
@@ -57,4 +70,14 @@ func FuzzSpares(f *testing.F) {
 			t.Error("they no longer fit")
 		}
 	})
+}
+
+// Another site can ripen it, where it follows a teller.
+func TestAClaimSparesOtherSitesBeforeItIsRipe(t *testing.T) {
+	const west, now = 1, time.Minute
+	table := Table{Beyond: func(item.DeviceID, time.Duration) Owners { return All() }}
+	table.Raise(now, Claim{Subject: 9, First: now - MakeAfter, AsOf: now, Lacking: All(), Below: item.MaxVersion, Renewed: now})
+	if table.Spare(now, Of(west).Not(), func(*Claim) bool { return true }); table.Open(now)[0].Spares.IsEmpty() {
+		t.Error("it spares none")
+	}
 }

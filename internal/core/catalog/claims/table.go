@@ -35,10 +35,11 @@ type Table struct {
 // entry is a claim, and what does not travel with it.
 type entry struct {
 	Claim
-	until   time.Duration // it lapses then,
-	ends    bool          // or ends, if this device has renewed it
-	whole   bool          // this device has made it, of all that its subject then had
-	pressed bool          // this device has made it
+	until         time.Duration // it lapses then,
+	ends          bool          // or ends, if this device has renewed it
+	whole         bool          // this device has made it, of all that its subject then had
+	pressed       bool          // this device has made it
+	sparedTooSoon bool          // see Spare
 	// Until anybody has renewed it, its maker ends it at this time, or 0. Otherwise a subject that has left and comes back would ripen it.
 	untilPressed time.Duration
 

@@ -188,6 +188,9 @@ func (s *Sites) TellStrays(now time.Duration) (w wire.Writer, tells bool) {
 	}
 	word := s.word(now)
 	if len(word) > maxTopics {
+		dropEarly(word)
+	}
+	if len(word) > maxTopics {
 		return nil, false
 	}
 	order := func(a, b topic) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.kind, b.kind)) }
@@ -197,6 +200,16 @@ func (s *Sites) TellStrays(now time.Duration) (w wire.Writer, tells bool) {
 		w.Uint(uint64(age)*kinds + about.kind)
 	}
 	return w, true
+}
+
+// dropEarly has early word of a site renew the other, where there are both.
+func dropEarly(word map[topic]time.Duration) {
+	for about, at := range word {
+		if other, both := word[topic{about.id, ofSite}]; both && about.kind == ofSiteEarly {
+			word[topic{about.id, ofSite}] = max(at, other)
+			delete(word, about)
+		}
+	}
 }
 
 // HearStrays takes that word, or a state without it.

@@ -147,3 +147,14 @@ func TestAnAnswerGoesWithItsBodyAfterTheFeedHasLapsed(t *testing.T) {
 		t.Errorf("the feed still counts: %t, and the new copy is a stray: %t", e.relay.Fed(), e.relay.IsStray(0))
 	}
 }
+
+func TestBothKindsOfWordOfManySitesFitAState(t *testing.T) {
+	d := start("mate@east", 1, 0, 1)
+	for site := range item.DeviceID(maxTopics - 1) {
+		d.strays.renew(0, topic{site, ofSite}, 0)
+		d.strays.renew(0, topic{site, ofSiteEarly}, 0)
+	}
+	if word, tells := d.TellStrays(0); !tells || len(word) != 5*(maxTopics-1) {
+		t.Errorf("it gives word: %t, of %d bytes", tells, len(word))
+	}
+}
