@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
@@ -24,11 +25,12 @@ func sitesWithManyNames(t *testing.T) story {
 	return beginFed(t, sc)
 }
 
-func (s story) travel(to int) {
-	s.Place(traveller, mobility.Point{X: 10_000})
-	s.RunFor(70 * time.Second)
-	s.Place(traveller, siteAt(to))
-	s.RunFor(30 * time.Second)
+func (s story) travel(to int, mates ...int) {
+	party := append(mates, traveller)
+	s.walk(mobility.Point{X: 10_000}, party...)
+	s.RunFor(time.Minute)
+	s.walk(siteAt(to), party...)
+	s.RunFor(15 * time.Second)
 }
 
 func (s story) expectFewNames(device, first int) {
@@ -86,4 +88,14 @@ func TestACourierStillTellsASiteWithNoLinkOfTheSuccessorsOfItsCopies(t *testing.
 	}
 	s.expectFewNames(eastReader, 0)
 	s.End()
+}
+
+func TestTwoCouriersTogetherBringAnotherSiteOnlyTheNamesThatAreOfUseThere(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	const mate = 1
+	s := sitesWithManyNames(t)
+	s.travel(1, mate)
+	s.T = knownbug.Always(t, 3562, "of the other site's names$")
+	s.expectFewNames(eastReader, 0)
 }
