@@ -221,6 +221,8 @@ func (n sitesHost) FeedsChanged() {
 	}
 }
 
+func (n sitesHost) IsReliedOn() bool { return n.news.IsReliedOn(n.now) }
+
 // Arrived stows nothing on a device with links, whose far ends count on what they have told it.
 func (n sitesHost) Arrived(needless, needed []store.Index) {
 	for _, i := range needed {
@@ -237,8 +239,7 @@ func (n sitesHost) Arrived(needless, needed []store.Index) {
 		e := n.store.Entry(i)
 		return used.Has(int(i)) || e.OwnerID == n.self || n.cache.Kept(i) || n.keeper.Displaced(e.Key) != 0 || len(n.reads.waiting[e.Key]) > 0
 	})
-	n.count("names_stowed", len(needless))
-	n.news.Stow(n.now, needless)
+	n.count("names_stowed", n.news.Stow(n.now, needless))
 	n.inventory.Renumber()
 }
 

@@ -13,7 +13,7 @@ import (
 	"example.com/cairn/internal/testing/longtest"
 )
 
-const traveller, namesAtASite = 2, 4200
+const traveller, travellersMate, namesAtASite = 2, theBase + 1, 4200
 
 // sitesWithManyNames has the west own the first so many items, and the east the rest. Each knows only its own.
 func sitesWithManyNames(t *testing.T) story {
@@ -21,6 +21,9 @@ func sitesWithManyNames(t *testing.T) story {
 	for n := range namesAtASite {
 		sc.Items = append(sc.Items, scenario.Item{Owner: eastMate, Name: fmt.Sprintf("roster-%04d", n), Bytes: 20, Exists: true})
 	}
+	addSite(sc, 0, 1, 0)
+	sc.SetSite("west", travellersMate, 1)
+	sc.Movement[travellersMate] = mobility.Path{{Point: mobility.Point{X: -30, Y: 30}}} // too far to be given backups
 	sc.SiteCatalogs = true
 	return beginFed(t, sc)
 }
@@ -93,9 +96,20 @@ func TestACourierStillTellsASiteWithNoLinkOfTheSuccessorsOfItsCopies(t *testing.
 func TestTwoCouriersTogetherBringAnotherSiteOnlyTheNamesThatAreOfUseThere(t *testing.T) {
 	longtest.Slow(t)
 	t.Parallel()
-	const mate = 1
 	s := sitesWithManyNames(t)
-	s.travel(1, mate)
+	s.travel(1, travellersMate)
+	s.expectFewNames(eastReader, 0)
+	s.travel(0, travellersMate)
+	s.expectFewNames(westVan, namesAtASite)
+	s.End()
+}
+
+func TestTwoCouriersBringACrewThatHasNoLinkInReachOnlyTheNamesThatAreOfUseThere(t *testing.T) {
+	longtest.Slow(t)
+	t.Parallel()
+	s := sitesWithManyNames(t)
+	s.Play(eastVan, scenario.Unlink)
+	s.travel(1, travellersMate)
 	s.T = knownbug.Always(t, 3562, "of the other site's names$")
 	s.expectFewNames(eastReader, 0)
 }

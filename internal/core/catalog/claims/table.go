@@ -50,6 +50,7 @@ type entry struct {
 	changedAt, airedAt time.Duration
 	toldOf             time.Duration // the last renewal that counted as a change
 	owed               int           // tellings by radio
+	toldRipe           bool          // it cast doubt at the last telling, and that only shrinks
 	pressing           bool          // which should not wait for a beacon
 }
 
@@ -250,6 +251,11 @@ func (t *Table) Open(now time.Duration) (open []Claim) {
 // Names reports whether any claim stands that is on a subject, or whose news that has got.
 func (t *Table) Names(now time.Duration, subject item.DeviceID) bool {
 	return slices.ContainsFunc(t.entries, func(e *entry) bool { return e.stands(now) && (e.Subject == subject || e.isHeldBy(subject)) })
+}
+
+// HasAnyOn reports whether there has lately been a claim on one of some subjects, even if this device lacks nothing of it.
+func (t *Table) HasAnyOn(chosen func(subject item.DeviceID) bool) bool {
+	return slices.ContainsFunc(t.entries, func(e *entry) bool { return chosen(e.Subject) })
 }
 
 // Bound is Beyond as far as this device's own claims on a subject have been answered.

@@ -44,7 +44,7 @@ func (t *Table) Pressing(now time.Duration) bool {
 	casting := 0
 	for _, e := range t.entries {
 		if e.Ripe && e.leads(now) {
-			if casting++; !t.hasTold(&e.Claim) {
+			if casting++; !e.toldRipe && !t.hasTold(&e.Claim) {
 				return true
 			}
 		}
@@ -59,11 +59,14 @@ func (t *Table) Pressing(now time.Duration) bool {
 func (t *Table) hasTold(c *Claim) bool {
 	left := c.Lacking
 	for _, told := range t.casting {
-		if c.Spares.Covers(told.Spares) {
-			left = left.Without(told.Lacking)
+		if !c.Spares.Covers(told.Spares) {
+			continue
+		}
+		if left = left.Without(told.Lacking); left.IsEmpty() {
+			return true
 		}
 	}
-	return left.IsEmpty()
+	return false
 }
 
 // PressingSince is Pressing for a link that was last told at a time.
@@ -81,7 +84,7 @@ func (t *Table) Tell(now time.Duration, room int) []Claim {
 	}
 	t.toldAt, t.casting = now, t.casting[:0]
 	for _, e := range t.entries {
-		if e.Ripe && e.leads(now) {
+		if e.toldRipe = e.Ripe && e.leads(now); e.toldRipe {
 			t.casting = append(t.casting, e.Claim)
 		}
 		fitted := slices.ContainsFunc(told, func(c Claim) bool { return c.ID == e.ID && c.Subject == e.Subject })

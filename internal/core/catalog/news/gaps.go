@@ -33,6 +33,7 @@ type gap struct {
 	count    uint64 // of this device's changes at the time
 	greeting bool   // it is starting itself
 	richer   bool   // it had at least this catalog's mass then
+	foreign  int    // about how many names of other sites it knows, if it is at this device's
 	trail    trail
 	heads    *heads
 

@@ -21,6 +21,7 @@ const (
 	opVerdicts
 	opPedigree
 	opCover
+	opForeign
 )
 
 // pages is what a device does about catalogs that differ too much for a digest.
@@ -30,6 +31,7 @@ type pages struct {
 	fill     fill
 	proof    proof
 	verdicts verdicts
+	foreign  foreignAsk
 	// atStart has the versions that items had before their first change, until the device is level or begins a proof.
 	atStart map[store.Index]item.Version
 }
@@ -67,6 +69,8 @@ func (n *News) HearPages(now, heardAt time.Duration, from item.DeviceID, r *wire
 		n.hearPedigree(now, heardAt, from, r)
 	case opCover:
 		n.hearCover(now, heardAt, r)
+	case opForeign:
+		n.hearForeign(now, from, r)
 	}
 }
 
@@ -74,5 +78,6 @@ func (n *News) HearPages(now, heardAt time.Duration, from item.DeviceID, r *wire
 func (n *News) stepPages(now time.Duration, frames int) time.Duration {
 	n.askForHeads(now)
 	n.sendHeads(frames)
+	n.stepForeign(now, frames)
 	return min(n.stepPedigree(now), n.stepProof(now, frames), n.sendVerdicts(now, frames), n.stepFill(now), n.stepStream(now, frames))
 }

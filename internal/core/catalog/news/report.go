@@ -95,7 +95,7 @@ func (n *News) SendLevel(now time.Duration) {
 		owners(n.doubted.Lots()).write(&riders)
 	}
 	told := n.claims.Tell(now, n.roomForClaims())
-	fields := n.withSite(now, n.withStrays(now, claimsField(now, told), nil))
+	fields := n.withSite(n.withStrays(now, claimsField(now, told), nil))
 	room := riderRoom - len(fields)
 	alike, everywhere := alarmsOf(told)
 	if rides(hasAlarm, alike.lots != 0) {
@@ -223,7 +223,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader, 
 	if !r.OK() {
 		return false
 	}
-	n.hearSite(now, fields)
+	foreignNames := n.hearSite(now, fields)
 	n.hearStrays(now, now, fields, nil)
 	n.noteStarting(now, from, echo.starting)
 	for r.More() {
@@ -240,6 +240,9 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader, 
 	guessed := head >> headBits
 	if includes = n.heardState(now, from, &theirs); includes && (guessed < n.ages.count || n.ages.disproved) && theirs.mass > 0 && n.Links.Quality(from) >= usableLink {
 		n.surveyAges(now)
+	}
+	if g := n.gaps.byPeer[from]; g != nil {
+		g.foreign = foreignNames
 	}
 	if includes {
 		n.remind(now, from, &theirs)

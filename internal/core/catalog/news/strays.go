@@ -7,6 +7,7 @@ import (
 	"example.com/cairn/internal/model/item"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/model/wire/field"
+	"example.com/cairn/internal/storage/store"
 )
 
 // Further fields of a state: what its claims spare, the word of strays, what a van makes of that for its base, and at which site its sender is.
@@ -14,32 +15,37 @@ const tagSpares, tagStrays, tagForBase, tagSite field.Tag = 42, 43, 44, 45
 
 // Sites knows where the device is, and of which sites the island may hold versions that a base lacks. Package sites explains it.
 type Sites interface {
-	TellSite(now time.Duration) wire.Writer
-	HearSite(now time.Duration, word *wire.Reader) (arrives bool)
+	TellSite() wire.Writer
+	HearSite(now time.Duration, word *wire.Reader) (arrives bool, foreignNames int)
+	ForeignNames() int
+	Foreign() (site item.DeviceID, items []store.Index)
 	TellStrays(now time.Duration) (word wire.Writer, tells bool)
 	HearStrays(now, sentAt time.Duration, word *wire.Reader, told bool)
 	TellBase(now time.Duration, base item.DeviceID) wire.Writer
 	HearVan(*wire.Reader) (spared claims.Sites)
 }
 
-func (n *News) withSite(now time.Duration, fields field.List) field.List {
+func (n *News) withSite(fields field.List) field.List {
 	if n.Sites == nil {
 		return fields
 	}
-	if word := n.Sites.TellSite(now); word != nil {
+	if word := n.Sites.TellSite(); word != nil {
 		return fields.With(tagSite, string(word))
 	}
 	return fields
 }
 
-func (n *News) hearSite(now time.Duration, fields field.List) {
-	if n.Sites != nil {
-		value, _ := fields.Value(tagSite)
-		word := wire.NewReader([]byte(value))
-		if n.Sites.HearSite(now, &word) && !n.Links.Crowded() { // or some beacon is about to go
-			n.levelDue = min(n.levelDue, now+n.turn(0, 0.3))
-		}
+func (n *News) hearSite(now time.Duration, fields field.List) (foreignNames int) {
+	if n.Sites == nil {
+		return 0
 	}
+	value, _ := fields.Value(tagSite)
+	word := wire.NewReader([]byte(value))
+	arrives, foreignNames := n.Sites.HearSite(now, &word)
+	if arrives && !n.Links.Crowded() { // or some beacon is about to go
+		n.levelDue = min(n.levelDue, now+n.turn(0, 0.3))
+	}
+	return foreignNames
 }
 
 // withStrays adds the word to a state for a far end, or with none for the radio.

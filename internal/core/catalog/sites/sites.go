@@ -34,6 +34,8 @@ type Host interface {
 	FeedsChanged()
 	// Answered says that an answer about an item has come.
 	Answered(item.Key)
+	// IsReliedOn reports whether a neighbour may have long been waiting for news that this device has.
+	IsReliedOn() bool
 	// Arrived says that the device has come to another site, which has no use for some names, and needs some that are stowed.
 	Arrived(needless, needed []store.Index)
 	// Selected yields the items of a Selection, deleted ones too.

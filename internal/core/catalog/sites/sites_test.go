@@ -33,6 +33,7 @@ func (d *device) Behind() bool                        { return false }
 func (d *device) FeedsChanged()                       {}
 func (d *device) Answered(item.Key)                   {}
 func (d *device) Arrived(_, _ []store.Index)          {}
+func (d *device) IsReliedOn() bool                    { return false }
 func (d *device) peer() Peer                          { return Peer{d.self, d.Device} }
 
 func (d *device) Selected(Selection) iter.Seq[store.Index] { return slices.Values([]store.Index{0}) }

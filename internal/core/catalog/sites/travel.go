@@ -2,6 +2,7 @@ package sites
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/core/catalog/claims"
@@ -12,26 +13,38 @@ import (
 
 // Catalogs merge whole on the radio, so one courier would have a whole site learn all the names of another, and doubt its own items for minutes
 // meanwhile. A name without a body outdates no copy, and the base has it for whoever asks. So each state says at which site its sender is,
-// and a device that comes to another one stows such names. It must come alone, since nobody may be relying on it for news that it had.
+// and a device that comes to another one stows such names. Nobody may be relying on it for news that it had, so it does that only
+// on arriving. One that comes alone is the visitor. In a party only the other site's feed shows who is.
 
 const (
 	// aloneFor is longer than any claim on a device outlasts its last state.
 	aloneFor = time.Minute
+	// A party has arrivesWithin to hear that feed. No clock of a gap to its hosts then loses more.
+	arrivesWithin = 5 * time.Second
 	// Fewer than stowFrom names merge in a few seconds.
 	stowFrom = 4096
 	// namesUnit is how finely a state counts them.
-	namesUnit = 256
+	namesUnit = 32
 )
 
-// The flags below that count.
-const hasBeenFed, isAlone, flagBits = 1, 2, 2
+// hasBeenFed is a flag below that count.
+const hasBeenFed, flagBits = 1, 1
+
+// meeting is a time of hearing the states of another site's devices.
+type meeting struct {
+	site     item.DeviceID
+	from, to time.Duration
+	foreign  int // names of other sites that are known there
+}
 
 // travel is where a device with a home takes itself to be.
 type travel struct {
 	site    item.DeviceID
 	heardAt time.Duration // any state
+	met     meeting
 	// Of the first so many entries, foreign were news of owners who are not at home there.
 	counted, foreign int
+	items            []store.Index            // all of theirs
 	ids              map[string]item.DeviceID // of sites
 }
 
@@ -44,49 +57,82 @@ func (s *Sites) isForeign(i store.Index) bool {
 	return home != "" && t.ids[home] != t.site
 }
 
+// Foreign returns where the device is, and the items of owners who are not at home there. Some may be no news.
+func (s *Sites) Foreign() (site item.DeviceID, items []store.Index) {
+	t := &s.travel
+	for ; t.counted < s.Store.Len(); t.counted++ {
+		if i := store.Index(t.counted); s.isForeign(i) {
+			if t.items = append(t.items, i); s.Store.IsNews(i) {
+				t.foreign++
+			}
+		}
+	}
+	return t.site, t.items
+}
+
+// ForeignNames counts those that were news when they were first looked at.
+func (s *Sites) ForeignNames() int {
+	s.Foreign()
+	return s.travel.foreign
+}
+
 // TellSite returns where the device is, and how many other sites' names are known there, or nil if it has no home.
-func (s *Sites) TellSite(now time.Duration) (w wire.Writer) {
+func (s *Sites) TellSite() (w wire.Writer) {
 	t := &s.travel
 	if item.HomeOf(s.Device) == "" {
 		return nil
 	}
-	for ; t.counted < s.Store.Len(); t.counted++ {
-		if i := store.Index(t.counted); s.Store.IsNews(i) && s.isForeign(i) {
-			t.foreign++
-		}
-	}
 	w.Fixed(uint64(t.site), 4)
-	head := uint64(t.foreign/namesUnit) << flagBits
+	head := uint64((s.ForeignNames()+namesUnit/2)/namesUnit) << flagBits
 	if len(s.strays.goesBy) > 0 {
 		head |= hasBeenFed
-	}
-	if now > t.heardAt+aloneFor {
-		head |= isAlone
 	}
 	w.Uint(head)
 	return w
 }
 
 // HearSite takes that from a neighbour's state, which may have none. Names with a site alone change nothing, so one of the two must have been fed.
-// It reports whether the neighbour is arriving. That must hear a state before anybody asks it for its news.
-func (s *Sites) HearSite(now time.Duration, r *wire.Reader) (arrives bool) {
+// It reports whether the neighbour may be arriving. That must hear a state before anybody asks it for its news.
+// If it is at the same site, it returns how many names of others it knows.
+func (s *Sites) HearSite(now time.Duration, r *wire.Reader) (arrives bool, foreignNames int) {
 	t := &s.travel
 	wasAlone := now > t.heardAt+aloneFor
 	t.heardAt = now
 	site, head := item.DeviceID(r.Fixed(4)), r.Uint(math.MaxInt32/namesUnit)
-	if !r.OK() || item.HomeOf(s.Device) == "" || site == t.site || head&hasBeenFed == 0 && len(s.strays.goesBy) == 0 {
-		return false
+	switch {
+	case !r.OK() || item.HomeOf(s.Device) == "":
+		return false, 0
+	case site == t.site:
+		return false, int(head>>flagBits) * namesUnit
+	case head&hasBeenFed == 0 && len(s.strays.goesBy) == 0:
+		return false, 0
 	}
-	if wasAlone {
-		s.arrive(site, int(head>>flagBits)*namesUnit)
+	if arrives = site != t.met.site || now > t.met.to+aloneFor; arrives {
+		t.met = meeting{site: site, from: now}
 	}
-	return !wasAlone && head&isAlone != 0
+	if t.met.to, t.met.foreign = now, int(head>>flagBits)*namesUnit; wasAlone {
+		s.arrive()
+	}
+	s.arriveInParty(now)
+	return arrives, 0
 }
 
-// arrive follows the first state from a site at which so many names of other sites are known.
-func (s *Sites) arrive(site item.DeviceID, foreignThere int) {
+// arriveInParty follows each state and each word of a feed.
+func (s *Sites) arriveInParty(now time.Duration) {
 	t := &s.travel
-	t.site, t.counted, t.foreign = site, 0, 0
+	if t.met.site == 0 || t.met.site == t.site || now > t.met.from+arrivesWithin {
+		return
+	}
+	isHosts := func(f *feed) bool { return !f.silent(now) && item.IDOf(f.site) == t.met.site }
+	isOther := func(f *feed) bool { return !f.silent(now) && !isHosts(f) }
+	if slices.ContainsFunc(s.feeds, isHosts) && !slices.ContainsFunc(s.feeds, isOther) && !s.Host.IsReliedOn() {
+		s.arrive()
+	}
+}
+
+func (s *Sites) arrive() {
+	t := &s.travel
+	t.site, t.counted, t.foreign, t.items = t.met.site, 0, 0, nil
 	var needless, needed []store.Index
 	for i := range store.Index(s.Store.Len()) {
 		switch foreign := s.isForeign(i); {
@@ -97,7 +143,7 @@ func (s *Sites) arrive(site item.DeviceID, foreignThere int) {
 		}
 	}
 	// Those that the site has after all would have to come again.
-	if len(needless) < max(stowFrom, 2*foreignThere) {
+	if len(needless) < max(stowFrom, 2*t.met.foreign) {
 		needless = nil
 	}
 	s.Host.Arrived(needless, needed)

@@ -136,6 +136,7 @@ func (s *Sites) HearWords(now time.Duration, from Peer, r *wire.Reader) {
 			s.hearWord(now, from, v)
 		}
 	}
+	s.arriveInParty(now)
 }
 
 // hasAllOf reports whether a base's news comes here whole. If only a site joins two bases, each obeys the other's word.
