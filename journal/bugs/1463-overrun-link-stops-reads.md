@@ -25,3 +25,5 @@ A notice that arrives 40 s late also casts doubt, on all owners unless an alarm 
 **Second fix.** It reaches as far as that standing, unless the far end has sent none for 8 s. The news that it is about was named in a standing, so it is still covered.
 
 **Test.** `TestALinkThatOneWriterOverrunsSparesTheItemsOfOthersUntilTheyAreEdited` has lost its mark, and now reads in each of its 100 seconds, where it read once.
+
+**With home sites,** a link that is behind with more than 48 owners, or has yet to compare, now spares the sites that its news cannot be about: bugs [3103](3103-many-owners-stop-all-sites.md) and [3561](3561-others-news-on-a-link-stops-a-site.md).

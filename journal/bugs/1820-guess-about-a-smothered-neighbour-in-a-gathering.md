@@ -30,3 +30,5 @@ News fills 0.048 channels where it filled 0.045. Whole devices in a crowd were n
 We first guessed that devices waited for questions to neighbours that lacked the news. A trace showed that nearly all who were asked had it.
 
 **Left.** A merge in a gathering still takes about 25 s, of which 9 pass before the first question, and its two directions mostly go one after the other. A smothered neighbour that is ahead meanwhile still causes doubt, as on seed 9.
+
+[Doubt by site](../doubt-by-site.md) does not bear on this, since the doubt is a device's own and crosses no link. Devices' own verdicts of all kinds refused 0.02% of the reads on its two rigs, so nothing more was tried.

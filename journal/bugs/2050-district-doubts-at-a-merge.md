@@ -44,4 +44,6 @@ No rule by time can mend the second cause, since a drowned neighbour is as silen
 
 **Whether the large bursts are still there** is not known. Seed 28012 was played to 450 s at 544014ab. Its first merge ripened no claim, and it had two bursts of 34 and 12 devices before that.
 
-**To see it,** count the rows of `holdings.csv.gz` with the state `dropped` by second, or play the patch's story, which takes 4 s.
+**To see it,** count the rows of `holdings.csv.gz` with the state `dropped` by second, or play the story, which takes 4 s.
+
+With home sites, such a burst now [stays at its site](../doubt-by-site.md) as far as other sites' own items go. The story has left the patch for the tests, where it is marked. It shows the bug on 2 of seeds 1 to 6.

@@ -191,3 +191,7 @@ With those fixes it is 0.10% on that seed. [far-reads.md](../far-reads.md) has n
 
 **Left.** Claims of all owners still ripen: one on seed 6401, and two on seed 6412, of which one stood for 24 s with 30 lots. Seed 6413 had about a dozen of 12 lots or more. Their causes were not traced. All doubt together refused 0.01, 0.14 and 0.13% of reads.
 Another 0.07 to 0.10% were refused by devices in no doubt. On the earlier build those were the crews that had restarted, 15 to 30 s later.
+
+## With home sites
+
+Such a claim now [spares the other sites' own items](../doubt-by-site.md). At its own site it is as wide as before. On a rig of 481 devices those claims refused 0.5% of all reads, and the largest named 28 to 32 lots.
