@@ -14,7 +14,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | Ages | [ages](ages.md), [lower-bounds](lower-bounds.md) |
 | Backups and repairs | [holding](holding.md), [repairs](repairs.md), [repairs-on-the-air](repairs-on-the-air.md), [failing-together](failing-together.md), [many-backups](many-backups.md), [four-holders](four-holders.md), [room-for-repairs](room-for-repairs.md), [many-writes](many-writes.md) |
 | The disk | [store](store.md), [disk-work](disk-work.md), [damaged-cards](damaged-cards.md), [bundles](bundles.md), [packed-bodies](packed-bodies.md), [text-form](text-form.md), [large-bodies](large-bodies.md) |
-| Growth and several sites | [growth](growth.md), [large-catalogs](large-catalogs.md), [flat-catalog](flat-catalog.md), [links](links.md), [base-under-load](base-under-load.md), [returning-links](returning-links.md), [region](region.md), [region-limit](region-limit.md), [region-miss](region-miss.md), [news-at-its-site](news-at-its-site.md), [whole-picture](whole-picture.md), [far-reads](far-reads.md), [retirement](retirement.md), [two-weeks-checked](two-weeks-checked.md), [outside-check-of-sites](outside-check-of-sites.md), [camp-lan](camp-lan.md), [outside-check-of-camp-and-texts](outside-check-of-camp-and-texts.md), [cpu](cpu.md) |
+| Growth and several sites | [growth](growth.md), [large-catalogs](large-catalogs.md), [flat-catalog](flat-catalog.md), [links](links.md), [base-under-load](base-under-load.md), [returning-links](returning-links.md), [region](region.md), [region-limit](region-limit.md), [region-miss](region-miss.md), [news-at-its-site](news-at-its-site.md), [whole-picture](whole-picture.md), [far-reads](far-reads.md), [retirement](retirement.md), [two-weeks-checked](two-weeks-checked.md), [outside-check-of-sites](outside-check-of-sites.md), [camp-lan](camp-lan.md), [outside-check-of-camp-and-texts](outside-check-of-camp-and-texts.md), [cpu](cpu.md), [handheld-at-full-size](handheld-at-full-size.md) |
 | The API, commands and page | [api-answers](api-answers.md), [held-false](held-false.md), [kept-manual](kept-manual.md), [newcomer](newcomer.md), [page](page.md), [follow-ups](follow-ups.md), [places-from-files](places-from-files.md), [extents](extents.md), [common-picture](common-picture.md), [tak](tak.md), [board-named-status](board-named-status.md), [tak-named-words](tak-named-words.md), [manual](manual.md), [runbook-trial](runbook-trial.md) |
 | Running devices | [driver](driver.md), [staying-up](staying-up.md), [fleet](fleet.md), [revocation](revocation.md), [restore](restore.md), [restored-names](restored-names.md), [open-frames](open-frames.md), [beneath-a-mesh](beneath-a-mesh.md), [mesh](mesh.md), [mesh-model](mesh-model.md), [floods-on-a-mesh](floods-on-a-mesh.md), [other-computers](other-computers.md) |
 | The lab | [simulator](simulator.md), [process-lab](process-lab.md), [scenarios](scenarios.md), [lab-figures](lab-figures.md), [paired-gains](paired-gains.md), [one-command-for-figures](one-command-for-figures.md), [earlier-figures](earlier-figures.md) |

@@ -25,4 +25,4 @@ The gain on the last seed is one spell of doubt that the new build has less of. 
 - The region was played for 180 s only.
 - The fixes after 2ff000d0, among them those of 3080, 3100, 3361, 3381 and 3424 to 3426, have had no run at this size.
 - Neither scenario has many records or TAK items, which now go to every site. [That has its own price](whole-picture.md): with 12.5 such writes a second elsewhere, a site of 24 crews misses 1.2 points more.
-- Work with many writes pays more. The choice of a second holder in d60beb34 took `edits --crews 4` from 29.3 to 30.3, and [the exact rule for doubt](bugs/1321-doubt-spares-on-an-images-word.md) makes about a quarter of the refusals in `edits`.
+- Work with many writes pays more. The choice of a second holder in d60beb34 took `edits --crews 4` from 29.3 to 30.3 in one run, which [ten seeds did not bear out](bugs/2431-many-writes-miss-more.md#against-68afbae6). [The exact rule for doubt](bugs/1321-doubt-spares-on-an-images-word.md) makes about a quarter of the refusals in `edits`.

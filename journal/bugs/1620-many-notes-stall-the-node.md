@@ -22,3 +22,10 @@ On quiet cores, seconds 30 to 50 took 33% of a core. Of that, writing, syncing a
 The signatures alone are over two thirds of the 5% that are asked for, so cheaper loops cannot meet it while the node is still fetching and auditing.
 
 **Tests.** `TestALargeShelfIsLookedOverSeldomButAtOnceWhenAHolderGoes`, `TestEveryVersionOfALargeShelfIsToppedUp`.
+
+## Measured again
+
+**Still open.** The reproduction gave 13.0% of a core at a91369f5, and 12.8% after [the work on a handheld](../handheld-at-full-size.md), side by side at a load of 115. Two more runs gave 17 and 18%.
+
+In the last, the review took 20% of the node's time, signatures 19, collecting garbage 15 and system calls 8. The first audit after a start reads 60,000 bodies, at about 470 a second, and checks each one's signature. **That alone is 3.3% of a core.**
+A checksum in the log would spare it, but needs a new format of the folder, and would trust the card where a signature does not. It was not built.

@@ -33,3 +33,27 @@ By the code, unanswered calls show that it has left only while the hushes are ke
 One burst was of another kind. From 150 to 170 s, 33 devices had claims on two others renewed, up to an age of 70 s, though no device had a gap to either of over 30 s. Any young gap to a claim's subject renews it. We did not find out whether that news was truly still lacking.
 
 **Next.** Have a gap's first call carry a tally, so that a short meeting leaves a narrow claim. Taking silence for departure is no way out, since a drowned neighbour is silent too.
+
+## Traced again, with the long burst
+
+`edits --crews 40 --seconds 400 --seed 9401` shows it under both builds. **Nothing was changed.**
+
+| `catching-up`, % of reads, from second | 140 | 160 | 180 | 200 | 220 | 240 | 260 | 280 | 300 | 320 | 340 | 360 | 380 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 68afbae6 | 2 | 0 | 0 | 0 | 0 | 0 | 3 | 8 | 18 | 31 | 18 | 5 | 1 |
+| main, soon after 6076df16 | 0 | 5 | 2 | 1 | 6 | 6 | 5 | 13 | 17 | 29 | 27 | 25 | 8 |
+
+We played the second again to 342 s. Every 4 s each device in doubt logged its ripe claims, and looked into each subject's memory for the versions that it lacked, among that one's last 4,096 changes. Some looks were lost to lines that ran together.
+
+| Seconds | Looks | All that its claims are about had come | It had a claim on a link that works one way | Its own evidence |
+| --- | --- | --- | --- | --- |
+| 160 to 200 | 860 | **860** | 0 | 0 |
+| 212 to 270 | 3,081 | 282 | **2,841** | 0 |
+| 280 to 340 | 2,988 | 854 | 218 | 6 |
+
+**In the whole run only one look found a gap that counted and was over 36 s old.** So claims are kept alive by young gaps, for up to 100 s, and there are two kinds.
+
+- **The news has come, and nobody can show it.** In the long burst a dozen claims stood at once. Of the 25 that we listed, 21 were on average about news older than any that their holders lacked, though most devices also had one that was true. We think that a device which has taken all of a subject's old news cannot prove so once they have parted: the subject lacks more of its changes than the quoted digest reaches.
+- **One claim on a link that worked one way put 250 devices in doubt for a minute,** though no radio was faulty. Its news was truly lacking, up to 160 s of it. By the code, any new link on which the subject has not yet heard its neighbour renews such a claim for 24 s, however long that link is. 68afbae6 has the same rule, and no such spell on this seed.
+
+**Next.** Let no link renew a one-way claim if positions show it to be too long and it is not heard well. Quote a subject's state of the claim's time with a wide digest, and not only its last one. Both touch Converged, and a trial takes 40 core-minutes, so neither was tried.
