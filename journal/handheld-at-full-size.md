@@ -73,4 +73,5 @@ So by arithmetic, all names with a full budget of small copies, at 300 bytes eac
 
 In the first run of 5,009 with home sites, at 9e328b7d, a device took 45 MB and 3.3%. That run collapsed, and the one handheld that was profiled spent 27% of its time in `includesPast`, and 6% in `claims.Pressing`. Both work only while gaps last.
 
-**Stalls under the lock,** in processor time with all names: 30 to 50 ms at the first beacon, and mostly under 40 after that. The first sort of all versions took 100 ms, before it was made to keep all bits of versions that lie close together. That was not measured again.
+**Stalls under the lock** reach 85 ms of processor time with all names, in a run with one empty device that joins. The first beacon takes 30 to 50 ms.
+Most of the longest are the joiner's, again and again, and a few of its neighbours have one. We take them for the sorting of versions and pages, but did not trace them.
