@@ -64,23 +64,25 @@ The first run of 5,009 processes with all of the above still collapsed, from 180
 | | Before | After |
 | --- | --- | --- |
 | Sparing, `many_owners_stop_all_sites` on real processes: the south's refusals with the west 87 s behind | 50 to 85% at 68afbae6 | 0 |
+| Sparing, on the crews' rig, switched off and on in one build: own reads refused for other sites' claims alone, % | 0.69 | under 0.03 |
+| The same: all `catching-up`; miss, % | 1.62; 18.3 | 1.10; 16.3 |
 | Stowing, on the couriers' rig: `catching-up`, %; in its last 30 s | 13.7; 58 | 0.96; 0.63 |
 | The same: miss, %; news, % of the airtime; notices on links; claims made | 31.4; 26.2; 297,000; 8,455 | 21.1; 10.8; 54,000; 217 |
 | Questions by the nearest way, on that rig without its extra names: `catching-up` from 30 to 100 s, % | 0.90 | 0.66 |
 | Filters of far names: 1,500 among 110,000 over three hops that lose a quarter, on idle air, two seeds | 29, 29 s | 20, 22 s |
 
-The row of stowing includes the rule of early word, which came between its two runs. Before the couriers arrived, that took own refusals by other sites' claims from about 200 to 28.
+The row of stowing includes the rule of early word, which came between its two runs. A run has only a few ripe claims, so the rows of sparing are rough. Before the couriers arrived, that took own refusals by other sites' claims from about 200 to 28.
 
 ## What it costs
 
 A state at a home site has about 20 bytes more, and a claim that spares a site about 8 for each distinct set. Devices also ask about their copies of the picture, and about deletions after a start.
-Claims took 1.9 MB in all states and standings of the crews' rig, or about 0.2% of its airtime, not counting the states that they bring forward. In the couriers' collapse they took 9.2 MB.
+Claims took 0.8 to 1.9 MB in all states and standings of the crews' rig, or 0.1 to 0.2% of its airtime, not counting the states that they bring forward. In the couriers' collapse they took 9.2 MB. At 5,009 devices they took 7.1 MB in the first two minutes, or 12 bytes a second for each device.
 Other sites' claims are still flooded, since each site holds some far copies that they can be about.
 
 ## What is left
 
-- **Far reads of unknown names** are about half of the refusals on the crews' rig. Over half of those come in the minute after a crew has lost its van, when nobody can be asked. They would miss under any name, so their reason was left as it is.
-- **A wide claim still stops its own site**, in all its linked islands. The largest named 28 to 32 lots, and why those did not narrow was not traced ([773](bugs/773-one-straggler-stops-all-sites.md)).
+- **Far reads of unknown names** are 0.4 of the 1.1 points on the crews' rig. Two thirds of those come in the minute after a crew has lost its van, when nobody can be asked. They would miss under any name, so their reason was left as it is.
+- **A wide claim still stops its own site**, in all its linked islands, which is 0.6 points. Doubt spreads by one telling for each hop, but its answer only as each hop includes the last one's state. The largest named 28 to 32 lots, and why those did not narrow was not traced ([773](bugs/773-one-straggler-stops-all-sites.md)).
   Differences in far names still put own items in doubt too. A tally of the site's own owners is the next step, and `Gap.Divide` would carry it.
 - A stray that stays unanswered, as on the fringe of an island, names its whole site and not its owner.
 - Islands with a device that has no home and no feed, with a link to any other than a base, or beside a base's radio, spare no site.

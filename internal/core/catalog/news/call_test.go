@@ -12,6 +12,10 @@ import (
 // approach has a holder with an edit meet a reader, and returns the reader and its mate. The link is poor for 50 s, and then sound for 8.
 // It loses every beacon and notice, so the reader hears only one state unasked. A holder that is deaf hears nothing at all.
 func approach(t *testing.T, seed uint64, deaf bool) (stale []*device) {
+	return approachAfter(t, seed, deaf, 50*time.Second, 8*time.Second)
+}
+
+func approachAfter(t *testing.T, seed uint64, deaf bool, poorFor, soundFor time.Duration) (stale []*device) {
 	catalog := catalogOf(10)
 	a := newAir(t, seed, catalog, catalog, catalog)
 	a.blocked = func(from, to int, _ wire.Kind) bool { return from == 0 || to == 0 }
@@ -31,7 +35,7 @@ func approach(t *testing.T, seed uint64, deaf bool) (stale []*device) {
 		lost := beacon || !crosses || to == 0 && deaf || kind != wire.Beacon && kind != wire.Level
 		return inChain(from, to, kind) || (from == 0 || to == 0) && lost
 	}
-	for a.now < met+58*time.Second {
+	for a.now < met+poorFor+soundFor {
 		if a.now == met+time.Second {
 			holder.SendLevel(a.now)
 			holder.Out.Flush()
@@ -40,7 +44,7 @@ func approach(t *testing.T, seed uint64, deaf bool) (stale []*device) {
 		if a.now%a.HushEvery() <= 4*tick {
 			chance = 0.6
 		}
-		crosses = a.now == met+time.Second || a.now > met+50*time.Second || a.rand.Float64() < chance
+		crosses = a.now == met+time.Second || a.now > met+poorFor || a.rand.Float64() < chance
 		for _, d := range a.devices[:2] {
 			d.queue = append(d.queue, nil) // a frame of other traffic
 		}
@@ -61,6 +65,18 @@ func TestUnansweredCallsOverAPoorLinkExcuseNoGap(t *testing.T) {
 	for seed := range uint64(20) {
 		if !approach(t, seed, true)[0].InDoubt() {
 			t.Errorf("seed %d: the holder may have been drowned all along, and an outdated copy would be served", seed)
+		}
+	}
+}
+
+// Bug 3564. Its one state is long past explaining, so the claim would be of all owners, and ripe before anybody could answer it.
+func TestAGapThatFirstCountsAfterAMinuteLeavesItsNeighboursTimeToAnswer(t *testing.T) {
+	for seed := range uint64(10) {
+		if stale := approachAfter(t, seed, true, 70*time.Second, 8*time.Second); !stale[0].InDoubt() || stale[1].InDoubt() {
+			t.Errorf("seed %d: the reader is in doubt: %t, and its mate: %t", seed, stale[0].InDoubt(), stale[1].InDoubt())
+		}
+		if !approachAfter(t, seed, true, 70*time.Second, 8*time.Second+answerFor)[1].InDoubt() {
+			t.Errorf("seed %d: nobody has answered, and the mate is in no doubt", seed)
 		}
 	}
 }

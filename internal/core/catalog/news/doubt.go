@@ -15,6 +15,10 @@ const (
 	// lastClaimAfter is when a device renews a claim at the latest, since that has still to cross the island.
 	lastClaimAfter = 50 * time.Second
 
+	// A gap that only begins to count when its last state is over a minute old has no deadline left to keep. Nearly always its news has long come,
+	// and its state is just too old to explain. So others have answerFor to say that, before its claim stops the whole island.
+	answerFor = 10 * time.Second
+
 	// takeOverAt is the oldest that a gap is when it comes back from those who attended to its neighbour.
 	// With their doubtAfter, that makes the promised minute.
 	takeOverAt = 20 * time.Second
@@ -37,13 +41,14 @@ type evidence struct {
 	soundAt   time.Duration // when it last was
 	live      bool          // it is no recording, which must not stop a whole island
 	// A credible gap counts unless another neighbour stands for it. Who does keeps changing, so that must not reset its age.
-	counts   bool
-	attended bool // others have been seen to do so since its last state
-	present  bool // it is known to be there still, with its news
-	calls    int  // unanswered
-	sudden   bool // it was already close when it was first sighted, and has not been level with this device since
-	drowned  bool // its frames are known to have been lost to interference
-	faint    bool // when it was last heard, that was seldom, though it stood close
+	counts              bool
+	countedAt, answerBy time.Duration // when it last counted; see answerFor
+	attended            bool          // others have been seen to do so since its last state
+	present             bool          // it is known to be there still, with its news
+	calls               int           // unanswered
+	sudden              bool          // it was already close when it was first sighted, and has not been level with this device since
+	drowned             bool          // its frames are known to have been lost to interference
+	faint               bool          // when it was last heard, that was seldom, though it stood close
 	// A sudden one that was hardly heard even so is smothered, and may have been there before its first frame.
 	smothered  bool
 	firstHeard time.Duration
@@ -187,7 +192,11 @@ func (n *News) weighGap(now time.Duration, g *gap, v *verdict) bool {
 		v.behindFor = max(v.behindFor, now-begun)
 	}
 	// A ripe claim stops reads in the whole island, so one on a neighbour that may have left waits.
-	g.present = (heard || g.drowned || now > begun+lastClaimAfter) && !n.mayBeAnswered(&g.theirs, g.heardAt)
+	if g.countedAt < g.heardAt+behindAfter && now > g.heardAt+maxClaim {
+		g.answerBy = now + answerFor
+	}
+	g.countedAt = now
+	g.present = (heard || g.drowned || now > begun+lastClaimAfter) && now >= g.answerBy && !n.mayBeAnswered(&g.theirs, g.heardAt)
 	return g.live && !(g.theirs.copied && n.order.copied)
 }
 
