@@ -9,7 +9,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | What to hold | [groups](groups.md), [demand](demand.md), [hearsay](hearsay.md), [allocation](allocation.md), [library](library.md), [stocking-at-camp](stocking-at-camp.md), [a-stocked-shift](a-stocked-shift.md), [camp-and-sites-price](camp-and-sites-price.md), [price-against-the-release](price-against-the-release.md), [a-whole-shift](a-whole-shift.md), [weights](weights.md), [plans](plans.md), [crew](crew.md), [archives](archives.md) |
 | Moving copies | [exchange](exchange.md), [finding-holders](finding-holders.md), [a-rallys-transfers](a-rallys-transfers.md), [a-rallys-census](a-rallys-census.md), [whole-inventories](whole-inventories.md), [routes](routes.md), [slowest-requests](slowest-requests.md), [speed-limits](speed-limits.md), [stopped-reads](stopped-reads.md) |
 | Sharing the channel | [air](air.md), [scheduler](scheduler.md), [needs](needs.md), [sharing-by-worth](sharing-by-worth.md), [talk](talk.md), [jams](jams.md), [real-radio](real-radio.md) |
-| The catalog, and knowing that it is behind | [news](news.md), [news-share](news-share.md), [doubt](doubt.md), [claims](claims.md), [backlog-stream](backlog-stream.md), [starting-by-lookups](starting-by-lookups.md), [covered-neighbours](covered-neighbours.md), [silence](silence.md), [greeting](greeting.md), [vouching](vouching.md), [news-by-owner](news-by-owner.md) |
+| The catalog, and knowing that it is behind | [news](news.md), [news-share](news-share.md), [doubt](doubt.md), [claims](claims.md), [doubt-by-site](doubt-by-site.md), [backlog-stream](backlog-stream.md), [starting-by-lookups](starting-by-lookups.md), [covered-neighbours](covered-neighbours.md), [silence](silence.md), [greeting](greeting.md), [vouching](vouching.md), [news-by-owner](news-by-owner.md) |
 | Writes and their order | [custody](custody.md), [writing-and-holding](writing-and-holding.md), [history](history.md), [order](order.md), [forgotten-writes](forgotten-writes.md), [outbox](outbox.md), [small-writes](small-writes.md), [firm-links](firm-links.md), [write-refusals](write-refusals.md), [named-bases](named-bases.md) |
 | Ages | [ages](ages.md), [lower-bounds](lower-bounds.md) |
 | Backups and repairs | [holding](holding.md), [repairs](repairs.md), [repairs-on-the-air](repairs-on-the-air.md), [failing-together](failing-together.md), [many-backups](many-backups.md), [four-holders](four-holders.md), [room-for-repairs](room-for-repairs.md), [many-writes](many-writes.md) |

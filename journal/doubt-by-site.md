@@ -64,7 +64,7 @@ The first run of 5,009 processes with all of the above still collapsed, from 180
 | | Before | After |
 | --- | --- | --- |
 | Sparing, `many_owners_stop_all_sites` on real processes: the south's refusals with the west 87 s behind | 50 to 85% at 68afbae6 | 0 |
-| Sparing, on the crews' rig, switched off and on in one build: own reads refused for other sites' claims alone, % | 0.69 | under 0.03 |
+| Sparing, on the crews' rig, switched off and on in one build: own reads refused for other sites' claims or for alarms alone, % | 0.69 | 0.08 |
 | The same: all `catching-up`; miss, % | 1.62; 18.3 | 1.10; 16.3 |
 | Stowing, on the couriers' rig: `catching-up`, %; in its last 30 s | 13.7; 58 | 0.96; 0.63 |
 | The same: miss, %; news, % of the airtime; notices on links; claims made | 31.4; 26.2; 297,000; 8,455 | 21.1; 10.8; 54,000; 217 |
