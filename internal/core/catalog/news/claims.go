@@ -75,7 +75,7 @@ func (n *News) evidenceOf(now time.Duration, g *gap) claims.Gap {
 	}
 	for _, v := range g.late {
 		if n.lacks(v.witness) {
-			e.Late = append(e.Late, claims.Late{Since: v.from, At: v.namedAt})
+			e.Late = append(e.Late, claims.Late{Since: n.lackedFrom(g, v), At: v.namedAt})
 		}
 	}
 	return e

@@ -202,10 +202,19 @@ func (n *News) begun(g *gap) time.Duration {
 	from := min(g.from, n.lifelineFrom(g))
 	for _, v := range g.late {
 		if n.lacks(v.witness) {
-			from = min(from, v.from)
+			from = min(from, n.lackedFrom(g, v))
 		}
 	}
 	return from
+}
+
+// lackedFrom returns since when a witness has been lacking in one island. A link that has been too poor since it was named ends that time, as it does the gap's.
+func (n *News) lackedFrom(g *gap, v lateVersion) time.Duration {
+	joinedAt := g.excusedAt
+	if line := n.lifelines[g.peer]; line != nil {
+		joinedAt = min(joinedAt, line.from)
+	}
+	return max(v.from, joinedAt)
 }
 
 // lifelineFrom returns since when a gap's news may have been waiting at a relay, or wire.Never.

@@ -228,3 +228,46 @@ func TestAnAlarmCrossesEmptyRelaysWithALevelDeviceBetweenThem(t *testing.T) {
 		a.within(time.Minute, "the doubt has ended", func() bool { return !slices.ContainsFunc(a.devices, (*device).InDoubt) })
 	}
 }
+
+// A device leaves a crew that lacks its late version, and a frame of it is heard now and then. Their meeting begins a new minute.
+func TestAWitnessDoesNotAgeWhileItsLinkJoinsNoIsland(t *testing.T) {
+	longtest.Slow(t)
+	parted := 0
+	for seed := range uint64(150) {
+		a := newAir(t, seed, slices.Repeat([][]store.Listing{catalogOf(10)}, 8)...)
+		reader, edit, share := a.devices[1], listing(3, 600), uint64(100)
+		a.blocked = func(from, to int, kind wire.Kind) bool {
+			return kind == wire.Notices || from*to == 0 && (from+to > 1 || item.Scramble(uint64(a.now)+seed)%100 >= share)
+		}
+		stand := func(north float64, seconds int) (doubted bool) {
+			for range seconds {
+				for n, d := range a.devices {
+					d.Links.Fix(a.now, item.PlaceAt(50+[]float64{north, 0, -0.0005}[min(n, 2)], 10))
+				}
+				a.runFor(time.Second)
+				doubted = doubted || reader.InDoubt()
+			}
+			return doubted
+		}
+		stand(0.0005, 30)
+		a.announce(0, edit)
+		stand(0.0005, 4)
+		reader.hearWitness(a.now, a.devices[0].self, witness{item.KeyOf(edit.Owner, edit.Name), edit.Version, 5 * time.Second})
+		share = 25
+		stand(0.002, 120)
+		if g := reader.gaps.byPeer[a.devices[0].self]; g == nil || g.credible || a.now > g.excusedAt+15*time.Second || len(reader.claims.Open(a.now)) > 0 {
+			continue // chance has made the poor link look sound, one-way or gone
+		}
+		parted++
+		share = 100
+		if stand(0.0005, 20) {
+			t.Fatalf("seed %d: it is in doubt within 20 s of the meeting", seed)
+		}
+		if stand(0.0005, 39); !reader.InDoubt() {
+			t.Fatalf("seed %d: a minute after the meeting, it would still serve", seed)
+		}
+	}
+	if parted < 10 {
+		t.Errorf("the two parted on only %d seeds", parted)
+	}
+}
