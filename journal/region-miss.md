@@ -59,6 +59,7 @@ The small rigs never fell into doubt, and so hid a leak in the share of far name
 | Of it, `catching-up` | 0.4 | 0 | 0.5 | 0.5 | **4.9** |
 
 The crews' catalogs then differed by at most 130 names, for thousands among the processes. So the doubt that came after 150 s has another cause. Neither run reached the scored time.
+We traced a third run, which also had a filter for far names. It refused 1 to 5% from 120 s on. Four fifths of that came from claims that were made in one island, and had crossed the base to the same site's others. One of them stood for 45 s, and was three quarters of those.
 
 ## Dead ends
 
