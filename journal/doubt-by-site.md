@@ -84,6 +84,8 @@ Other sites' claims are still flooded, since each site holds some far copies tha
 - **Far reads of unknown names** are 0.4 of the 1.1 points on the crews' rig. Two thirds of those come in the minute after a crew has lost its van, when nobody can be asked. They would miss under any name, so their reason was left as it is.
 - **A wide claim still stops its own site**, in all its linked islands, which is 0.6 points. Doubt spreads by one telling for each hop, but its answer only as each hop includes the last one's state. The largest named 28 to 32 lots, and why those did not narrow was not traced ([773](bugs/773-one-straggler-stops-all-sites.md)).
   Differences in far names still put own items in doubt too. A tally of the site's own owners is the next step, and `Gap.Divide` would carry it.
+- **At full size that is still over the bar.** The largest site alone, with 1,744 devices and all of this but [3564](bugs/3564-stale-gap-stops-a-site-at-once.md), refused 1 to 5% of its reads from 120 to 185 s. Four fifths of that were claims that had come through the base from another of its islands.
+  One made three quarters. It was down to 4 lots at its source within 5 s, but stood with 30 to 32 on up to 14 crews for 35 s. Crews were leaving their vans just then, and a claim lasts 24 s without its answer, or longer where it follows a teller. That cause is inferred from the times.
 - A stray that stays unanswered, as on the fringe of an island, names its whole site and not its owner.
 - Islands with a device that has no home and no feed, with a link to any other than a base, or beside a base's radio, spare no site.
 - A crew that meets another site's crews where no link is in reach still merges whole ([3562](bugs/3562-party-floods-an-unlinked-site.md)).

@@ -1,6 +1,6 @@
 # 3563. Mates never got level on the names that their site had looked up elsewhere
 
-**Fixed in its story. Whether that is enough at full size is not shown here.** **Found** by models reading the statuses of a run of 5,009 processes, which refused 80% of all reads from 330 s on.
+**Fixed in its story. Its gain at full size was not measured apart from the share of the air.** **Found** by models reading the statuses of a run of 5,009 processes, which refused 80% of all reads from 330 s on.
 
 **Showed** as mates with good links whose catalogs differed by hundreds of names, minutes after they had met another island. The site had gained 2,000 to 8,000 names of other sites.
 
