@@ -177,6 +177,9 @@ func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
 		again = min(again, x.telling.metAt+listPeriods*x.Air.Period()) // what it waited behind has come, and it has not followed
 	} else if !spare && e.pursued && x.outbids(now, e, w) {
 		again = e.toldAt + 2*listPeriods*x.Air.Period() // it would have come by now, so its holders have probably lost the list
+	} else if spare && len(x.audience.listeners) > crowdListeners && w.kept() && w.is(sourced) {
+		// In a crowd links come and go though nobody moves. That ends a long pause, and must not lengthen a short one.
+		again = min(again, e.toldAt+x.idlePause(now, e, w))
 	}
 	if x.telling.floorAt == now {
 		again = now // it would lapse before the next such list, and a floor that is missed costs half a minute
@@ -197,11 +200,14 @@ func (x *Exchange) idlePause(now time.Duration, e *entry, w *want) time.Duration
 	if renewed := w.is(passed) && w.until > e.told.until+lifeUnit; renewed || e.pursued && x.telling.metAt > e.pursuedAt && now < x.telling.metAt+wayLasts {
 		tries = min(tries, fairTries)
 	}
-	if !w.is(passed) && w.once.Amount() >= LeastKeptReads {
+	if w.kept() {
 		return min(x.Air.Period()*2<<tries, keptPause)
 	}
 	return min(x.Air.Period()*2<<tries, longestPause)
 }
+
+// kept reports whether a want is worth as much to its own device as what the user keeps.
+func (w *want) kept() bool { return !w.is(passed) && w.once.Amount() >= LeastKeptReads }
 
 // outbids reports whether a want has a holder in reach, and is above the price even if it takes the whole body.
 func (x *Exchange) outbids(now time.Duration, e *entry, w *want) bool {
