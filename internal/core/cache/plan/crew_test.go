@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/cairn/internal/model/item"
+	"example.com/cairn/internal/model/wire"
 )
 
 // Devices are named in any way while any are away. In the end each must be with those whom the last word on it names.
@@ -194,5 +195,26 @@ func TestEveryMemberKnowsWhileOneIsWaiting(t *testing.T) {
 	}
 	if r.run(reportLasts); awaited() != "false false false" {
 		t.Errorf("long after it: %s", awaited())
+	}
+}
+
+// On quiet air nothing steps a device before the time that Send returns.
+func TestALostRollCallIsRepeatedOnTheBooksOwnTime(t *testing.T) {
+	r := newRally(t, 1, 0, 2)
+	r.name(0, 1)
+	r.run(time.Minute)
+	book, sent := r.books[0], 0
+	send := func(at time.Duration) time.Duration {
+		out := wire.Outbox{Emit: func([]byte, wire.Kind) { sent++ }}
+		defer out.Flush()
+		return book.Send(at, &out)
+	}
+	book.Call(r.now, block)
+	due := send(r.now)
+	if sent != 1 || due != r.now+callEvery {
+		t.Fatalf("%d calls went, and the next is due in %v", sent, due-r.now)
+	}
+	if due = send(due); sent != 2 || due != wire.Never {
+		t.Errorf("%d calls went, and though nobody waits, the next is due in %v", sent, due-r.now)
 	}
 }

@@ -52,6 +52,7 @@ type rollCall struct {
 type request struct {
 	of     uint64 // a bit for each that is to be asked in the next message
 	sentAt time.Duration
+	open   bool // somebody waits for its answers, so it is to go once more
 }
 
 // call is a selection that somebody here has lately asked about.
@@ -89,8 +90,8 @@ func (b *Book) findCall(s Selection) *call {
 // Call asks the members in reach for a fresh word, and what they hold of some canonical selections.
 // It reports whether all have answered. Until then, call it again several times a second.
 func (b *Book) Call(now time.Duration, selections ...Selection) (answered bool) {
-	since := now - (answerLasts - CallPatience)
-	answered = b.ask(now, &b.roll, func(m *mate) bool { return m.heardAt >= since })
+	b.roll.open = !b.askRoll(now)
+	answered = !b.roll.open
 	for _, s := range selections {
 		c := b.findCall(s)
 		if c == nil {
@@ -98,12 +99,47 @@ func (b *Book) Call(now time.Duration, selections ...Selection) (answered bool) 
 			b.calls = append(b.calls, c)
 		}
 		c.wantedAt, b.calledAt = now, now
-		answered = b.ask(now, &c.request, func(m *mate) bool {
-			parts := c.answers[m]
-			return len(parts) > 0 && !slices.ContainsFunc(parts, func(p part) bool { return p.at < since })
-		}) && answered
+		c.open = !b.askHeld(now, c)
+		answered = answered && !c.open
 	}
 	return answered
+}
+
+// callAgain repeats the open requests that are due, and returns when the next one is.
+func (b *Book) callAgain(now time.Duration) time.Duration {
+	next := wire.Never
+	due := func(r *request) bool {
+		if !r.open {
+			return false
+		}
+		if r.open = now < r.sentAt+callEvery; r.open {
+			next = min(next, r.sentAt+callEvery)
+		}
+		return !r.open
+	}
+	if due(&b.roll) {
+		b.askRoll(now)
+	}
+	for _, c := range b.calls {
+		if due(&c.request) {
+			b.askHeld(now, c)
+		}
+	}
+	return next
+}
+
+// fresh reports whether a word will still count after a whole call.
+func fresh(now, at time.Duration) bool { return at >= now-(answerLasts-CallPatience) }
+
+func (b *Book) askRoll(now time.Duration) (all bool) {
+	return b.ask(now, &b.roll, func(m *mate) bool { return fresh(now, m.heardAt) })
+}
+
+func (b *Book) askHeld(now time.Duration, c *call) (all bool) {
+	return b.ask(now, &c.request, func(m *mate) bool {
+		parts := c.answers[m]
+		return len(parts) > 0 && !slices.ContainsFunc(parts, func(p part) bool { return !fresh(now, p.at) })
+	})
 }
 
 // Awaited reports whether somebody in the crew has lately asked how ready it is.

@@ -90,9 +90,10 @@ func (s *speech) say(what byte, id ID) {
 
 // Send says what is due, and returns when more will be. A report only rides with a frame that is leaving anyway.
 func (b *Book) Send(now time.Duration, out *wire.Outbox) time.Duration {
+	again := b.callAgain(now)
 	reporting := len(b.mates) > 0 && out.Open() && now >= b.spokeAt+reportEvery
 	if !reporting && now < b.speakAt {
-		return b.speakAt
+		return min(b.speakAt, again)
 	}
 	s := speech{out: out}
 	s.Fixed(uint64(b.crew), 4)
@@ -121,7 +122,7 @@ func (b *Book) Send(now time.Duration, out *wire.Outbox) time.Duration {
 		b.spokeAt = now
 	}
 	b.sharing = sharing{speakAt: wire.Never, spokeAt: b.spokeAt, listedAt: b.listedAt}
-	return wire.Never
+	return again
 }
 
 func (b *Book) sayPlans(now time.Duration, s *speech) {
