@@ -52,7 +52,16 @@ func TestAWakingDeviceBetweenTwoNeighboursServesNothingOlderThanEitherHas(t *tes
 func TestAJoiningDeviceTellsOfDisplacedVersionsAndRevocations(t *testing.T) {
 	t.Parallel()
 	longtest.Slow(t)
-	s, _ := beginJoining(t, 10_000, 400_000)
+	readAtFiveStarts(t, 10_000) // which come in about the time of a read, so either may be first
+	// The first read has no floor, and so waits for drowned neighbours until the catalog has long come.
+	if early := readAtFiveStarts(t, 50_000); early < 4 {
+		t.Errorf("only %d reads were answered before the catalog had come", early)
+	}
+}
+
+// readAtFiveStarts checks what a wiped device's first read tells, and returns how often it was answered before the catalog had come.
+func readAtFiveStarts(t *testing.T, farItems int) (early int) {
+	s, _ := beginJoining(t, farItems, 400_000)
 	b := s.withBase()
 	b.Within(2*time.Minute, "the newcomer is level", func() bool { return b.Status(newcomer).Level })
 	b.walk(harbour, newcomer)
@@ -70,19 +79,16 @@ func TestAJoiningDeviceTellsOfDisplacedVersionsAndRevocations(t *testing.T) {
 	b.awaitRevocation(time.Minute, backup, colleague, newcomer)
 	b.expectReadersToBeTold(forgotten.Version, backup, colleague)
 
-	early := 0
 	for range 5 {
 		b.Play(newcomer, scenario.Kill, scenario.Wipe, scenario.Start)
 		read := b.Expect(b.ReadPatiently(newcomer, note), record.OK).ReadResult
 		if uint64(read.Displaced) != forgotten.Version || !read.Revoked {
-			t.Errorf("at %v, the first read tells of version %d, want %d; revoked: %v", b.Now(), read.Displaced, forgotten.Version, read.Revoked)
+			t.Errorf("among %d items at %v, the first read tells of version %d, want %d; revoked: %v", farItems, b.Now(), read.Displaced, forgotten.Version, read.Revoked)
 		}
 		if read.Joining {
 			early++
 		}
 		b.RunFor(time.Minute)
 	}
-	if early == 0 {
-		t.Error("no read was answered before the catalog had come")
-	}
+	return early
 }
