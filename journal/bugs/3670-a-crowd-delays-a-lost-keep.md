@@ -6,7 +6,7 @@
 `due` repeats such a want after a pause that starts short and grows, but only if no neighbour has arrived since it was told. Otherwise it waits until the want nearly lapses.
 That was meant to end a long pause, and it also lengthened a short one. In the crowd the keeper counted arrivals though nobody moved.
 
-**Fix** (`exchange/list.go`). With over 72 listeners, a want that is worth as much as a keep and has a known holder takes the shorter of the two pauses.
+**Fix** (`exchange/list.go`). With over 72 listeners, a keep's want that has a known holder takes the shorter of the two pauses.
 
 | Seconds until all five photos have come, seeds 1 to 20 | Median | The three slowest |
 | --- | --- | --- |
@@ -16,7 +16,9 @@ That was meant to end a long pause, and it also lengthened a short one. In the c
 
 **A wrong guess** was that the fixes of bugs 161, 3275, 3600 or 3601 had taken the keep's air. No copy was held back while it waited.
 
-**Cost.** Such a want is told a few times more, within the allowance. A device's own lost items count too, since they are worth more than a keep.
+**Cost.** Such a want is told a few times more, within the allowance.
+
+**A first try** also took in starving reads and a device's own lost items, which are worth more than a keep. That added repeats in `TestAJamEndsWithItsLoad`, which keeps nothing, so they are left out.
 
 **Left.** Among fewer listeners, or for a want of less worth, a lost list that is followed by an arrival still costs up to 17 s. The same rule would suit those, but it changes the air of most scenarios, and has not been priced.
 

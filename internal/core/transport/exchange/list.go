@@ -177,8 +177,9 @@ func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
 		again = min(again, x.telling.metAt+listPeriods*x.Air.Period()) // what it waited behind has come, and it has not followed
 	} else if !spare && e.pursued && x.outbids(now, e, w) {
 		again = e.toldAt + 2*listPeriods*x.Air.Period() // it would have come by now, so its holders have probably lost the list
-	} else if spare && len(x.audience.listeners) > crowdListeners && w.kept() && w.is(sourced) {
+	} else if spare && len(x.audience.listeners) > crowdListeners && w.kept() && w.is(sourced) && !w.starves() && !x.isOwn(e.index) {
 		// In a crowd links come and go though nobody moves. That ends a long pause, and must not lengthen a short one.
+		// Starving reads and lost own items are worth as much as a keep, but have prompts of their own.
 		again = min(again, e.toldAt+x.idlePause(now, e, w))
 	}
 	if x.telling.floorAt == now {
