@@ -1,6 +1,6 @@
 # 1260. A far end that lacked news itself vouched for a start
 
-**Fixed.** **Found** by a model testing the fix of [bug 1040](1040-start-levels-with-first-link.md). A base and its hub both started on old disks. The base's later roster was in the hub's backlog from a third site, and the base went on without it.
+**Fixed for a link's own end, and open for its neighbours.** **Found** by a model testing the fix of [bug 1040](1040-start-levels-with-first-link.md). A base and its hub both started on old disks. The base's later roster was in the hub's backlog from a third site, and the base went on without it.
 
 **Cause.** A far end that was starting too was waited for only 10 s, so that a ring would not wait for itself. That also cut short a wait for news that was really coming.
 
@@ -11,6 +11,10 @@
 **Later.** After those 42 s, a device with a radio still passed an outdated `If-Match`, if none of its neighbours knew its latest version either. Now only its reads go on then, under doubt. Its writes wait until the far end has that news and has told it of its own items, and queued ones stay in the outbox meanwhile.
 Holding every conditional write during any doubt was rejected on paper, since no new victim could then be recorded in a jam.
 
-**Left.** That covers the link's own end. Its neighbours relied on the spans that put forgotten versions ahead of a backlog, and those went with bug 1321. By reading, a handheld on an old image can pass an outdated condition while its later version waits on its van's link, as it can after a split. That version is kept as displaced.
+**Left.** That covers the link's own end. Its neighbours relied on the spans that put forgotten versions ahead of a backlog, and those went with bug 1321. A handheld on an old image passes an outdated condition while its later version waits on its van's link, as it can after a split.
+
+A story shows that on seeds 1 to 6. A whole site and its hub have forgotten the later version, whose news waits behind 200 edits on the slowest link. The handheld saves on the old version about 43 s after its start, while its van's link works.
+We expected the later version to be kept as displaced, but no device listed one within five minutes. The story puts back or wipes every disk that is likely to have had its body. A case with a surviving holder was not played.
 
 **Tests.** `TestAStartWaitsForNewsThatItsFarEndStillLacks` and `TestAVanAmongNeighboursWritesOnlyOnceItsFarEndHasItsNews`.
+`TestAHandheldOnAnOldDiskPassesNoOutdatedConditionBehindItsVansLink` is marked.

@@ -29,3 +29,5 @@ The signatures alone are over two thirds of the 5% that are asked for, so cheape
 
 In the last, the review took 20% of the node's time, signatures 19, collecting garbage 15 and system calls 8. The first audit after a start reads 60,000 bodies, at about 470 a second, and checks each one's signature. **That alone is 3.3% of a core.**
 A checksum in the log would spare it, but needs a new format of the folder, and would trust the card where a signature does not. It was not built.
+
+**Test of what is open.** `TestAStartDoesNotReadAWholeUnchangedShelfAtOnce` is marked, and covers only the reading of bodies. A holder of 100 unchanged notes makes 300 reads in the two minutes after a start. We did not trace why it is three for each.

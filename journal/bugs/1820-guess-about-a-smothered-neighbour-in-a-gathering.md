@@ -32,3 +32,5 @@ We first guessed that devices waited for questions to neighbours that lacked the
 **Left.** A merge in a gathering still takes about 25 s, of which 9 pass before the first question, and its two directions mostly go one after the other. A smothered neighbour that is ahead meanwhile still causes doubt, as on seed 9.
 
 [Doubt by site](../doubt-by-site.md) does not bear on this, since the doubt is a device's own and crosses no link. Devices' own verdicts of all kinds refused 0.02% of the reads on its two rigs, so nothing more was tried.
+
+**Test.** The long test `TestASmotheredNeighbourCastsNoDoubtInAGathering` is marked. It plays seed 9, which has 3 device-seconds of doubt, and none with the guess taken out in a scratch copy. A change may redraw that seed, so the mark allows a pass.

@@ -13,6 +13,7 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/model/wire"
 	"example.com/cairn/internal/storage/store"
+	"example.com/cairn/internal/testing/knownbug"
 	"example.com/cairn/internal/testing/longtest"
 )
 
@@ -220,5 +221,15 @@ func TestNoAlarmOutlastsItsCauseInAGathering(t *testing.T) {
 	c := newCrowd(t, 4, loads[slices.IndexFunc(loads, func(l load) bool { return l.name == "a gathering" })])
 	if c.run(); c.doubted > 0 {
 		t.Errorf("the slowest notice took %v, and devices were in doubt for %d s in all", c.slowest, c.doubted)
+	}
+}
+
+// Few seeds show it, and nearly any change redraws them, so the mark allows a pass.
+func TestASmotheredNeighbourCastsNoDoubtInAGathering(t *testing.T) {
+	longtest.Only(t, "it plays hundreds of devices")
+	t.Parallel()
+	c := newCrowd(t, 9, loads[slices.IndexFunc(loads, func(l load) bool { return l.name == "a gathering" })])
+	if c.run(); c.doubted > 0 {
+		knownbug.Expect(t, 1820, `^devices were in doubt for 1?\d s in all$`).Errorf("devices were in doubt for %d s in all", c.doubted)
 	}
 }
