@@ -29,7 +29,11 @@ type descent struct {
 // placeBelow takes a version that is not the highest: a displaced one, or a write that news has overtaken on its way to the disk.
 func (s *Shelf) placeBelow(b store.Body, sealed *item.Sealed) error {
 	overtaken := s.StateOf(b.Index, b.Version) == life.Pending && !s.Owns(b.Index)
-	if err := s.Move(b, life.PlaceBelow, sealed); err != nil {
+	event := life.PlaceBelow
+	if s.StateOf(b.Index, b.Version) == life.Pinned && !s.Owns(b.Index) {
+		event = life.Place // the news may be false, so only a commit sets a backup aside
+	}
+	if err := s.Move(b, event, sealed); err != nil {
 		return err
 	}
 	if s.record(b).descent.found {
