@@ -10,7 +10,8 @@
 - A state has 500 bytes for claims, on a link too, which is about 28. The doubt of any more goes as an alarm of all owners.
 - A table of 256 claims that is full doubts all.
 
-Some of the alarms had 10 to 31 lots, which only the first makes. Others had all 32.
+An alarm of the last two kinds has an ID that can be worked out from the sites that it spares. From 630 s on, 35% of run 2's refusals and 65% of run 3's had such a one, so **claims do overflow**.
+The commonest other ID was the same in both runs, so it is not of the first kind, whose IDs are random. A typical refusal then had 10 claims, and one in a hundred over 30.
 
 **No fix was tried.** The next steps are to trace `claims.Alarm`, and to give a link's state more room, since its packets may have 64 KB.
 
