@@ -20,5 +20,5 @@ Each file records one decision: the problem, the options with their numbers, and
 | The lab | [simulator](simulator.md), [process-lab](process-lab.md), [scenarios](scenarios.md), [lab-figures](lab-figures.md), [paired-gains](paired-gains.md), [one-command-for-figures](one-command-for-figures.md), [earlier-figures](earlier-figures.md) |
 | Checking the promises | [checker](checker.md), [promises-and-limits](promises-and-limits.md), [order-model](order-model.md), [order-remnants](order-remnants.md), [search-of-holders](search-of-holders.md), [search-of-order](search-of-order.md), [wider-checks](wider-checks.md), [outside-check](outside-check.md), [outside-excuses](outside-excuses.md), [outside-floors](outside-floors.md), [last-outside-check](last-outside-check.md), [fault-scripts](fault-scripts.md), [upgrades](upgrades.md), [outside-check-of-named-writes](outside-check-of-named-writes.md), [outside-check-of-holders](outside-check-of-holders.md), [outside-check-of-mesh](outside-check-of-mesh.md), [outside-check-of-retire](outside-check-of-retire.md), [outside-check-of-fleet-and-starts](outside-check-of-fleet-and-starts.md), [outside-check-of-returns-and-bases](outside-check-of-returns-and-bases.md), [outside-check-of-upgrades-and-camp](outside-check-of-upgrades-and-camp.md), [search-of-starts](search-of-starts.md), [undated-hides-order](undated-hides-order.md), [growth-round-outside-check](growth-round-outside-check.md) |
 | The round of bug fixes | [bug-round-price](bug-round-price.md), [bug-round-checks](bug-round-checks.md), [price-of-the-first-fixes](price-of-the-first-fixes.md), [checks-of-the-first-fixes](checks-of-the-first-fixes.md) |
-| The target size | [time-at-full-size](time-at-full-size.md), [lab-at-full-size](lab-at-full-size.md) |
+| The target size | [time-at-full-size](time-at-full-size.md), [lab-at-full-size](lab-at-full-size.md), [price-of-the-speed-work](price-of-the-speed-work.md) |
 | The tests themselves | [changed-tests](changed-tests.md), [audit-of-changed-tests](audit-of-changed-tests.md), [eased-stories](eased-stories.md), [strict-stories](strict-stories.md), [quicker-ci](quicker-ci.md) |
