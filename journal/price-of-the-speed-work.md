@@ -21,3 +21,15 @@ The old one is b7868775, which already has the fixes of bugs 3426 and 3279, so t
 | Processor time of both, s: median and range | 9,385 (9,178 to 10,229) | 9,405 (9,035 to 9,875) |
 
 [The last price](price-of-the-first-fixes.md) had `region` at 29.7 to 30.7%. Its devices then began with all names, and now with only their site's, which is the likely reason that the old build misses more here. These 180 s end before the worst of [the whole run](time-at-full-size.md).
+
+## Smaller runs of the final code
+
+These are of a91369f5 against ed566e85, with `--crews 8 --seconds 900`. None broke a promise.
+
+| Miss on seeds 62011; 62012; 62013, % | Old | New |
+| --- | --- | --- |
+| `waypoint` | 18.99; 17.21; 17.60 | **19.07**; 17.09; **17.67** |
+| `edits` | 20.83; 26.51; 23.74 | **21.40**; 26.24; 23.38 |
+
+[The base's rig](base-under-load.md) ran beside those, on cores of its own. In one pair, on seed 5, the base took 40.9% of a core before and 11.2% now, and at the peak 67.9 and 16.1%.
+On a quarter of a core, and stopped for 1.4 s in every 2, it broke no promise in one run each, and vans refused 0.6% of their own reads as `catching-up`. But a minute after either, the worst link was still 12 to 14 s behind, so it is not shown that all is level by then.
